@@ -52,7 +52,11 @@ impl Catalog {
                 // Whether a rule binds does not depend on who is asking.
                 let mut scope = Scope::new(&catalog, Identity::WORLD);
                 scope.add(&table.name, id)?;
-                (scope.bind_rule(rule)).map_err(|error| bad_rule(table, &error))?;
+                match scope.bind_rule(rule) {
+                    // Its queries are refused, but a world that has it must still load.
+                    Err(error) if error.code == ErrorCode::QueryTooCostly => {}
+                    bound => drop(bound.map_err(|error| bad_rule(table, &error))?),
+                }
             }
         }
         Ok(catalog)

@@ -19,6 +19,11 @@ pub const MAX_FOUND_VALUES: usize = 1024;
 /// Bytes in a pattern for `LIKE`. Matching needs a bit for each, and one more.
 pub const MAX_PATTERN_BYTES: usize = u128::BITS as usize - 1;
 
+/// The memory of a query's plan, with the rules of its tables and the types of its result.
+pub const MAX_PLAN_BYTES: usize = 8 << 20;
+/// What each condition and each constant counts as in that, beside the constant's text.
+pub(crate) const PLAN_BYTES_PER_PART: usize = 192;
+
 /// Alternatives that the planner keeps apart. Past this it blurs them, and reads more rows.
 pub(crate) const MAX_REGIONS: usize = 32;
 /// Spans of values in all of those alternatives, past which it also blurs them.
@@ -27,6 +32,18 @@ pub(crate) const MAX_REGION_SPANS: usize = 2 * MAX_LISTED_VALUES;
 pub(crate) const MAX_INDEX_RANGES: usize = 1024;
 /// A row counts against a budget once more for each this many bytes.
 pub(crate) const BYTES_PER_ROW_CHARGE: usize = 1024;
+/// Trying a filter on a row counts as one more row for each this much work beyond the first. A pattern
+/// takes one unit of work for each byte of its text...
+pub(crate) const WORK_PER_ROW_CHARGE: usize = 512;
+/// ...and reading a column takes this many...
+pub(crate) const COMPARISON_WORK: usize = 16;
+/// ...and one for each this many bytes of the row, up to the column's end.
+pub(crate) const PASSED_BYTES_PER_WORK: usize = 4;
+/// The work that a visibility rule may do on a row for nothing, so that the cost does not show whether
+/// the row is there.
+pub(crate) const RULE_WORK: usize = 4 * WORK_PER_ROW_CHARGE;
+/// Choosing indexes counts as a row for each this many comparisons times values.
+pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
 

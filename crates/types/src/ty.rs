@@ -54,6 +54,11 @@ impl Field {
         let name = name.to_owned();
         Self { name, ty }
     }
+
+    /// About how much memory a copy of it takes.
+    pub fn footprint(&self) -> usize {
+        size_of::<String>() + self.name.len() + self.ty.footprint()
+    }
 }
 
 impl Type {
@@ -90,6 +95,16 @@ impl Type {
             Self::Identity => Some(16),
             _ => None,
         }
+    }
+
+    /// About how much memory a copy of it takes.
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Option(inner) | Self::List(inner) => inner.footprint(),
+                Self::Struct(parts) | Self::Enum(parts) => parts.iter().map(Field::footprint).sum(),
+                _ => 0,
+            }
     }
 
     /// Whether values have an order that a key or an index can use.

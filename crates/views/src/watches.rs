@@ -11,6 +11,7 @@ use reprise_actor::{
     Done, Effect, GatewayId, Missed, Permit, Reader, Ticket, ToViews, Watch, Watching,
     is_too_costly,
 };
+use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
 use reprise_query::{Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
@@ -128,7 +129,9 @@ impl Watches {
         permit: Permit,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        permit.charge(watch.queries.len() * ROWS_PER_QUERY);
+        let cost =
+            |query: &LiveQuery| ROWS_PER_QUERY + query.intricacy() / INTRICACY_PER_ROW_CHARGE;
+        permit.charge(watch.queries.iter().map(cost).sum());
         match watch.resume_from {
             Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
             _ => return Some(self.load(watch, permit, reader)),

@@ -117,12 +117,14 @@ impl Anchors {
             narrowness: u32::MAX,
         };
         let regions = Region::covering(filter, side);
+        let ruled = filter.rules().flat_map(|rule| rule.columns(side).places());
+        let ruled = ruled.collect();
         for region in &regions {
             let max_combined = match detail {
                 Detail::Combined => MAX_COMBINED_ANCHORS / regions.len(),
                 Detail::Single => 0,
             };
-            let (shape, narrowness) = choose_shape(region, table, max_combined)?;
+            let (shape, narrowness) = choose_shape(region, (table, ruled), max_combined)?;
             anchors.narrowness = anchors.narrowness.min(narrowness);
             anchors.add(shape, region);
         }
@@ -170,8 +172,13 @@ fn followed_by(mut hasher: FxHasher, value: &Datum<'_>) -> FxHasher {
     hasher
 }
 
-/// Takes a region's narrowest column, and then as many others as are worth their anchors.
-fn choose_shape(region: &Region, table: &Table, max_combined: usize) -> Option<(Shape, u32)> {
+/// Takes a region's narrowest column, and then as many others as are worth their anchors. Of two that are
+/// alike it takes one that the visibility rule tests, so that changes to hidden rows do not find the query.
+fn choose_shape(
+    region: &Region,
+    (table, ruled): (&Table, ColumnSet),
+    max_combined: usize,
+) -> Option<(Shape, u32)> {
     let rate = |(place, values)| {
         (
             narrowness(&table.columns[usize::from(place)].ty, values),
@@ -180,7 +187,13 @@ fn choose_shape(region: &Region, table: &Table, max_combined: usize) -> Option<(
         )
     };
     let mut columns: Vec<(u32, u16, &ValueSet)> = region.columns().map(rate).collect();
-    columns.sort_by_key(|&(narrowness, _, values)| (Reverse(narrowness), values.spans().len()));
+    columns.sort_by_key(|&(narrowness, place, values)| {
+        (
+            Reverse(narrowness),
+            values.spans().len(),
+            !ruled.contains(place),
+        )
+    });
 
     let (mut shape, mut total, mut anchors) = (Shape::default(), 0, 1);
     for (narrowness, place, values) in columns {

@@ -70,12 +70,16 @@ impl Shortcut {
     fn for_sides_of(query: &LiveQuery) -> [Self; 2] {
         let mut shortcuts = [Self::None; 2];
         for (shortcut, side) in shortcuts.iter_mut().zip(query.sides()) {
-            *shortcut = match side.filter.as_point() {
+            let filter = side.filter.merged();
+            *shortcut = match filter.as_point() {
                 Some((place, number)) => Self::Equals { place, number },
-                None if side.filter == Filter::ALWAYS => Self::Always,
-                None => (side.filter.as_box()).map_or(Self::None, |(places, ranges)| {
-                    Self::Within { places, ranges }
-                }),
+                None if *filter == Filter::ALWAYS => Self::Always,
+                None => filter
+                    .as_box()
+                    .map_or(Self::None, |(places, ranges)| Self::Within {
+                        places,
+                        ranges,
+                    }),
             };
         }
         shortcuts
@@ -171,11 +175,20 @@ impl OpenFeeds {
                     matches!(row.datum(place), Datum::Number(it) if (least.into()..=most.into()).contains(&it))
                 })
             }
-            Shortcut::None => feed.query.side(side).filter.accepts(row),
+            Shortcut::None => {
+                let filter = &feed.query.side(side).filter;
+                let is_passed = filter.accepts(row);
+                // The viewer's own conditions are not tried on a hidden row, and so cost nothing.
+                if !is_passed && filter.rules().any(|rule| !rule.accepts(row)) {
+                    let work = |rule: &Filter| work_on(row, rule.comparisons(), rule.patterns());
+                    self.charge(id, filter.rules().map(work).sum());
+                    return false;
+                }
+                is_passed
+            }
         };
         if !is_passed || side == PARTNER {
-            let read = feed.patterns * row.bytes.len() / PATTERN_BYTES_PER_COMPARISON;
-            self.charge(id, feed.comparisons + read);
+            self.charge(id, work_on(row, feed.comparisons, feed.patterns));
         }
         is_passed
     }
@@ -232,4 +245,8 @@ impl OpenFeeds {
         let ids = (0..self.idle.len() as u32).map(FeedId);
         ids.filter(|id| self.idle[id.place()] > worst / 2).collect()
     }
+}
+
+fn work_on(row: RowRef<'_>, comparisons: usize, patterns: usize) -> usize {
+    comparisons + patterns * row.bytes.len() / PATTERN_BYTES_PER_COMPARISON
 }

@@ -240,10 +240,11 @@ impl Search<'_> {
         let earlier = self.found[start..]
             .iter()
             .filter_map(|&place| self.past.step(place).before);
-        let earlier = earlier
-            .map(|row| RowRef::new(table, row))
-            .filter(|&row| query.side(near).filter.accepts(row));
-        values.extend(earlier.map(|row| row.datum(link[near].column)));
+        for row in earlier.map(|row| RowRef::new(table, row)) {
+            if query.side(near).filter.admits(row, self.budget)? {
+                values.insert(row.datum(link[near].column));
+            }
+        }
 
         let anchors: Vec<_> = values
             .iter()

@@ -32,6 +32,7 @@ pub(super) const PARTNER: usize = 1;
 pub struct LiveQuery {
     schema: Arc<Schema>,
     definition: Arc<Definition>,
+    footprint: usize,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -101,14 +102,28 @@ impl LiveQuery {
             (output, Some(join))
         };
         let output = Selection { top, ..output };
-        Ok(Self::new(schema, Definition { output, join, form }))
+        Ok(Self {
+            footprint: scope.footprint(),
+            ..Self::new(schema, Definition { output, join, form })
+        })
     }
 
     pub(super) fn new(schema: &Arc<Schema>, definition: Definition) -> Self {
         Self {
             schema: Arc::clone(schema),
             definition: Arc::new(definition),
+            footprint: 0,
         }
+    }
+
+    /// About how much memory it took when a catalog planned it.
+    pub fn footprint(&self) -> usize {
+        self.footprint
+    }
+
+    /// About the work of finding its indexes, in which each comparison may be set against each value.
+    pub fn intricacy(&self) -> usize {
+        self.sides().map(|side| side.filter.intricacy()).sum()
     }
 
     /// The table whose rows it gives, or makes its own from.
@@ -223,7 +238,7 @@ impl LiveQuery {
     ) -> Result<(), Error> {
         let outputs = self.access(OUTPUT);
         let mut visit_if_wanted =
-            |row, budget: &mut Budget| match self.side(OUTPUT).filter.accepts(row) {
+            |row, budget: &mut Budget| match self.side(OUTPUT).filter.admits(row, budget)? {
                 true => visit(row, budget),
                 false => Ok(()),
             };
@@ -238,7 +253,7 @@ impl LiveQuery {
             return values.iter().try_for_each(read);
         }
         outputs.read(tables, budget, |row, budget| {
-            match self.side(OUTPUT).filter.accepts(row)
+            match self.side(OUTPUT).filter.admits(row, budget)?
                 && self.has_partner(row, link, tables, budget)?
             {
                 true => visit_if_wanted(row, budget),
@@ -259,8 +274,8 @@ impl LiveQuery {
             tables,
             &row.datum(link[OUTPUT].column),
             budget,
-            |partner, _| {
-                is_found |= self.side(PARTNER).filter.accepts(partner);
+            |partner, budget| {
+                is_found |= self.side(PARTNER).filter.admits(partner, budget)?;
                 Ok(())
             },
         )?;
@@ -278,7 +293,7 @@ impl LiveQuery {
         let column = self.link().expect("only a join is asked")[side].column;
         let mut values = BTreeSet::new();
         access.read(tables, budget, |row, budget| {
-            if self.side(side).filter.accepts(row) && values.insert(row.datum(column)) {
+            if self.side(side).filter.admits(row, budget)? && values.insert(row.datum(column)) {
                 budget.spend_bytes(size_of::<Datum<'_>>())?;
             }
             Ok::<_, Error>(())

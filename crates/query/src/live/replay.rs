@@ -69,18 +69,14 @@ impl<'a> Replay<'a> {
         let table = self.tables.schema().table(new.table);
         let net = (self.since(self.past.from)).net_steps(&[&old, &new], budget)?;
 
-        let holders = |selection: &Selection, row: Option<&[u8]>| {
-            let is_held = row.is_some_and(|it| selection.filter.accepts(RowRef::new(table, it)));
-            if is_held { feeds } else { &[] }
+        let mut holders = |selection: &Selection, row: Option<&[u8]>| match row {
+            Some(row) if selection.filter.admits(RowRef::new(table, row), budget)? => Ok(feeds),
+            _ => Ok::<_, Error>(&[][..]),
         };
         let mut changed = FxHashSet::default();
         for step in net.of(new.table) {
-            outbox.send_step(
-                table,
-                step,
-                holders(&old, step.before),
-                holders(&new, step.after),
-            );
+            let (had, have) = (holders(&old, step.before)?, holders(&new, step.after)?);
+            outbox.send_step(table, step, had, have);
             changed.extend(step.after);
         }
 
@@ -121,7 +117,8 @@ impl<'a> Replay<'a> {
                 .find(since.schema, &[wanted], since.time, budget)?
             {
                 let event = step.as_event().expect("the table holds events");
-                if (start..end).contains(&time) && wanted.filter.accepts(RowRef::new(table, event))
+                if (start..end).contains(&time)
+                    && wanted.filter.admits(RowRef::new(table, event), budget)?
                 {
                     outbox.send(Operation::Event(event), [feed].iter());
                 }
@@ -202,11 +199,12 @@ impl<'a> Since<'a> {
         for Dependency { rows, columns } in dependencies {
             let table = self.schema.table(rows.table);
             for (time, step) in self.past.find(self.schema, &[rows], self.time, budget)? {
-                let mut forms = [step.before, step.after].into_iter().flatten();
-                if forms.any(|row| rows.filter.accepts(RowRef::new(table, row)))
-                    && step.touches(table, *columns)
-                {
-                    first = first.min(time);
+                for row in [step.before, step.after].into_iter().flatten() {
+                    if rows.filter.admits(RowRef::new(table, row), budget)?
+                        && step.touches(table, *columns)
+                    {
+                        first = first.min(time);
+                    }
                 }
             }
         }
@@ -227,7 +225,9 @@ impl<'a> Undo<'a> for Since<'a> {
         rows.retain(|row| !changed.contains(row.bytes));
 
         let earlier = (steps.iter()).filter_map(|step| Some(RowRef::new(table, step.before?)));
-        rows.extend(earlier.filter(|&row| selection.filter.accepts(row)));
+        for row in earlier {
+            rows.extend(selection.filter.admits(row, budget)?.then_some(row));
+        }
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! `EXPLAIN`: a plan in words, a step to a row.
 
+use reprise_store::Tables;
 use reprise_types::{Bytes, Data, Error, Field, Schema, Type};
 
 use super::Query;
@@ -15,10 +16,10 @@ pub(super) fn columns() -> [Field; 1] {
 impl Query {
     pub(super) fn explain(
         &self,
-        plan: &JoinPlan,
-        schema: &Schema,
+        tables: &Tables,
         budget: &mut Budget,
     ) -> Result<Vec<Bytes>, Error> {
+        let (plan, schema) = (&self.plan_to_show(tables, budget)?, tables.schema());
         let mut steps = Vec::new();
         describe_subqueries(&self.filter, schema, &mut steps);
         steps.extend(plan.describe(schema));
@@ -31,6 +32,25 @@ impl Query {
             Ok(row.into())
         };
         steps.into_iter().map(pack).collect()
+    }
+
+    /// A rule's subqueries read hidden rows, so they are not run: an example stands for what they find.
+    fn plan_to_show(&self, tables: &Tables, budget: &mut Budget) -> Result<JoinPlan, Error> {
+        let example = self.filter.replace_rules(|rule| rule.example(true));
+        let plan = self.replan(&example, tables, budget)?;
+        if !plan.reads_nothing() {
+            return Ok(plan);
+        }
+        // The example may be all that contradicts the query.
+        let without_subqueries = |rule: &Filter| match rule.subqueries().is_empty() {
+            true => rule.clone(),
+            false => Filter::ALWAYS,
+        };
+        self.replan(
+            &self.filter.replace_rules(without_subqueries),
+            tables,
+            budget,
+        )
     }
 
     fn last_step(&self, plan: &JoinPlan) -> Option<&'static str> {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use reprise_store::Tables;
 use reprise_types::{Error, IndexId, Schema, TableId, Type};
 
-use crate::limits::MAX_JOINED_TABLES;
+use crate::limits::{BYTES_PER_ROW_CHARGE, MAX_JOINED_TABLES};
 use crate::plan::{Access, Column, Datum, Filter, Halt, Merit, RowRef, SortKey, Source, lookup};
 use crate::{Budget, bad_query};
 
@@ -28,6 +28,8 @@ struct Stage {
     table: TableId,
     /// The conditions that can be tested once it has a row, and no sooner.
     filter: Filter,
+    /// By side, whether the table has a row by then.
+    known: [bool; MAX_JOINED_TABLES],
 }
 
 #[derive(Debug)]
@@ -96,6 +98,10 @@ impl JoinPlan {
         self.access.is_ordered()
     }
 
+    pub(super) fn reads_nothing(&self) -> bool {
+        self.access.reads_nothing()
+    }
+
     /// A line for each table, in their turns.
     pub(super) fn describe(&self, schema: &Schema) -> Vec<String> {
         let table = schema.table(self.first.table);
@@ -121,6 +127,7 @@ impl JoinPlan {
     ) -> Result<(), Error> {
         let mut search = Search {
             tables,
+            first_side: self.first.side,
             rows: Joined::default(),
             visit,
         };
@@ -145,6 +152,7 @@ impl Stage {
             side,
             table: sources[side].id,
             filter,
+            known: std::array::from_fn(|it| it < sources.len() && !waiting.contains(&it)),
         }
     }
 }
@@ -186,7 +194,7 @@ fn key_part(column: Column, waiting: &[usize], untested: &[Filter]) -> Option<Ke
     {
         return Some(KeyPart::Linked(other));
     }
-    untested.iter().find_map(|filter| match filter {
+    untested.iter().find_map(|filter| match filter.unmarked() {
         Filter::In(ours, values) if *ours == column => {
             values.only_value().cloned().map(KeyPart::Constant)
         }
@@ -196,6 +204,7 @@ fn key_part(column: Column, waiting: &[usize], untested: &[Filter]) -> Option<Ke
 
 struct Search<'v, 'a> {
     tables: &'a Tables,
+    first_side: usize,
     rows: Joined<'a>,
     visit: &'v mut Visit<'v, 'a>,
 }
@@ -210,8 +219,14 @@ impl<'a> Search<'_, 'a> {
         budget: &mut Budget,
     ) -> Result<(), Halt> {
         self.rows[stage.side] = row;
-        if !stage.filter.holds(&self.rows) {
+        if !stage.filter.holds(&self.rows, budget)? {
             return Ok(());
+        }
+        // Whatever comes next may read all of these rows again, however often they have been paid for.
+        if stage.side != self.first_side {
+            let known = self.rows.iter().zip(stage.known).filter(|(_, it)| *it);
+            let bytes: usize = known.map(|(row, _)| row.bytes.len()).sum();
+            budget.spend_rows(bytes / BYTES_PER_ROW_CHARGE)?;
         }
         let Some((probe, rest)) = rest.split_first() else {
             return (self.visit)(&self.rows, budget);

@@ -12,6 +12,7 @@ use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Field, TableId};
 
 use crate::Budget;
+use crate::limits::INTRICACY_PER_ROW_CHARGE;
 use crate::plan::{Column, ColumnSet, Filter, Halt, Resolver, RowRef, Scope, SortKey, Source};
 use crate::sql::Select;
 use join::{JoinPlan, Joined};
@@ -32,6 +33,7 @@ pub struct Query {
     limit: usize,
     /// The column of the plan, if that is what was asked for.
     explained: Option<[Field; 1]>,
+    footprint: usize,
 }
 
 impl Query {
@@ -46,7 +48,13 @@ impl Query {
             offset: select.offset.unwrap_or(0),
             limit: select.limit.unwrap_or(usize::MAX),
             explained: select.is_explained.then(explain::columns),
+            footprint: scope.footprint(),
         })
+    }
+
+    /// About how much memory it takes.
+    pub fn footprint(&self) -> usize {
+        self.footprint
     }
 
     /// What each row of the result holds.
@@ -78,10 +86,14 @@ impl Query {
 
     /// The same, leaving in the budget what was not used.
     pub fn spend(&self, tables: &Tables, budget: &mut Budget) -> Result<Vec<Bytes>, Error> {
-        let replanned = self.replan(tables, budget)?;
+        if self.explained.is_some() {
+            return self.explain(tables, budget);
+        }
+        let replanned = (!self.filter.subqueries().is_empty())
+            .then(|| self.replan(&self.filter, tables, budget))
+            .transpose()?;
         let plan = replanned.as_ref().unwrap_or(&self.plan);
         match &self.output.projection {
-            _ if self.explained.is_some() => self.explain(plan, tables.schema(), budget),
             _ if self.limit == 0 => Ok(Vec::new()),
             Projection::Columns(columns) if !self.needs_sort(plan) => {
                 self.as_found(columns, plan, tables, budget)
@@ -98,14 +110,18 @@ impl Query {
         }
     }
 
-    fn replan(&self, tables: &Tables, budget: &mut Budget) -> Result<Option<JoinPlan>, Error> {
-        if self.filter.subqueries().is_empty() {
-            return Ok(None);
-        }
-        let filter = Resolver::new(tables, None).filter(&self.filter, budget)?;
+    fn replan(
+        &self,
+        filter: &Filter,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<JoinPlan, Error> {
+        budget.spend_rows(filter.intricacy() / INTRICACY_PER_ROW_CHARGE)?;
+        let filter = Resolver::new(tables, None).filter(filter, budget)?;
+        budget.spend_rows(filter.intricacy() / INTRICACY_PER_ROW_CHARGE)?;
         let source = |&(id, guarded): &_| Source::new(tables.schema(), id, guarded);
         let sources: Vec<_> = self.sources.iter().map(source).collect();
-        JoinPlan::new(&sources, &filter, &self.output.order).map(Some)
+        JoinPlan::new(&sources, &filter, &self.output.order)
     }
 
     fn needs_sort(&self, plan: &JoinPlan) -> bool {

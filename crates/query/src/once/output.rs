@@ -89,7 +89,8 @@ impl Selected {
                 "two columns of the result are called `{name:.64}`; list them, and rename one with AS"
             )));
         }
-        self.fields.push(Field::new(name, field.ty.clone()));
+        scope.spend(name.len() + field.ty.footprint())?;
+        self.fields.push(Field::new(name, field.ty));
         self.totals.push(total);
         Ok(())
     }
@@ -121,7 +122,9 @@ impl Selected {
             let place = known.unwrap_or(groups.totals.len());
             if known.is_none() {
                 groups.totals.push(total);
-                groups.fields.push(total.field(scope)?);
+                let field = total.field(scope)?;
+                scope.spend(field.ty.footprint())?;
+                groups.fields.push(field);
             }
             let (field, place) = (&groups.fields[place], place as u16);
             let key = SortKey::new(Column { side: 0, place }, field, order.is_descending)?;

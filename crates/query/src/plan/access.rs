@@ -9,7 +9,7 @@ use reprise_types::{Error, Index, IndexId, Table, TableId, Type};
 use super::cross::Cross;
 use super::{Cut, Datum, Filter, Region, RowRef, SortKey, Source, ValueSet, without_option};
 use crate::Budget;
-use crate::limits::{BYTES_PER_ROW_CHARGE, MAX_INDEX_RANGES};
+use crate::limits::MAX_INDEX_RANGES;
 
 /// Why a search ends early.
 pub(crate) enum Halt {
@@ -32,8 +32,8 @@ pub(crate) struct Merit {
 /// A way to read each row that could pass a filter, once.
 #[derive(Debug)]
 pub(crate) struct Access {
-    /// How many patterns each row may be matched against.
-    patterns: usize,
+    /// The table's visibility rule, if there are several scans to share the rows among.
+    rule: Filter,
     table: TableId,
     scans: Vec<Scan>,
     /// Set if reading this way round gives the order that was asked for.
@@ -43,7 +43,8 @@ pub(crate) struct Access {
 
 #[derive(Debug)]
 struct Scan {
-    region: Region,
+    /// Holds for the rows of its region.
+    region: Filter,
     index: IndexId,
     /// In order, and apart.
     ranges: Vec<KeyRange>,
@@ -93,9 +94,12 @@ impl Access {
             true => Self::over(source, &[Region::default()], order),
             false => plan,
         };
-        // Looking up a unique key must cost the same whether or not a hidden row is there.
-        let patterns = usize::from(!plan.merit.is_unique) * filter.patterns();
-        Self { patterns, ..plan }
+        if plan.scans.len() == 1 {
+            return plan;
+        }
+        let rules = filter.rules().filter(|rule| rule.reads(side));
+        let rule = Filter::All(rules.cloned().collect());
+        Self { rule, ..plan }
     }
 
     fn over(source: &Source<'_>, regions: &[Region], order: Option<&[SortKey]>) -> Self {
@@ -109,7 +113,7 @@ impl Access {
         let fits: Vec<_> = regions.iter().map(best_fit).collect();
 
         let scan = |(fit, region): (&Fit<'_>, &Region)| Scan {
-            region: region.clone(),
+            region: region.to_filter(),
             index: fit.index,
             ranges: fit.ranges(),
             cross: fit.cross.clone(),
@@ -119,7 +123,7 @@ impl Access {
             ..Merit::default()
         };
         Self {
-            patterns: 0,
+            rule: Filter::ALWAYS,
             table: source.id,
             scans: fits.iter().zip(regions).map(scan).collect(),
             order: fits.first().and_then(|fit| fit.order),
@@ -133,6 +137,10 @@ impl Access {
 
     pub(crate) fn is_ordered(&self) -> bool {
         self.order.is_some()
+    }
+
+    pub(crate) fn reads_nothing(&self) -> bool {
+        self.scans.is_empty()
     }
 
     /// How it reads, in words.
@@ -149,7 +157,7 @@ impl Access {
                 None => ranges,
             }
         };
-        match self.scans.is_empty() {
+        match self.reads_nothing() {
             true => "nothing, since no row can match".to_owned(),
             false => Vec::from_iter(self.scans.iter().map(way)).join(", then "),
         }
@@ -164,22 +172,16 @@ impl Access {
     ) -> Result<(), E> {
         let direction = self.order.unwrap_or(Direction::Forward);
         for (place, scan) in self.scans.iter().enumerate() {
-            // Regions may overlap, and so may their ranges. A row belongs to the first that has it.
-            let is_ours = |row| {
-                self.scans.len() == 1
-                    || self.scans.iter().position(|it| it.region.contains(row)) == Some(place)
-            };
             for step in 0..scan.ranges.len() {
                 let range = match direction {
                     Direction::Forward => &scan.ranges[step],
                     Direction::Backward => &scan.ranges[scan.ranges.len() - 1 - step],
                 };
-                let visit = |row: RowRef<'a>, budget: &mut Budget| {
-                    if !is_ours(row) {
-                        return Ok(());
-                    }
-                    budget.spend_rows(self.patterns * row.bytes.len() / BYTES_PER_ROW_CHARGE)?;
-                    visit(row, budget)
+                let visit = |row: RowRef<'a>, budget: &mut Budget| match self.scans.len() == 1
+                    || self.is_of_scan(place, row, budget)?
+                {
+                    true => visit(row, budget),
+                    false => Ok(()),
                 };
                 let (id, table) = (self.table, tables.schema().table(self.table));
                 if let Some(cross) = &scan.cross {
@@ -196,6 +198,25 @@ impl Access {
             }
         }
         Ok(())
+    }
+
+    /// Regions may overlap, and so may their ranges. A row belongs to the first that has it. They are
+    /// made of the viewer's conditions, so a hidden row is compared with none.
+    fn is_of_scan(
+        &self,
+        place: usize,
+        row: RowRef<'_>,
+        budget: &mut Budget,
+    ) -> Result<bool, Error> {
+        if !self.rule.admits(row, budget)? {
+            return Ok(false);
+        }
+        for earlier in &self.scans[..place] {
+            if earlier.region.admits(row, budget)? {
+                return Ok(false);
+            }
+        }
+        self.scans[place].region.admits(row, budget)
     }
 }
 

@@ -39,6 +39,15 @@ impl<'a> RowRef<'a> {
     pub(crate) fn datum(self, place: u16) -> Datum<'a> {
         Datum::read(&self.fields[usize::from(place)].ty, self.packed(place))
     }
+
+    /// A column's value, and how many bytes of the row were passed to get it.
+    #[inline]
+    pub(super) fn seek(self, place: u16) -> (Datum<'a>, usize) {
+        let packed = self.packed(place);
+        let passed_bytes = packed.as_ptr_range().end.addr() - self.bytes.as_ptr().addr();
+        let datum = Datum::read(&self.fields[usize::from(place)].ty, packed);
+        (datum, passed_bytes)
+    }
 }
 
 impl<'a> Datum<'a> {

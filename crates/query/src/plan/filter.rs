@@ -3,18 +3,22 @@
 //! There is no `NOT`: binding pushes it down into the comparisons. So SQL's third truth value can
 //! be treated as false, and queries that differ only in spelling are equal.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use reprise_types::{Table, Type};
 
-use super::{Column, ColumnSet, Cut, Datum, Pattern, RowRef, Subquery, ValueSet};
+use super::{Column, ColumnSet, Cut, Datum, Pattern, Subquery, ValueSet};
 use crate::limits::COMPARISONS_PER_PATTERN;
 use crate::sql::Comparison;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Filter {
+    /// One of the things that a visibility rule asks. It is only ever a conjunct of a whole filter, and
+    /// sorts before the viewer's own conditions, so none of those is tried on a hidden row.
+    Rule(Box<Filter>),
     In(Column, ValueSet),
     Compare(Column, Comparison, Column),
     /// With the flag off, `NOT LIKE`.
@@ -47,9 +51,29 @@ impl Filter {
         }
     }
 
-    pub(crate) fn all(parts: Vec<Self>) -> Self {
-        let parts = parts.into_iter().flat_map(Self::into_conjuncts);
-        Self::combine(parts, ValueSet::intersection, Self::All, Self::NEVER)
+    /// Marks a filter as a visibility rule.
+    pub(crate) fn into_rule(self) -> Self {
+        Self::all(vec![Self::Rule(Box::new(self))])
+    }
+
+    pub(crate) fn all(mut parts: Vec<Self>) -> Self {
+        let merge = |parts: Vec<Self>| {
+            let parts = parts.into_iter().flat_map(Self::into_conjuncts);
+            Self::combine(parts, ValueSet::intersection, Self::All, Self::NEVER)
+        };
+        if parts.iter().all(|part| part.rules().next().is_none()) {
+            return merge(parts);
+        }
+        parts = parts.into_iter().flat_map(Self::into_conjuncts).collect();
+        let rules = parts.extract_if(.., |part| matches!(part, Self::Rule(_)));
+        let rules = merge(rules.map(|rule| rule.unmarked().clone()).collect());
+        if rules == Self::NEVER {
+            return Self::NEVER;
+        }
+        let (rules, mut parts) = (rules.into_conjuncts(), merge(parts).into_conjuncts());
+        parts.retain(|part| !rules.contains(part));
+        parts.extend(rules.into_iter().map(|rule| Self::Rule(Box::new(rule))));
+        merge(parts)
     }
 
     pub(crate) fn any(parts: Vec<Self>) -> Self {
@@ -97,6 +121,44 @@ impl Filter {
         }
     }
 
+    fn conjuncts(&self) -> &[Self] {
+        match self {
+            Self::All(parts) => parts,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    /// Those of its conjuncts that come from visibility rules.
+    pub(crate) fn rules(&self) -> impl Iterator<Item = &Self> {
+        (self.conjuncts().iter()).take_while(|part| matches!(part, Self::Rule(_)))
+    }
+
+    /// What a conjunct asks, whoever asks it.
+    pub(crate) fn unmarked(&self) -> &Self {
+        match self {
+            Self::Rule(rule) => rule,
+            _ => self,
+        }
+    }
+
+    /// The same test, with its rules merged into the rest.
+    pub(crate) fn merged(&self) -> Cow<'_, Self> {
+        let parts = self.conjuncts().iter().map(|part| part.unmarked().clone());
+        match self.rules().next() {
+            Some(_) => Cow::Owned(Self::all(parts.collect())),
+            None => Cow::Borrowed(self),
+        }
+    }
+
+    /// Puts another filter in place of each of its rules.
+    pub(crate) fn replace_rules(&self, replace: impl Fn(&Self) -> Self) -> Self {
+        let part = |part: &Self| match part {
+            Self::Rule(rule) => replace(rule).into_rule(),
+            _ => part.clone(),
+        };
+        Self::all(self.conjuncts().iter().map(part).collect())
+    }
+
     /// Puts another filter in place of each test.
     pub(crate) fn replace<E>(
         &self,
@@ -108,6 +170,7 @@ impl Filter {
         match self {
             Self::All(parts) => each(parts).map(Self::all),
             Self::Any(parts) => each(parts).map(Self::any),
+            Self::Rule(rule) => rule.replace(replace).map(Self::into_rule),
             test => replace(test),
         }
     }
@@ -133,7 +196,7 @@ impl Filter {
                     }
                     Self::Subquery(Arc::new(subquery))
                 }
-                Self::All(_) | Self::Any(_) => unreachable!("it is not a test"),
+                Self::Rule(_) | Self::All(_) | Self::Any(_) => unreachable!("it is not a test"),
             })
         })
     }
@@ -158,6 +221,7 @@ impl Filter {
     pub(crate) fn subqueries(&self) -> Vec<&Subquery> {
         match self {
             Self::Subquery(subquery) => vec![subquery],
+            Self::Rule(rule) => rule.subqueries(),
             Self::All(parts) | Self::Any(parts) => {
                 parts.iter().flat_map(Self::subqueries).collect()
             }
@@ -198,6 +262,7 @@ impl Filter {
                 Self::any(vec![opposite, null(column)])
             }
             Self::Subquery(_) => unreachable!("subqueries are resolved first"),
+            Self::Rule(rule) => rule.failing(table),
             Self::All(parts) => Self::any(each(parts)),
             Self::Any(parts) => Self::all(each(parts)),
         }
@@ -216,33 +281,6 @@ impl Filter {
         Some((link.as_link()?, [first, second].map(Self::all)))
     }
 
-    /// Tests a row of each table.
-    pub(crate) fn holds(&self, rows: &[RowRef<'_>]) -> bool {
-        self.evaluate(&|column| rows[column.side].datum(column.place))
-    }
-
-    /// Tests a row, when all of the filter's columns are in one table.
-    #[inline]
-    pub(crate) fn accepts(&self, row: RowRef<'_>) -> bool {
-        self.evaluate(&|column| row.datum(column.place))
-    }
-
-    fn evaluate<'a>(&self, read: &impl Fn(Column) -> Datum<'a>) -> bool {
-        match self {
-            Self::In(column, values) => values.contains(&read(*column)),
-            Self::Compare(left, comparison, right) => match (read(*left), read(*right)) {
-                (Datum::Null, _) | (_, Datum::Null) => false,
-                (left, right) => comparison.accepts(left.cmp(&right)),
-            },
-            Self::Like(column, pattern, wanted) => {
-                matches!(read(*column), Datum::Bytes(text) if pattern.matches(&text) == *wanted)
-            }
-            Self::Subquery(_) => unreachable!("subqueries are resolved first"),
-            Self::All(parts) => parts.iter().all(|part| part.evaluate(read)),
-            Self::Any(parts) => parts.iter().any(|part| part.evaluate(read)),
-        }
-    }
-
     /// The columns of one table that it reads.
     pub(crate) fn columns(&self, side: usize) -> ColumnSet {
         let bit = |column: &Column| u64::from(column.side == side) << column.place;
@@ -250,6 +288,7 @@ impl Filter {
             Self::In(column, _) | Self::Like(column, ..) => bit(column),
             Self::Subquery(subquery) => subquery.subject.column().as_ref().map_or(0, bit),
             Self::Compare(left, _, right) => bit(left) | bit(right),
+            Self::Rule(rule) => rule.columns(side).0,
             Self::All(parts) | Self::Any(parts) => {
                 (parts.iter()).fold(0, |bits, part| bits | part.columns(side).0)
             }
@@ -264,6 +303,7 @@ impl Filter {
         match self {
             Self::In(..) | Self::Compare(..) | Self::Subquery(_) => 1,
             Self::Like(..) => COMPARISONS_PER_PATTERN,
+            Self::Rule(rule) => rule.comparisons(),
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::comparisons).sum(),
         }
     }
@@ -283,6 +323,7 @@ impl Filter {
     pub(crate) fn patterns(&self) -> usize {
         match self {
             Self::Like(..) => 1,
+            Self::Rule(rule) => rule.patterns(),
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::patterns).sum(),
             _ => 0,
         }
@@ -293,9 +334,19 @@ impl Filter {
         match self {
             Self::In(_, values) => values.spans().len(),
             Self::Subquery(subquery) => 1 + subquery.rows.filter.size(),
+            Self::Rule(rule) => rule.size(),
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::size).sum(),
             Self::Compare(..) | Self::Like(..) => self.comparisons(),
         }
+    }
+
+    /// Its comparisons times its size, and the same for each of its subqueries.
+    pub(crate) fn intricacy(&self) -> usize {
+        let inner = self
+            .subqueries()
+            .into_iter()
+            .map(|it| it.rows.filter.intricacy());
+        self.comparisons() * self.size() + inner.sum::<usize>()
     }
 
     /// Two columns, each with its least and its greatest number, if that is all that it asks.

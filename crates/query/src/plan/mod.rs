@@ -11,6 +11,7 @@ mod access;
 mod columns;
 mod cross;
 mod datum;
+mod evaluation;
 mod filter;
 mod literal;
 mod order;

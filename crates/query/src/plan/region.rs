@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Filter, RowRef, ValueSet};
+use super::{Column, Filter, ValueSet};
 use crate::limits::{MAX_REGION_SPANS, MAX_REGIONS};
 
 /// The rows whose columns are each in their set. With no columns, it is every row.
@@ -16,6 +16,7 @@ impl Region {
     /// Regions that between them hold every row of one table that could pass the filter.
     pub(crate) fn covering(filter: &Filter, side: usize) -> Vec<Self> {
         match filter {
+            Filter::Rule(rule) => Self::covering(rule, side),
             Filter::In(column, values) if column.side == side => {
                 vec![Self([(column.place, values.clone())].into())]
             }
@@ -90,9 +91,12 @@ impl Region {
         self.0.iter().map(|(&place, values)| (place, values))
     }
 
-    pub(crate) fn contains(&self, row: RowRef<'_>) -> bool {
-        self.columns()
-            .all(|(place, values)| values.contains(&row.datum(place)))
+    /// The filter that just its rows pass.
+    pub(crate) fn to_filter(&self) -> Filter {
+        let test = |(place, values): (u16, &ValueSet)| {
+            Filter::In(Column { side: 0, place }, values.clone())
+        };
+        Filter::All(self.columns().map(test).collect())
     }
 }
 

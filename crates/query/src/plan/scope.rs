@@ -1,14 +1,17 @@
 //! The tables that a query names, and the binding of its names and conditions to them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use reprise_types::{Error, Field, Identity, Schema, Table, TableId, TableKind, Type, probe};
+use reprise_types::{
+    Error, ErrorCode, Field, Identity, Schema, Table, TableId, TableKind, Type, probe,
+};
 
 use super::literal::locate;
 use super::subquery::{Test, check_comparable};
 use super::{Column, ColumnSet, Cut, Datum, Filter, Pattern, Subquery, ValueSet, without_option};
+use crate::limits::{MAX_PLAN_BYTES, PLAN_BYTES_PER_PART};
 use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Select};
 use crate::{Catalog, bad_query};
 
@@ -36,6 +39,8 @@ pub(crate) struct Scope<'a> {
     is_subquery: bool,
     /// The type of the column that each parameter has met, by its place.
     pub(crate) parameters: Rc<RefCell<BTreeMap<usize, Type>>>,
+    /// The memory of all that has been bound for the query, in this scope or another.
+    footprint: Rc<Cell<usize>>,
 }
 
 impl<'a> Source<'a> {
@@ -60,7 +65,25 @@ impl<'a> Scope<'a> {
             ruled: None,
             is_subquery: false,
             parameters: Rc::default(),
+            footprint: Rc::default(),
         }
+    }
+
+    pub(crate) fn footprint(&self) -> usize {
+        self.footprint.get()
+    }
+
+    /// Counts memory that the plan is about to take. The text's own limits say little of that, since a
+    /// few words can bring in a long rule or a wide type.
+    pub(crate) fn spend(&self, bytes: usize) -> Result<(), Error> {
+        self.footprint.update(|so_far| so_far + bytes);
+        if self.footprint() > MAX_PLAN_BYTES {
+            return Err(ErrorCode::QueryTooCostly.because(format!(
+                "with its tables' rules and its columns' types, the query would take over \
+                 {MAX_PLAN_BYTES} bytes to plan"
+            )));
+        }
+        Ok(())
     }
 
     /// Finds a query's tables, and makes one filter of its conditions and their rules.
@@ -72,7 +95,7 @@ impl<'a> Scope<'a> {
 
             let is_exempt = self.reader.is_owner() || probe::planted("ignore-visibility-rule");
             if let Some(rule) = self.catalog.rule(id).filter(|_| !is_exempt) {
-                filters.push(self.bind_rule(rule)?);
+                filters.push(self.bind_rule(rule)?.into_rule());
             }
         }
         for condition in &select.conditions {
@@ -86,6 +109,7 @@ impl<'a> Scope<'a> {
             reader: self.reader,
             is_subquery: true,
             parameters: self.parameters.clone(),
+            footprint: self.footprint.clone(),
             ..Self::new(self.catalog, self.viewer)
         };
         let (inner, filter) = inner.bind_select(select)?;
@@ -125,6 +149,7 @@ impl<'a> Scope<'a> {
             sources,
             reader: Identity::OWNER,
             ruled: Some(side),
+            footprint: self.footprint.clone(),
             ..Self::new(self.catalog, self.viewer)
         }
         .bind(rule)?;
@@ -191,6 +216,7 @@ impl<'a> Scope<'a> {
 
     /// The filter that holds where `condition` is `wanted`, rather than the opposite or unknown.
     fn bind_as(&self, condition: &Condition, wanted: bool) -> Result<Filter, Error> {
+        self.spend(PLAN_BYTES_PER_PART)?;
         match condition {
             Condition::Not(inner) => self.bind_as(inner, !wanted),
             Condition::And(parts) | Condition::Or(parts) => {
@@ -255,7 +281,10 @@ impl<'a> Scope<'a> {
 
     fn locate(&self, literal: &Literal, column: Column) -> Result<[Cut; 2], Error> {
         let field = self.field(column);
+        // A constant is at both ends of its span.
+        self.spend(PLAN_BYTES_PER_PART + 2 * literal.text_bytes())?;
         if let Literal::Parameter(place, None) = literal {
+            self.spend(field.ty.footprint())?;
             (self.parameters.borrow_mut()).insert(*place, field.ty.clone());
         }
         locate(literal, field, self.viewer)

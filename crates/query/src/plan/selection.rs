@@ -90,8 +90,8 @@ impl Selection {
         budget: &mut Budget,
     ) -> Result<Vec<RowRef<'a>>, Error> {
         let mut rows = Vec::new();
-        Halt::settle(access.read(tables, budget, |row, _| {
-            if self.filter.accepts(row) {
+        Halt::settle(access.read(tables, budget, |row, budget| {
+            if self.filter.admits(row, budget)? {
                 rows.push(row);
             }
             match rows.len() == count {

@@ -72,6 +72,7 @@ impl Cursor<'_> {
     }
 
     fn test(&mut self) -> Result<Condition, Error> {
+        let before = [self.subqueries, self.comparisons, self.listed_values];
         let subject = self.operand()?;
         if let Some(comparison) = self.take_comparison() {
             return Ok(Condition::Compare(subject, comparison, self.operand()?));
@@ -93,6 +94,7 @@ impl Cursor<'_> {
             let pattern = self.take_literal()?;
             Condition::Like(subject, pattern.ok_or_else(|| self.expected("a pattern"))?)
         } else if self.take_keyword(Keyword::BETWEEN) {
+            self.count_again(before)?;
             self.between(subject)?
         } else if is_negated {
             return Err(self.expected("IN, BETWEEN or LIKE"));
@@ -106,6 +108,17 @@ impl Cursor<'_> {
         Ok(negate_if(is_negated, test))
     }
 
+    /// The subject of `BETWEEN` is bound twice. A rule may have been published before that was counted,
+    /// and is held only to the size of a plan.
+    fn count_again(&mut self, [subqueries, comparisons, values]: [usize; 3]) -> Result<(), Error> {
+        if self.is_rule {
+            return Ok(());
+        }
+        self.count_subqueries(self.subqueries - subqueries)?;
+        self.count_comparisons(self.comparisons - comparisons)?;
+        self.count_values(self.listed_values - values)
+    }
+
     fn between(&mut self, subject: Operand) -> Result<Condition, Error> {
         let low = Condition::Compare(subject.clone(), Comparison::AtLeast, self.operand()?);
         self.require_keyword(Keyword::AND)?;
@@ -117,14 +130,17 @@ impl Cursor<'_> {
         self.require(&Token::LParen)?;
         let values = self.list(|it| it.take_literal()?.ok_or_else(|| it.expected("a value")))?;
         self.require(&Token::RParen)?;
+        self.count_values(values.len()).map(|()| values)
+    }
 
-        self.listed_values += values.len();
+    fn count_values(&mut self, values: usize) -> Result<(), Error> {
+        self.listed_values += values;
         if self.listed_values > MAX_LISTED_VALUES {
             return Err(bad_query(format!(
                 "a query's IN lists hold at most {MAX_LISTED_VALUES} values; split it up"
             )));
         }
-        Ok(values)
+        Ok(())
     }
 
     fn take_comparison(&mut self) -> Option<Comparison> {

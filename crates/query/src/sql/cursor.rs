@@ -39,6 +39,7 @@ pub(super) struct Cursor<'a> {
     pub(super) subqueries: usize,
     /// How many brackets, `NOT`s and subqueries it is inside.
     pub(super) depth: usize,
+    pub(super) is_rule: bool,
     arguments: Arguments<'a>,
     /// How long the query would be so far with its arguments written out.
     length: usize,
@@ -62,6 +63,7 @@ impl<'a> Cursor<'a> {
             parameters: 0,
             subqueries: 0,
             depth: 0,
+            is_rule: false,
             arguments,
             length: sql.len(),
         };

@@ -24,7 +24,10 @@ pub(crate) fn parse_select(sql: &str, arguments: Arguments<'_>) -> Result<Select
 }
 
 pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
-    Cursor::parse_all(sql, Some(&[]), Cursor::condition)
+    Cursor::parse_all(sql, Some(&[]), |cursor| {
+        cursor.is_rule = true;
+        cursor.condition()
+    })
 }
 
 #[derive(Debug, Default)]
@@ -195,6 +198,15 @@ impl Select {
         let mut terms = selected.chain(self.order.iter().map(|order| &order.term));
         !self.groups.is_empty()
             || terms.any(|term| !matches!(term, Term::Column(_) | Term::Shifted(..)))
+    }
+}
+
+impl Literal {
+    pub(crate) fn text_bytes(&self) -> usize {
+        match self {
+            Self::Text(text) | Self::Hex(text) | Self::Parameter(_, Some(text)) => text.len(),
+            _ => 0,
+        }
     }
 }
 

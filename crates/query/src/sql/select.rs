@@ -28,13 +28,18 @@ impl Cursor<'_> {
             && matches!(self.peek_second(), Token::Word(word) if word.keyword == Keyword::SELECT)
     }
 
-    pub(super) fn subquery(&mut self) -> Result<Arc<Select>, Error> {
-        self.subqueries += 1;
+    pub(super) fn count_subqueries(&mut self, subqueries: usize) -> Result<(), Error> {
+        self.subqueries += subqueries;
         if self.subqueries > MAX_SUBQUERIES {
             return Err(bad_query(format!(
-                "a query has at most {MAX_SUBQUERIES} subqueries"
+                "a query has at most {MAX_SUBQUERIES} subqueries; one before BETWEEN counts twice"
             )));
         }
+        Ok(())
+    }
+
+    pub(super) fn subquery(&mut self) -> Result<Arc<Select>, Error> {
+        self.count_subqueries(1)?;
         self.require(&Token::LParen)?;
         let select = self.select()?;
         self.require(&Token::RParen)?;

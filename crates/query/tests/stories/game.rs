@@ -83,7 +83,7 @@ pub(crate) fn schema() -> Schema {
     }
 }
 
-fn table(
+pub(crate) fn table(
     name: &str,
     visibility: Visibility,
     columns: &[(&str, Type)],
@@ -113,7 +113,11 @@ fn table(
 
 impl Game {
     pub(crate) fn new() -> Self {
-        let schema = Arc::new(schema());
+        Self::with_schema(schema())
+    }
+
+    pub(crate) fn with_schema(schema: Schema) -> Self {
+        let schema = Arc::new(schema);
         Self {
             catalog: Catalog::new(schema.clone()).unwrap(),
             store: Store::new(schema),

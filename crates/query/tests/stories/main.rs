@@ -3,6 +3,7 @@
 mod derived;
 mod feeds;
 mod game;
+mod prying;
 mod refusals;
 mod resuming;
 mod selecting;
