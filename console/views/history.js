@@ -78,12 +78,13 @@ function deed({ position, time, reducer, caller, value, error, work_us, ...rest 
     !reducer.startsWith("(") && `(${format.fields(rest.arguments)})`,
     outcome,
   ];
-  const hidden = rest.changes.length - CHANGES_SHOWN;
+  const hidden = Math.max(0, rest.changes.length - CHANGES_SHOWN) + (rest.omitted?.changes ?? 0);
   const effects = [
     rest.changes.slice(0, CHANGES_SHOWN).map((it) => change(it, link)),
     hidden > 0 && effect("faint", "…", "", `and ${format.whole(hidden)} more`),
     rest.events.map((it) => effect("cool", "!", it.table, format.fields(it.row))),
     rest.logs.map((it) => effect("faint", "#", it.level, it.message)),
+    rest.omitted && effect("faint", "…", "", "too large to show whole; use `reprise history`"),
   ];
   const who = link({ caller }, CALLERS[caller] ?? format.value(caller));
   return make(

@@ -7,6 +7,8 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, NodeId, Position};
 use reprise_world::directory::{Grant, Newcomer};
 
+use crate::Need;
+
 /// An HTTP request.
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -27,7 +29,8 @@ pub enum RequestKind {
     /// `{"position", "value"}`, or `ReducerFailed` with the reducer's message.
     Call {
         reducer: String,
-        arguments: serde_json::Value,
+        /// The text of a JSON object, as it arrived.
+        arguments: Bytes,
         key: Option<String>,
     },
     /// Is answered with rows. The arguments are for `$1`, `$2` and so on.
@@ -56,7 +59,8 @@ pub enum RequestKind {
     /// Writes rows into a table. `{"position", "value": null}`.
     Import {
         table: String,
-        rows: Vec<serde_json::Value>,
+        /// The text of JSON objects, as it arrived.
+        rows: Bytes,
         is_whole: bool,
         key: Option<String>,
     },
@@ -70,6 +74,9 @@ pub enum RequestKind {
     Guest,
     /// `{"node"}` if this node serves the directory. Needs no token.
     Health,
+    /// `{}` if the token allows this, by a directory that is up to date. It is for what the shell does
+    /// by itself.
+    Permit(Need),
     /// About nodes, worlds and copies.
     Fleet(FleetRequest),
     /// About administrators' tokens. It ignores the request's world.

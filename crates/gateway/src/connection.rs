@@ -363,6 +363,7 @@ impl Gateway {
             ..
         } = self.connections.remove(slot);
         self.slots.remove(&id);
+        self.leases.end(ticket);
 
         if let Stage::Greeting(greeting) = &mut stage
             && let Some((world, abandon)) = greeting.abandon()

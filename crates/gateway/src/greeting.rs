@@ -181,6 +181,9 @@ impl Gateway {
             attachment,
             ..
         } = greeting.attach.take().expect("it said hello");
+        if greeting.bearer.as_ref().is_some_and(Bearer::is_revocable) {
+            self.leases.grant(connection.ticket, greeting.opened_at);
+        }
         self.venues.get(world).traffic.arrived.add(1);
         let catalog = self.venues.get(world).catalog.as_ref();
 

@@ -12,8 +12,10 @@ mod fan_out;
 mod flow_control;
 mod greeting;
 mod heartbeat;
+mod leases;
 mod limits;
 mod outbox;
+mod planning;
 mod retry;
 mod schedule;
 mod shedding;
@@ -38,8 +40,10 @@ use slab::Slab;
 
 use self::connection::Connection;
 use self::departures::Departures;
-use self::errand::Errand;
+use self::errand::{Errand, Room};
 use self::heartbeat::Heartbeats;
+use self::leases::Leases;
+use self::planning::Planning;
 use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
@@ -62,9 +66,12 @@ pub struct Gateway {
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
+    errand_room: Room,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
+    leases: Leases,
+    planning: Planning,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     departures: Departures,
@@ -82,6 +89,7 @@ impl Actor for Gateway {
 
     fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
         (self.now, self.wall) = (now.steady, now.wall);
+        self.review_leases();
         match event {
             GatewayEvent::Opened {
                 connection,
@@ -115,6 +123,7 @@ impl Actor for Gateway {
 
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.now = now.steady;
+        self.review_leases();
         if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
             self.sweep();
         }
@@ -122,6 +131,7 @@ impl Actor for Gateway {
         self.see_players_off();
         self.check_heartbeats();
         self.resume_reading();
+        self.resume_planning();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -143,6 +153,8 @@ impl Actor for Gateway {
             .flatten()
             .chain(self.departures.deadline())
             .chain(self.heartbeats.deadline())
+            .chain(self.leases.deadline())
+            .chain(self.planning.has_waiting().then_some(self.now))
             .min()
     }
 }
@@ -164,8 +176,11 @@ impl Gateway {
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
+            errand_room: Room::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
+            leases: Leases::default(),
+            planning: Planning::default(),
             sweep_at: None,
             departures: Departures::default(),
         }
@@ -192,6 +207,7 @@ impl Gateway {
             ToGateway::Done(ticket, Done::Watching(result)) => {
                 self.on_watching(world, ticket, result);
             }
+            ToGateway::Done(ticket, Done::Synced) if self.leases.on_synced(ticket) => {}
             ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
                 Some(slot) => self.on_located(slot),
                 None => self.on_errand_done(ticket, done),

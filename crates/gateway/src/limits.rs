@@ -20,8 +20,28 @@ pub(crate) const FEW_CALLS: usize = 16;
 pub(crate) const SHED_ONE_IN: usize = 4;
 /// A gateway's unanswered HTTP requests and queries.
 pub(crate) const MAX_ERRANDS: usize = 1 << 13;
+/// The memory of their plans, types and packed rows, beside the last one that was let in...
+pub(crate) const MAX_LARGE_ERRAND_BYTES: usize = 64 << 20;
+/// ...for those that take more than this.
+pub(crate) const SMALL_ERRAND_BYTES: usize = 16 << 10;
+/// The memory of the plans of one connection's live queries.
+pub(crate) const MAX_VIEW_PLAN_BYTES: usize = 24 << 20;
+/// The work of finding the indexes for one connection's live queries. See `LiveQuery::intricacy`.
+pub(crate) const MAX_VIEW_INTRICACY: usize = 2 << 20;
+/// The planning that a gateway does before it looks for calls and replies again, in bytes of text...
+pub(crate) const PLANNING_WORK_PER_TURN: usize = 32 << 10;
+/// ...where each query counts as this many...
+pub(crate) const PLANNING_WORK_PER_QUERY: usize = 32;
+/// ...in place of its first this many...
+pub(crate) const SHORT_QUERY_BYTES: usize = 128;
+/// ...and this many bytes of its plan count as one more.
+pub(crate) const PLAN_BYTES_PER_WORK: usize = 64;
 /// One connection's unanswered changes of view.
 pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
+/// How long an issued token's connection may go unchecked against the directory...
+pub(crate) const LEASE: Duration = Duration::from_secs(9);
+/// ...and how often a check is begun.
+pub(crate) const LEASE_RENEWAL: Duration = Duration::from_secs(1);
 /// How long a publish may take, compiling included.
 pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway with fewer connections than this needs only part of its copy's notice to close them.

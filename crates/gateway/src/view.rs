@@ -12,19 +12,40 @@ use reprise_types::protocol::{ResultShape, ServerMessage, Subscribe, Swap};
 use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId, WorldId, wire};
 
 use super::Gateway;
+use super::planning::{Planning, work_for};
 use super::venue::Watcher;
-use crate::limits::MAX_WAITING_VIEW_CHANGES;
+use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
 #[derive(Default)]
 pub(super) struct View {
-    queries: BTreeMap<QueryId, (FeedId, Source)>,
+    queries: BTreeMap<QueryId, (FeedId, Planned)>,
     /// The first is with the view actor. The others wait, since each depends on the one before.
     changes: VecDeque<Subscribe>,
-    /// What each query that the first adds reads.
-    adding: Vec<Source>,
+    /// How far the first has been planned, until it is with the view actor.
+    draft: Option<Draft>,
+    /// The queries that the first adds.
+    adding: Vec<Planned>,
     /// How often an upgrade has dropped the view and the client has yet to say that it knows. Its
     /// changes until then were meant for a view that has gone.
     unnoted: u32,
+}
+
+/// What is kept of a query.
+struct Planned {
+    source: Source,
+    size: Size,
+}
+
+struct Draft {
+    queries: Vec<LiveQuery>,
+    /// Of those, and of the view's queries that will stay.
+    size: Size,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    footprint: usize,
+    intricacy: usize,
 }
 
 /// What describes a query's rows.
@@ -34,12 +55,39 @@ enum Source {
     Result(Arc<Table>),
 }
 
-impl Source {
+impl Planned {
     fn of(query: &LiveQuery) -> Self {
         let result = query.result().cloned();
-        result.map_or(Self::Table(query.table()), Self::Result)
+        Self {
+            source: result.map_or(Source::Table(query.table()), Source::Result),
+            size: Size::of(query),
+        }
+    }
+}
+
+impl Size {
+    fn of(query: &LiveQuery) -> Self {
+        Self {
+            footprint: query.footprint(),
+            intricacy: query.intricacy(),
+        }
     }
 
+    /// It fails if that is too much for a view.
+    fn add(&mut self, other: Self) -> Result<(), Error> {
+        self.footprint += other.footprint;
+        self.intricacy += other.intricacy;
+        if self.footprint > MAX_VIEW_PLAN_BYTES || self.intricacy > MAX_VIEW_INTRICACY {
+            return Err(ErrorCode::QueryTooCostly.because(
+                "the view's queries take too much to plan; list fewer values, make fewer comparisons \
+                 or name fewer columns",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Source {
     /// The table that the client is told of. A result of its own is described in the delta.
     fn announce(&self, query: QueryId, delta: &mut Vec<u8>) -> TableId {
         let result = match self {
@@ -59,7 +107,7 @@ impl Source {
 
 impl View {
     pub(super) fn table_of<'a>(&'a self, query: QueryId, schema: &'a Schema) -> &'a Table {
-        match &self.queries[&query].1 {
+        match &self.queries[&query].1.source {
             Source::Table(table) => schema.table(*table),
             Source::Result(result) => result,
         }
@@ -78,34 +126,50 @@ impl View {
 
     /// Follows its tables to their new ids, unless one of its feeds has ended.
     pub(super) fn carry_over(&mut self, switch: &Switch) -> bool {
-        self.queries.values_mut().all(|(feed, source)| {
-            if let Source::Table(table) = source {
+        self.queries.values_mut().all(|(feed, planned)| {
+            if let Source::Table(table) = &mut planned.source {
                 *table = switch.passage.table(*table).unwrap_or(*table);
             }
             switch.ended.binary_search(feed).is_err()
         })
     }
 
-    fn plan(
-        &self,
-        change: &Subscribe,
-        catalog: &Catalog,
-        viewer: Identity,
-    ) -> Result<Vec<LiveQuery>, Error> {
+    fn begin_draft(&self, change: &Subscribe) -> Result<Draft, Error> {
         let mut ids: BTreeSet<_> = self.queries.keys().collect();
         change.remove.iter().for_each(|id| _ = ids.remove(id));
         if ids.len() + change.add.len() > MAX_LIVE_QUERIES {
             let message = format!("a view has at most {MAX_LIVE_QUERIES} queries");
             return Err(ErrorCode::TooLarge.because(message));
         }
+        let mut size = Size::default();
+        (ids.iter()).try_for_each(|id| size.add(self.queries[id].1.size))?;
         if let Some((id, _)) = change.add.iter().find(|(id, _)| !ids.insert(id)) {
             return Err(ErrorCode::Malformed.because(format!("query id {id} is in use")));
         }
-        change
-            .add
-            .iter()
-            .map(|(_, sql)| catalog.live(sql, viewer))
-            .collect()
+        let queries = Vec::with_capacity(change.add.len());
+        Ok(Draft { queries, size })
+    }
+}
+
+impl Draft {
+    /// Plans more of the change. Returns whether it is all planned, or must wait for another turn.
+    fn extend(
+        &mut self,
+        change: &Subscribe,
+        (catalog, viewer): (&Catalog, Identity),
+        planning: &mut Planning,
+    ) -> Result<bool, Error> {
+        for (_, sql) in &change.add[self.queries.len()..] {
+            if !planning.begin(work_for(sql.len())) {
+                return Ok(false);
+            }
+            let query = catalog.live(sql, viewer);
+            planning.end(query.as_ref().ok().map(LiveQuery::footprint));
+            let query = query?;
+            self.size.add(Size::of(&query))?;
+            self.queries.push(query);
+        }
+        Ok(true)
     }
 }
 
@@ -134,26 +198,43 @@ impl Gateway {
         let Some(change) = player.view.changes.front() else {
             return;
         };
-        let (world, viewer, resume_from) = (player.world, player.identity, change.resume_from);
-        let venue = self.venues.get(world);
-        let catalog = venue
-            .catalog
-            .as_ref()
-            .expect("a world with players has a module");
+        let world = player.world;
+        match player.view.begin_draft(change) {
+            Ok(draft) => {
+                player.view.draft = Some(draft);
+                self.plan_view_change(slot);
+            }
+            Err(error) => self.on_watching(world, ticket, Err(error)),
+        }
+    }
 
-        match player.view.plan(change, catalog, viewer) {
-            Ok(queries) => {
-                player.view.adding = queries.iter().map(Source::of).collect();
-                let (edition, queries) = (venue.edition, queries.into());
+    pub(super) fn plan_view_change(&mut self, slot: usize) {
+        let ticket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        let (world, viewer, view) = (player.world, player.identity, &mut player.view);
+        let (Some(mut draft), Some(change)) = (view.draft.take(), view.changes.front()) else {
+            return;
+        };
+        let venue = self.venues.get(world);
+        let catalog = (venue.catalog.as_deref()).expect("a world with players has a module");
+
+        match draft.extend(change, (catalog, viewer), &mut self.planning) {
+            Ok(true) => {
+                view.adding = draft.queries.iter().map(Planned::of).collect();
                 let watch = Watch {
                     ticket,
-                    edition,
+                    edition: venue.edition,
                     viewer,
-                    queries,
-                    resume_from,
-                    purpose: player.view.purpose(),
+                    queries: draft.queries.into(),
+                    resume_from: change.resume_from,
+                    purpose: view.purpose(),
                 };
                 self.tell_view_actor(world, ToViews::Watch(watch));
+            }
+            Ok(false) => {
+                let left = change.add[draft.queries.len()..].iter();
+                (self.planning).wait(ticket, left.map(|(_, sql)| work_for(sql.len())).sum());
+                view.draft = Some(draft);
             }
             Err(error) => self.on_watching(world, ticket, Err(error)),
         }
@@ -227,13 +308,13 @@ impl Gateway {
             }
         }
 
-        let sources = std::mem::take(&mut view.adding);
+        let added = std::mem::take(&mut view.adding);
         let (mut tables, mut rows) = (Vec::new(), Vec::new());
-        for (((query, _), (feed, operations)), source) in
-            change.add.into_iter().zip(feeds).zip(sources)
+        for (((query, _), (feed, operations)), planned) in
+            change.add.into_iter().zip(feeds).zip(added)
         {
-            tables.push(source.announce(query, &mut rows));
-            view.queries.insert(query, (feed, source));
+            tables.push(planned.source.announce(query, &mut rows));
+            view.queries.insert(query, (feed, planned));
             watchers.add(feed, Watcher { slot, query });
             if !operations.is_empty() {
                 delta::write_section(&mut rows, query, &operations);

@@ -27,10 +27,10 @@ use reprise_types::BootId;
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, Effect,
-    ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
-    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
-    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
-    WaitingWrites, metrics,
+    ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Need, Now,
+    OtherSecrets, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request,
+    RequestKind, Role, Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until,
+    ViewActorId, ViewEvent, WaitingWrites, metrics,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;

@@ -13,6 +13,8 @@ use reprise_types::{
 use reprise_world::{Event, NoticeBody, Output, World};
 use serde_json::{Map, Value as Json, json};
 
+use crate::abridging::Omitted;
+
 /// A run of a reducer, or something that the owner did without one.
 #[derive(Clone, Debug)]
 pub struct Deed {
@@ -26,7 +28,8 @@ pub struct Deed {
     pub(crate) finished: Finished,
     pub(crate) changes: Vec<Change>,
     pub(crate) events: Vec<Event>,
-    logs: Vec<LogLine>,
+    pub(crate) logs: Vec<LogLine>,
+    pub(crate) omitted: Omitted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +62,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<Deed>, bo
             changes: it.changes,
             events: it.events,
             logs: it.logs,
+            omitted: Omitted::default(),
         });
     let mut deeds: Vec<_> = runs.collect();
 
@@ -75,6 +79,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<Deed>, bo
             changes: output.changes,
             events: Vec::new(),
             logs: Vec::new(),
+            omitted: Omitted::default(),
         });
     }
     Ok((deeds, output.published))
@@ -105,7 +110,7 @@ impl Deed {
         }
     }
 
-    fn reducer(&self) -> Option<&Reducer> {
+    pub(crate) fn reducer(&self) -> Option<&Reducer> {
         match self.doer {
             Doer::Reducer(id) => Some(self.schema.reducer(id)),
             Doer::Operation(_) => None,
@@ -114,9 +119,11 @@ impl Deed {
 
     /// Everything about it, with values as the HTTP API shows them.
     pub fn to_json(&self) -> Json {
-        let parameters = self.reducer().map_or(&[][..], |it| &it.parameters);
+        let reducer = self.reducer().filter(|_| !self.omitted.arguments);
+        let parameters = reducer.map_or(&[][..], |it| &it.parameters);
         let returns = self.reducer().map_or(Type::UNIT, |it| it.returns.clone());
         let (value, error) = match &self.finished.result {
+            Ok(_) if self.omitted.value => (Json::Null, None),
             Ok(value) => (json::from_packed(&returns, value).unwrap_or_default(), None),
             Err(it) => (
                 Json::Null,
@@ -132,7 +139,7 @@ impl Deed {
             json!({"table": table.name, "row": row_json(&table.columns, &it.row)})
         };
         let line = |it: &LogLine| json!({"level": it.level, "message": it.message});
-        json!({
+        let mut shown = json!({
             "position": self.position,
             "time": self.time,
             "reducer": self.name(),
@@ -144,7 +151,11 @@ impl Deed {
             "changes": Json::from_iter(self.changes.iter().map(change)),
             "events": Json::from_iter(self.events.iter().map(event)),
             "logs": Json::from_iter(self.logs.iter().map(line)),
-        })
+        });
+        if self.omitted != Omitted::default() {
+            shown["omitted"] = self.omitted.to_json();
+        }
+        shown
     }
 }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use reprise_types::{Identity, Position, Schema, TableId, json, row};
 use serde_json::Value as Json;
 
+use crate::abridging::Measure;
 use crate::{Deed, Origin, Past, Point, Span};
 
 /// Which deeds are wanted. They must pass every test that is given.
@@ -61,11 +62,23 @@ impl Past {
     }
 
     /// The last `count` of them. It works back a snapshot at a time, so the recent past is quick.
-    pub fn latest(&self, mut span: Span, filter: &Filter, count: usize) -> Result<Vec<Deed>> {
+    pub fn latest(&self, span: Span, filter: &Filter, count: usize) -> Result<Vec<Deed>> {
+        self.latest_as(span, filter, count, |_| {})
+    }
+
+    /// The same, changing each before it is kept.
+    fn latest_as(
+        &self,
+        mut span: Span,
+        filter: &Filter,
+        count: usize,
+        change: impl Fn(&mut Deed),
+    ) -> Result<Vec<Deed>> {
         let (mut sieve, mut found) = (Sieve::new(filter), Vec::new());
         for origin in self.origins_of_deeds(span)?.iter().rev() {
             let (room, mut last) = (count - found.len(), VecDeque::new());
-            self.sift(origin, span, &mut sieve, |deed| {
+            self.sift(origin, span, &mut sieve, |mut deed| {
+                change(&mut deed);
                 last.push_back(deed);
                 last.drain(..last.len().saturating_sub(room));
                 Ok(ControlFlow::Continue(()))
@@ -79,17 +92,21 @@ impl Past {
         sieve.finish().map(|()| found)
     }
 
-    /// The same, but no further back than one snapshot. Also says where the page before this one ends.
+    /// The last `count`, but no further back than one snapshot, and each cut down to about `room` bytes of
+    /// JSON. Also says where the page before this one ends.
     pub fn page(
         &self,
         to: Point,
         filter: &Filter,
         count: usize,
+        room: usize,
     ) -> Result<(Vec<Deed>, Option<Position>)> {
         let origins = self.origins(Span::until(to.just_before()))?;
         let start = origins[origins.len() - 1].position;
         let from = Some(Point::Position(Position(start.0 + 1)));
-        let deeds = self.latest(Span { from, to }, filter, count)?;
+        let lighten = |deed: &mut Deed| deed.abridge(room, Measure::Packed);
+        let mut deeds = self.latest_as(Span { from, to }, filter, count, lighten)?;
+        (deeds.iter_mut()).for_each(|deed| deed.abridge(room, Measure::Json));
 
         let unshown = deeds.first().filter(|_| deeds.len() == count);
         let end = unshown.map_or(start, |first| Position(first.position.0 - 1));

@@ -4,6 +4,7 @@
 //! runs, and checked against the hashes that the copies logged at the time. That is also why the same
 //! inputs can be given to another module. `docs/TIME-TRAVEL.md` is the user's side of this.
 
+mod abridging;
 mod bisect;
 mod deed;
 mod history;

@@ -102,6 +102,8 @@ pub(crate) const JSON_RESULT_BYTES: usize = 64 << 20;
 pub(crate) const JSON_RESULT_GROWTH: usize = 8;
 /// The JSON of what a reducer returned.
 pub(crate) const JSON_VALUE_BYTES: usize = 8 << 20;
+/// How many larger answers than those are written at once, beside the owner's.
+pub(crate) const LARGE_ANSWERS_AT_ONCE: usize = 4;
 /// The answers that have not been read, but for small ones...
 pub(crate) const UNREAD_ANSWER_BYTES: usize = 512 << 20;
 pub(crate) const SMALL_ANSWER_BYTES: usize = 64 << 10;
@@ -188,6 +190,10 @@ pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a node reads of the archive for one page of history, and the transactions on that page.
 pub(crate) const MAX_HISTORY_PAGE_BYTES: u64 = 128 << 20;
 pub(crate) const HISTORY_PAGE_TRANSACTIONS: usize = 40;
+/// The JSON of one of them, beyond which its parts are left out.
+pub(crate) const HISTORY_TRANSACTION_BYTES: usize = 512 << 10;
+/// For how long a PostgreSQL portal gives out rows before an issued token is checked again.
+pub(crate) const PORTAL_LEASE: Duration = Duration::from_secs(1);
 /// The largest file that is read from an archive: a manifest, and a little more.
 pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 

@@ -127,9 +127,9 @@ pub(crate) fn play_round(world: &mut World, round: u8) -> Output {
 
 /// A round's calls, as they would come over HTTP.
 pub(crate) fn requests(round: u8) -> impl Iterator<Item = RequestKind> {
-    let request = |(reducer, arguments): (&str, _)| RequestKind::Call {
+    let request = |(reducer, arguments): (&str, serde_json::Value)| RequestKind::Call {
         reducer: reducer.into(),
-        arguments,
+        arguments: arguments.to_string().into(),
         key: None,
     };
     play(round).into_iter().map(request)

@@ -56,7 +56,7 @@ pub fn run(bytes: &[u8]) {
         clients.read();
     }
 
-    let (reducer, arguments) = ("count_calls".into(), serde_json::json!({}));
+    let (reducer, arguments) = ("count_calls".into(), "{}".into());
     let honest = RequestKind::Call {
         reducer,
         arguments,
@@ -88,7 +88,7 @@ impl Clients {
             }
             Step::Wait(time) => self.cluster.pass(Duration::from_millis(10) * time.into()),
             Step::Call(reducer, text, key) => {
-                let arguments = serde_json::from_str(&text).unwrap_or_default();
+                let arguments = text.into();
                 self.ask(RequestKind::Call {
                     reducer,
                     arguments,

@@ -30,6 +30,7 @@ impl RequestKind {
 
         Some(match self {
             Self::Guest | Self::Health => return None,
+            Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
             Self::Call { .. } => Need::Act,
             Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,

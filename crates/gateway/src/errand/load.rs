@@ -3,8 +3,7 @@
 use reprise_actor::Ticket;
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Import, Restoration};
-use reprise_types::{Bytes, Error, ErrorCode, Table, TableKind, Type, WorldId, json};
-use serde_json::Value as Json;
+use reprise_types::{ErrorCode, Field, TableKind, Type, WorldId, json};
 
 use super::Errand;
 use super::steps::Stepped;
@@ -17,7 +16,7 @@ impl Gateway {
         world: WorldId,
         ticket: Ticket,
         errand: &Errand,
-        (name, rows, is_whole): (&str, &[Json], bool),
+        (name, rows, is_whole): (&str, &[u8], bool),
     ) -> Stepped {
         let catalog = self.catalog(world, errand)?;
         let schema = catalog.schema();
@@ -25,10 +24,14 @@ impl Gateway {
         let table = (table.filter(|it| it.kind != TableKind::Events)).ok_or_else(|| {
             ErrorCode::BadArguments.because(format!("there is no stored table `{name:.64}`"))
         })?;
+        let rows = json::pack_rows_text(&table.columns, rows, MAX_IMPORT_BYTES)?;
+        let row_bytes = rows.iter().map(|row| size_of_val(row) + row.len());
+        let column_bytes = table.columns.iter().map(Field::footprint);
+        self.take_room(ticket, row_bytes.chain(column_bytes).sum())?;
         let import = Import {
             table: name.to_owned(),
             columns: table.columns.clone(),
-            rows: pack(table, rows)?,
+            rows,
             is_whole,
         };
         self.propose(world, ticket, errand, Action::Import(import), Type::UNIT)
@@ -59,25 +62,4 @@ impl Gateway {
             Type::UNIT,
         )
     }
-}
-
-fn pack(table: &Table, rows: &[Json]) -> Result<Vec<Bytes>, Error> {
-    let ty = Type::Struct(table.columns.clone());
-    let pack = |row: &Json| {
-        let mut packed = Vec::new();
-        (json::to_value(&ty, row)?.pack(&ty, &mut packed)).map_err(|it| it.to_string())?;
-        Ok::<Bytes, String>(packed.into())
-    };
-    let mut total_bytes = 0;
-    let numbered = |(number, row)| {
-        let packed = pack(row)
-            .map_err(|it| ErrorCode::BadArguments.because(format!("row {number}: {it}")))?;
-        total_bytes += packed.len();
-        if total_bytes > MAX_IMPORT_BYTES {
-            let advice = format!("an import's rows may take {MAX_IMPORT_BYTES} bytes; send fewer");
-            return Err(ErrorCode::TooLarge.because(advice));
-        }
-        Ok(packed)
-    };
-    (1u64..).zip(rows).map(numbered).collect()
 }

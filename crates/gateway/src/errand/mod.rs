@@ -9,6 +9,7 @@ mod load;
 mod losses;
 mod publish;
 mod quotas;
+mod room;
 mod steps;
 mod tokens;
 
@@ -25,6 +26,7 @@ use reprise_types::{
 };
 use serde_json::Value as Json;
 
+pub(super) use self::room::Room;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
@@ -81,6 +83,8 @@ enum Wait {
     Failover(Epoch),
     /// For a new cluster's directory to list its founders. It looks again at each sweep.
     Founding,
+    /// For a turn with time to plan its query.
+    Planning,
 }
 
 enum Step {
@@ -344,7 +348,7 @@ impl Gateway {
         }
     }
 
-    fn proceed_with(&mut self, ticket: Ticket) {
+    pub(super) fn proceed_with(&mut self, ticket: Ticket) {
         if let Some(errand) = self.errands.remove(&ticket) {
             self.proceed(ticket, errand);
         }
@@ -404,7 +408,7 @@ impl Gateway {
                 self.proceed_with(ticket);
                 Ok(())
             }
-            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) => Ok(()),
+            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) | Wait::Planning => Ok(()),
         }
     }
 

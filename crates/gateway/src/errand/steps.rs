@@ -10,15 +10,15 @@ use reprise_actor::{
     Admit, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor, ToReplicator, Until,
     unknown_world,
 };
-use reprise_query::Catalog;
+use reprise_query::{Catalog, Query};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId, json};
 use reprise_world::directory;
-use serde_json::{Value as Json, json};
+use serde_json::json;
 
 use super::{Asker, Errand, Step, Wait};
-use crate::{Gateway, describe};
+use crate::{Gateway, describe, planning};
 
 pub(super) type Stepped = Result<Step, Error>;
 
@@ -35,6 +35,7 @@ impl Gateway {
                 ));
             }
             RequestKind::Health => return self.health(),
+            RequestKind::Permit(_) => return Ok(Step::Respond(json!({}))),
             RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
                 _ if errand.compiled.is_none() => {
                     return Ok(self.compile(ticket, errand, publication.module.clone()));
@@ -146,10 +147,12 @@ impl Gateway {
             RequestKind::Call {
                 reducer, arguments, ..
             } => self.call(world, ticket, errand, reducer, arguments),
+            _ if !self.may_plan(ticket, errand) => Ok(Step::Wait(Wait::Planning)),
             RequestKind::Sql { sql, arguments, .. } => {
                 self.query(world, ticket, errand, sql, arguments)
             }
             RequestKind::Outline { sql } => {
+                self.planning.end(None);
                 (self.catalog(world, errand)?.outline(sql, errand.caller))
                     .map(|outline| Step::Respond(json!(outline)))
             }
@@ -170,6 +173,7 @@ impl Gateway {
             RequestKind::Status
             | RequestKind::Guest
             | RequestKind::Health
+            | RequestKind::Permit(_)
             | RequestKind::Tokens(_)
             | RequestKind::Recover(_)
             | RequestKind::Fleet(_) => {
@@ -193,6 +197,22 @@ impl Gateway {
             && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
     }
 
+    /// Pays for planning the errand's query, if it has one, or else puts it in line.
+    fn may_plan(&mut self, ticket: Ticket, errand: &Errand) -> bool {
+        let work = planning::work_for(match &errand.kind {
+            RequestKind::Sql { sql, arguments, .. } => {
+                sql.len() + arguments.iter().map(String::len).sum::<usize>()
+            }
+            RequestKind::Outline { sql } => sql.len(),
+            _ => return true,
+        });
+        let has_time = self.planning.begin(work);
+        if !has_time {
+            self.planning.wait(ticket, work);
+        }
+        has_time
+    }
+
     fn admit(&mut self, world: WorldId, ticket: Ticket, player: Identity) -> Step {
         let admit = Admit {
             ticket,
@@ -208,13 +228,14 @@ impl Gateway {
         ticket: Ticket,
         errand: &Errand,
         name: &str,
-        arguments: &Json,
+        arguments: &[u8],
     ) -> Stepped {
         let catalog = self.catalog(world, errand)?;
         let schema = catalog.schema();
         let id = schema.callable(name, errand.caller)?;
         let reducer = schema.reducer(id);
-        let arguments = json::pack_arguments(reducer, arguments)?;
+        let arguments = json::pack_arguments_text(reducer, arguments)?;
+        self.take_room(ticket, arguments.len() + reducer.returns.footprint())?;
 
         // All HTTP calls count as one sender's, since a sender can make them on any gateway.
         let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
@@ -236,10 +257,12 @@ impl Gateway {
         arguments: &[String],
     ) -> Stepped {
         let viewer = errand.caller;
-        let query = Box::new(
-            self.catalog(world, errand)?
-                .query_with(sql, arguments, viewer)?,
-        );
+        let query = self
+            .catalog(world, errand)?
+            .query_with(sql, arguments, viewer);
+        self.planning.end(query.as_ref().ok().map(Query::footprint));
+        let query = Box::new(query?);
+        self.take_room(ticket, query.footprint())?;
         let edition = self.venues.get(world).edition;
         Ok(self.ask(
             world,

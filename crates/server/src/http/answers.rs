@@ -8,28 +8,55 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reprise_types::{Bytes, Identity};
+use tokio::sync::Semaphore;
 
-use crate::limits::{SMALL_ANSWER_BYTES, UNREAD_ANSWER_BYTES, UNREAD_SHARE_ONE_IN};
+use crate::limits::{
+    LARGE_ANSWERS_AT_ONCE, SMALL_ANSWER_BYTES, UNREAD_ANSWER_BYTES, UNREAD_SHARE_ONE_IN,
+};
 
 /// What each caller holds.
-#[derive(Default)]
-pub(super) struct Answers(Arc<Mutex<BTreeMap<Identity, usize>>>);
+type Book = Arc<Mutex<BTreeMap<Identity, usize>>>;
+
+pub(super) struct Answers {
+    book: Book,
+    /// Leave to write a large one.
+    turns: Semaphore,
+}
 
 /// Charged for until the HTTP library drops it.
 struct Held {
     text: Vec<u8>,
     caller: Identity,
-    answers: Answers,
+    book: Book,
+}
+
+impl Default for Answers {
+    fn default() -> Self {
+        Self {
+            book: Book::default(),
+            turns: Semaphore::new(LARGE_ANSWERS_AT_ONCE),
+        }
+    }
 }
 
 impl Answers {
+    /// An answer is charged for only once its size is known, so few are written at once. This thread's
+    /// other requests go elsewhere meanwhile.
+    pub(super) async fn write_large<T>(&self, caller: Identity, write: impl FnOnce() -> T) -> T {
+        let _turn = match caller {
+            Identity::OWNER => None,
+            _ => Some(self.turns.acquire().await),
+        };
+        tokio::task::block_in_place(write)
+    }
+
     /// The text as a response's body, unless its caller has too much unread already.
     pub(super) fn hold(&self, caller: Identity, mut text: Vec<u8>) -> Option<Bytes> {
         if text.len() <= SMALL_ANSWER_BYTES || caller == Identity::OWNER {
             return Some(text.into());
         }
         text.shrink_to_fit();
-        let mut held = self.0.lock();
+        let mut held = self.book.lock();
         let free = UNREAD_ANSWER_BYTES.saturating_sub(held.values().sum());
         // An administrator's one answer may be larger than any share.
         let new = if caller.is_owner() { 0 } else { text.len() };
@@ -40,7 +67,7 @@ impl Answers {
         Some(Bytes::from_owner(Held {
             text,
             caller,
-            answers: Self(self.0.clone()),
+            book: self.book.clone(),
         }))
     }
 }
@@ -53,7 +80,7 @@ impl AsRef<[u8]> for Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        let mut held = self.answers.0.lock();
+        let mut held = self.book.lock();
         match held[&self.caller] - self.text.len() {
             0 => held.remove(&self.caller),
             rest => held.insert(self.caller, rest),
@@ -77,6 +104,6 @@ mod tests {
         assert!(ask(Identity::guest(2)).is_some());
         drop(unread);
         assert!(ask(glutton).is_some());
-        assert!(answers.0.lock().is_empty());
+        assert!(answers.book.lock().is_empty());
     }
 }

@@ -21,8 +21,8 @@ use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use reprise_node::{Bearer, Config, Request};
-use reprise_types::json::write_result;
+use reprise_node::{Bearer, Config, Need, Request, RequestKind};
+use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use rustls::ServerConfig;
@@ -173,6 +173,12 @@ impl Front {
             }
             None => {
                 let (bearer, token) = self.authenticate(&mut request, visit).await?;
+                if let Some((world, need)) = routes::need_for_body(&request)
+                    && let Err(error) = self.permit(&bearer, &token, &world, need).await
+                {
+                    _ = routes::body(&mut request, 0).await;
+                    return Err(error);
+                }
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
                 let (world, kind) = routes::read(&mut request, bearer.identity).await?;
@@ -190,25 +196,48 @@ impl Front {
             Some(body) => self.ask_with_large(body, asked).await?,
             None => self.ask(asked).await?,
         };
-        // A call has run by now, so its caller must not be told that it did not.
-        let (mut text, code) = match answer {
-            Answer::Json(json) => (json.to_string().into(), ErrorCode::Unknown),
-            Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
-            Answer::Rows(rows) => (write_rows(&rows)?, ErrorCode::Throttled),
-            Answer::Value(at, ty, value) => {
-                let write = || write_result(at, &ty, &value, limits::JSON_VALUE_BYTES);
-                (
-                    aside_unless(value.len() <= limits::MAX_INLINE_VALUE_BYTES, write),
-                    ErrorCode::Unknown,
-                )
-            }
-        };
-        text.push(b'\n');
         // Those who have not signed in get only small answers.
         let caller = caller.unwrap_or(Identity::guest(0));
-        let unread = || code.because("too many large answers have not been read");
-        let body = self.answers.hold(caller, text).ok_or_else(unread)?;
+        // A call has run by now, so its caller must not be told that it did not.
+        let body = match answer {
+            Answer::Json(json) => self.hold(caller, json.to_string().into(), ErrorCode::Unknown)?,
+            Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
+            Answer::Rows(rows) => self.write_rows(caller, &rows).await?,
+            Answer::Value(at, ty, value) => {
+                let write = || {
+                    let text = write_result(at, &ty, &value, limits::JSON_VALUE_BYTES);
+                    self.hold(caller, text, ErrorCode::Unknown)
+                };
+                match value.len() <= limits::MAX_INLINE_VALUE_BYTES {
+                    true => write()?,
+                    false => self.answers.write_large(caller, write).await?,
+                }
+            }
+        };
         Ok(respond_with_text(200, body))
+    }
+
+    async fn write_rows(&self, caller: Identity, found: &Rows) -> Result<Bytes, Error> {
+        let hold = |text| self.hold(caller, text, ErrorCode::Throttled);
+        let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
+        // Names are repeated for each row, so only writing a few rows shows whether they are small.
+        if found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
+            && packed_bytes <= limits::MAX_INLINE_JSON_BYTES
+            && let Ok(text) = write_rows(found, limits::SMALL_ANSWER_BYTES)
+        {
+            return hold(text);
+        }
+        let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
+        (self
+            .answers
+            .write_large(caller, || hold(write_rows(found, limit)?)))
+        .await
+    }
+
+    fn hold(&self, caller: Identity, mut text: Vec<u8>, code: ErrorCode) -> Result<Bytes, Error> {
+        text.push(b'\n');
+        let unread = || code.because("too many large answers have not been read");
+        self.answers.hold(caller, text).ok_or_else(unread)
     }
 
     /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
@@ -238,6 +267,27 @@ impl Front {
             Ok((bearer, token))
         });
         identified.inspect_err(|_| visit.charge(now.steady))
+    }
+
+    /// Fails if this is an issued token that does not allow `need` by now. Its signature says only that it
+    /// was good once, so this comes before whatever is done for it without a gateway.
+    pub(crate) async fn permit(
+        &self,
+        bearer: &Bearer,
+        token: &str,
+        world: &str,
+        need: Need,
+    ) -> Result<(), Error> {
+        if !bearer.is_revocable() {
+            return Ok(());
+        }
+        let request = Request {
+            world: world.to_owned(),
+            token: Some(token.to_owned()),
+            address: None,
+            kind: RequestKind::Permit(need),
+        };
+        self.ask(Box::new(request)).await.map(drop)
     }
 
     /// The gateway holds a body until it has answered, so hanging up must not end the charge for it.
@@ -285,23 +335,6 @@ fn respond_with_text(status: u16, json: Bytes) -> HttpResponse {
     let builder = builder.header(CONTENT_TYPE, "application/json");
     let response = builder.body(json.into());
     response.expect("the status and the header are valid")
-}
-
-fn write_rows(found: &Rows) -> Result<Vec<u8>, Error> {
-    let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
-    let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
-    let write = || reprise_types::json::write_rows(found, limit);
-    let is_small = found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
-        && packed_bytes <= limits::MAX_INLINE_JSON_BYTES;
-    aside_unless(is_small, write)
-}
-
-/// Lets this thread's other requests go elsewhere while it does work that is not small.
-fn aside_unless<T>(is_small: bool, work: impl FnOnce() -> T) -> T {
-    match is_small {
-        true => work(),
-        false => tokio::task::block_in_place(work),
-    }
 }
 
 fn redirect(node: &str, uri: &hyper::Uri) -> HttpResponse {

@@ -3,20 +3,23 @@
 use std::str::FromStr;
 
 use http_body_util::BodyExt;
+use hyper::body::Body;
 use reprise_node::{
-    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
-    Until,
+    Duty, FleetRequest, Grant, Need, Newcomer, Publication, RecoveryRequest, RequestKind,
+    TokenRequest, Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, wire};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, wire};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::de::IgnoredAny;
 
 use super::HttpRequest;
 use super::bodies::Collector;
-use crate::limits::{BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
+use crate::limits::{
+    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
+};
 
 /// What anyone may ask for, with no token.
 pub(super) enum Open {
@@ -34,6 +37,20 @@ pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
             _ => return None,
         },
     )
+}
+
+/// The world that a request names and what it needs there, if its body may be large or is to be decoded.
+pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
+    let is_small =
+        (http.body().size_hint().upper()).is_some_and(|it| it <= SMALL_BODY_BYTES as u64);
+    match steps(http.uri().path())[..] {
+        ["v1", "worlds", world, "restore"] => Some((world.to_owned(), Need::Manage)),
+        _ if is_small => None,
+        ["v1", "worlds", world, "publish" | "import", ..] => Some((world.to_owned(), Need::Manage)),
+        ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Act)),
+        ["v1", "nodes" | "tokens", _] => Some((String::new(), Need::Own)),
+        _ => None,
+    }
 }
 
 /// Returns the world that the request names, if any, and what it asks.
@@ -98,7 +115,7 @@ async fn of_world(
         },
         ("POST", ["call", reducer]) => RequestKind::Call {
             reducer: (*reducer).to_owned(),
-            arguments: arguments(&body(http, MAX_JSON_BYTES).await?)?,
+            arguments: arguments(body(http, MAX_JSON_BYTES).await?)?,
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
         ("POST", ["sql"]) => RequestKind::Sql {
@@ -133,7 +150,7 @@ async fn of_world(
         },
         ("POST", &["import", table]) => RequestKind::Import {
             table: table.to_owned(),
-            rows: json_lines(&body(http, MAX_JSON_BYTES).await?)?,
+            rows: body(http, MAX_JSON_BYTES).await?.into(),
             is_whole: parameter(http, "replace")?.unwrap_or(false),
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
@@ -200,19 +217,14 @@ fn until(http: &HttpRequest) -> Result<Until, Error> {
     }
 }
 
-fn arguments(body: &[u8]) -> Result<Value, Error> {
-    if body.trim_ascii().is_empty() {
-        return Ok(json!({}));
+/// They stay text until a gateway has checked the token, and knows their types.
+fn arguments(body: Vec<u8>) -> Result<Bytes, Error> {
+    match serde_json::from_slice::<IgnoredAny>(&body) {
+        Err(error) if !body.trim_ascii().is_empty() => {
+            Err(ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}")))
+        }
+        _ => Ok(body.into()),
     }
-    serde_json::from_slice(body).map_err(|error| {
-        ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}"))
-    })
-}
-
-fn json_lines(body: &[u8]) -> Result<Vec<Value>, Error> {
-    let rows = serde_json::Deserializer::from_slice(body).into_iter();
-    (rows.collect::<Result<_, _>>())
-        .map_err(|error| ErrorCode::BadArguments.because(format!("the rows are not JSON: {error}")))
 }
 
 fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {

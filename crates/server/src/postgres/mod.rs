@@ -139,6 +139,7 @@ async fn sign_in<'a>(
     let reader = Reader {
         front,
         world,
+        bearer: bearer.clone(),
         token,
     };
     reader.ask(RequestKind::Schema).await?;

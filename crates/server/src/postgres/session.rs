@@ -14,11 +14,12 @@ use pgwire::messages::response::{
 };
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 use reprise_types::{Bytes, Error, ErrorCode, Field};
+use tokio::time::Instant;
 
 use super::statement::{Reader, Statement};
 use super::values::{self, Formats};
 use super::wire::Wire;
-use crate::limits::{MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS};
+use crate::limits::{MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS, PORTAL_LEASE};
 
 /// The unnamed one is `None`.
 type Name = Option<String>;
@@ -46,6 +47,8 @@ struct Portal {
     columns: Vec<Field>,
     formats: Formats,
     rows: std::vec::IntoIter<Bytes>,
+    /// When the token was last known to be good.
+    checked_at: Instant,
 }
 
 /// A refusal is told to the client, and anything else ends the session.
@@ -123,6 +126,10 @@ impl<'a> Session<'a> {
             Frontend::Execute(execute) => {
                 let mut portal =
                     (self.portals.remove(&execute.name)).ok_or_else(|| no("portal"))?;
+                if portal.rows.len() > 0 && portal.checked_at.elapsed() > PORTAL_LEASE {
+                    portal.checked_at = Instant::now();
+                    self.reader.check().await?;
+                }
                 let most = usize::try_from(execute.max_rows).ok().filter(|it| *it > 0);
                 self.execute(&mut portal, most.unwrap_or(usize::MAX))
                     .await?;
@@ -230,8 +237,10 @@ impl<'a> Session<'a> {
         arguments: Vec<String>,
         formats: Formats,
     ) -> Result<Portal, Error> {
+        let checked_at = Instant::now();
         let found = self.reader.run(&statement, arguments).await?;
         Ok(Portal {
+            checked_at,
             statement,
             columns: found.columns,
             formats,

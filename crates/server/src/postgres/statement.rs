@@ -3,7 +3,7 @@
 //! Besides queries there are the courtesies that drivers send unasked. A transaction does nothing:
 //! each query sees the world as of one position, as under `READ COMMITTED`.
 
-use reprise_node::{Outline, Request, RequestKind};
+use reprise_node::{Bearer, Need, Outline, Request, RequestKind};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;
@@ -37,6 +37,7 @@ pub(super) struct Found {
 pub(super) struct Reader<'a> {
     pub(super) front: &'a Front,
     pub(super) world: String,
+    pub(super) bearer: Bearer,
     pub(super) token: String,
 }
 
@@ -85,6 +86,14 @@ impl Statement {
 }
 
 impl Reader<'_> {
+    /// Fails if the token has been revoked, or may have been.
+    pub(super) async fn check(&self) -> Result<(), Error> {
+        (self
+            .front
+            .permit(&self.bearer, &self.token, &self.world, Need::Look))
+        .await
+    }
+
     /// With no columns, if the statement gives no rows.
     pub(super) async fn outline(&self, statement: &Statement) -> Result<Outline, Error> {
         let Statement::Query(sql) = statement else {

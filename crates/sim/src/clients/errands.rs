@@ -74,7 +74,7 @@ impl Errand {
             Self::Call {
                 invocation, key, ..
             } => RequestKind::Call {
-                arguments: arguments_in_json(&invocation, history),
+                arguments: arguments_in_json(&invocation, history).to_string().into(),
                 reducer: invocation.reducer,
                 key: Some(key),
             },

@@ -3,20 +3,22 @@
 //! Bytes and identities are hexadecimal text, times are microseconds, an empty option is `null`,
 //! and a variant is its name, or `{"name": payload}` if it has one.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Value as Json, json};
 
-use crate::limits::MAX_ROW_BYTES;
 use crate::protocol::Rows;
 use crate::{
     Error, Field, Identity, Malformed, Position, Reducer, Timestamp, Type, Value, Variant,
 };
 
+mod canonical;
+mod read;
 mod text;
 
+pub use self::canonical::canonical;
+pub use self::read::{pack_arguments_text, pack_rows_text};
 pub use self::text::{write_packed, write_result, write_rows};
 
 /// Shows a packed value.
@@ -72,50 +74,17 @@ pub fn from_value(ty: &Type, value: &Value) -> Json {
 
 /// Packs a reducer's arguments, given by name.
 pub fn pack_arguments(reducer: &Reducer, arguments: &Json) -> Result<Bytes, Error> {
-    let ty = Type::Struct(reducer.parameters.clone());
-    let value = to_value(&ty, arguments).map_err(|problem| reducer.bad_arguments(problem))?;
-
-    let mut packed = Vec::new();
-    value
-        .pack(&ty, &mut packed)
-        .map_err(|problem| reducer.bad_arguments(problem))?;
-    reducer.check_arguments(&packed)?;
-    Ok(packed.into())
+    read::pack_arguments(reducer, arguments)
 }
 
 /// Reads a value of type `ty`, or says what is wrong and where.
 pub fn to_value(ty: &Type, json: &Json) -> Result<Value, String> {
-    read(ty, json, &mut { MAX_ROW_BYTES })
+    Value::from_packed(ty, &read::pack(ty, json)?).map_err(|problem| problem.to_string())
 }
 
-/// A field that is left out costs its sender nothing, and a byte when it is packed. So `room` counts
-/// those down from the most that any value could hold.
-fn read(ty: &Type, json: &Json, room: &mut usize) -> Result<Value, String> {
-    let value = match (ty, json) {
-        (Type::Option(_), Json::Null) => Some(Value::Option(None)),
-        (Type::Option(inner), _) => Some(Value::Option(Some(Box::new(read(inner, json, room)?)))),
-        (Type::List(item), Json::Array(items)) => {
-            let values = items.iter().map(|json| read(item, json, room));
-            Some(Value::List(values.collect::<Result<_, _>>()?))
-        }
-        (Type::Struct(fields), Json::Object(object)) => Some(to_struct(fields, object, room)?),
-        (Type::Struct(fields), Json::Null) => Some(to_struct(fields, &Map::new(), room)?),
-        (Type::Enum(variants), Json::String(name)) => {
-            to_variant(variants, name, &Json::Null, room)?
-        }
-        (Type::Enum(variants), Json::Object(object)) => match object.iter().next() {
-            Some((name, payload)) if object.len() == 1 => {
-                to_variant(variants, name, payload, room)?
-            }
-            _ => None,
-        },
-        _ => to_scalar(ty, json),
-    };
-    value.ok_or_else(|| format!("expected {ty} but found {:.40}", json.to_string()))
-}
-
+/// The one place where a number or a text of JSON becomes a value.
 fn to_scalar(ty: &Type, json: &Json) -> Option<Value> {
-    let value = match ty {
+    Some(match ty {
         Type::Bool => Value::Bool(json.as_bool()?),
         Type::F32 | Type::F64 => {
             Value::Float(json.as_f64().or_else(|| json.as_str()?.parse().ok())?)
@@ -126,49 +95,5 @@ fn to_scalar(ty: &Type, json: &Json) -> Option<Value> {
         Type::Timestamp => Value::Timestamp(Timestamp(json.as_i64()?)),
         Type::Duration => Value::Duration(Duration::from_micros(json.as_u64()?)),
         _ => Value::Integer(json.as_number()?.as_i128()?),
-    };
-    value.pack(ty, &mut Vec::new()).is_ok().then_some(value)
-}
-
-fn to_struct(
-    fields: &[Field],
-    object: &Map<String, Json>,
-    room: &mut usize,
-) -> Result<Value, String> {
-    let given = fields
-        .iter()
-        .filter(|it| object.contains_key(&it.name))
-        .count();
-    if given < object.len() {
-        let names = BTreeSet::from_iter(fields.iter().map(|field| &field.name));
-        if let Some(name) = object.keys().find(|name| !names.contains(name)) {
-            return Err(format!("`{name:.64}` is not expected"));
-        }
-    }
-    *room = (room.checked_sub(fields.len() - given))
-        .ok_or_else(|| format!("it would take more than {MAX_ROW_BYTES} bytes"))?;
-
-    let read_field = |Field { name, ty }: &Field| match object.get(name) {
-        Some(json) => read(ty, json, room).map_err(|problem| format!("`{name}`: {problem}")),
-        None if matches!(ty, Type::Option(_)) => Ok(Value::Option(None)),
-        None => Err(format!("`{name}` is missing")),
-    };
-    fields
-        .iter()
-        .map(read_field)
-        .collect::<Result<_, _>>()
-        .map(Value::Struct)
-}
-
-fn to_variant(
-    variants: &[Variant],
-    name: &str,
-    payload: &Json,
-    room: &mut usize,
-) -> Result<Option<Value>, String> {
-    let Some(tag) = variants.iter().position(|variant| variant.name == name) else {
-        return Ok(None);
-    };
-    let payload = read(&variants[tag].ty, payload, room)?;
-    Ok(Some(Value::Enum(tag as u8, Box::new(payload))))
+    })
 }

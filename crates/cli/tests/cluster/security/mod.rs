@@ -2,6 +2,7 @@
 
 mod escaping;
 mod players;
+mod revoking;
 mod rotation;
 mod sign_in;
 mod strangers;

@@ -3,6 +3,7 @@
 mod amplification;
 mod bodies;
 mod grants;
+mod guests;
 mod holding;
 mod modules;
 mod reads;

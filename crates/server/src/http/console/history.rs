@@ -3,19 +3,22 @@
 //! It is made from the archive, so the world never hears of it. But the node does, so there is one at
 //! a time, on a thread that yields to every other, and only of a world that is small.
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use reprise_archive::{Archive, Bucket};
-use reprise_past::{Deed, Filter, Past, Point};
+use reprise_node::Need;
+use reprise_past::{Filter, Past, Point};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position};
-use serde_json::{Value as Json, json};
+use serde_json::json;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::http::routes::parameter;
-use crate::http::{Front, HttpRequest, HttpResponse, respond};
-use crate::limits::{HISTORY_PAGE_TRANSACTIONS, MAX_HISTORY_PAGE_BYTES, STACK_BYTES};
+use crate::http::{Front, HttpRequest, HttpResponse, respond_with_text};
+use crate::limits::{
+    HISTORY_PAGE_TRANSACTIONS, HISTORY_TRANSACTION_BYTES, MAX_HISTORY_PAGE_BYTES, STACK_BYTES,
+};
 use crate::visitors::Visit;
 
 const LOWEST_PRIORITY: i32 = 19;
@@ -48,7 +51,8 @@ impl Front {
         request: &mut HttpRequest,
         visit: &Visit,
     ) -> Result<HttpResponse, Error> {
-        let (bearer, _) = self.authenticate(request, visit).await?;
+        let (bearer, token) = self.authenticate(request, visit).await?;
+        self.permit(&bearer, &token, world, Need::Inspect).await?;
         let life = self.gauges.actors.life(&bearer, world)?;
         let archiving = self.config.archiving.as_ref().ok_or_else(|| {
             ErrorCode::UnknownPath
@@ -73,7 +77,8 @@ impl Front {
             .map_err(|error| failed(&error))?;
         let page = page.await.map_err(|_| failed(&"the replay failed"))?;
         let page = page.map_err(|error| ErrorCode::BadQuery.because(format!("{error:#}")))?;
-        Ok(respond(200, &page))
+        let body = self.hold(bearer.identity, page, ErrorCode::Throttled)?;
+        Ok(respond_with_text(200, body))
     }
 }
 
@@ -88,7 +93,7 @@ fn filter(request: &HttpRequest) -> Result<Filter, Error> {
     })
 }
 
-fn make_page(archive: Archive, to: Point, filter: &Filter) -> anyhow::Result<Json> {
+fn make_page(archive: Archive, to: Point, filter: &Filter) -> anyhow::Result<Vec<u8>> {
     // Elsewhere a priority is the whole process's.
     if cfg!(target_os = "linux") {
         rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
@@ -98,9 +103,17 @@ fn make_page(archive: Archive, to: Point, filter: &Filter) -> anyhow::Result<Jso
         runtime: crate::compiler::runtime()?,
         threads: 1,
     };
-    let (deeds, earlier) = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS)?;
-    let transactions = Json::from_iter(deeds.iter().map(Deed::to_json));
-    Ok(json!({"transactions": transactions, "earlier": earlier}))
+    let room = HISTORY_TRANSACTION_BYTES;
+    let (deeds, earlier) = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS, room)?;
+
+    // A tree of JSON is many times its text, so there is one of a single transaction at a time.
+    let mut text = Vec::from(br#"{"transactions":["#);
+    for (place, deed) in deeds.iter().enumerate() {
+        text.extend((place > 0).then_some(b','));
+        serde_json::to_writer(&mut text, &deed.to_json())?;
+    }
+    write!(text, r#"],"earlier":{}}}"#, json!(earlier))?;
+    Ok(text)
 }
 
 /// A bucket that gives out only so much, which bounds both the memory and the time of a replay.

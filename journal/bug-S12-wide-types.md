@@ -1,0 +1,13 @@
+# S12. Wide types were copied for each query and import
+
+**How it showed.** A table had a column of 100,000 fields. A guest named it in 1,000 live queries, and one message of 37 kB took each node past 2.5 GB.
+
+**The cause.** Each query's result has its own copy of its columns' types, and so has each import and each HTTP call that waits for its value. None was counted.
+
+**The fix.** A copy is counted by its real size (`Type::footprint`): in a query's plan and its view (Q1), or in the gateway's room for large requests. Sharing the types
+would not have been enough, since each result's type is also written out for the client.
+
+**The test.** `a_view_is_bounded_by_the_size_of_its_plans_and_a_full_ordinary_one_fits` in `tenants/guests.rs`, and
+`a_short_query_cannot_bring_in_a_huge_rule_or_many_copies_of_a_wide_type` in `prying.rs`.
+
+**What it cost.** A column whose type has over about 100,000 parts can be read only by a live `SELECT *`.
