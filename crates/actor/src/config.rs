@@ -110,6 +110,8 @@ pub struct Tuning {
     pub write_delay: Duration,
     /// The rows that a read may take on an actor's thread before it moves to another.
     pub inline_rows: usize,
+    /// The planning that a gateway does before it looks for calls and replies again, in bytes of text.
+    pub planning_work: usize,
     /// What one batch may yield for all live queries together, before the largest are closed.
     pub advance_bytes: usize,
     /// The memory that a view actor's mirror may take for each feed, beyond its share of the world.
@@ -189,6 +191,7 @@ impl Default for Tuning {
             node_write_gap: Duration::from_micros(12),
             write_delay: Duration::from_millis(36),
             inline_rows: 2000,
+            planning_work: 32 << 10,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,
             merge_bytes: 32 << 10,

@@ -28,14 +28,14 @@ pub(crate) const SMALL_ERRAND_BYTES: usize = 16 << 10;
 pub(crate) const MAX_VIEW_PLAN_BYTES: usize = 24 << 20;
 /// The work of finding the indexes for one connection's live queries. See `LiveQuery::intricacy`.
 pub(crate) const MAX_VIEW_INTRICACY: usize = 2 << 20;
-/// The planning that a gateway does before it looks for calls and replies again, in bytes of text...
-pub(crate) const PLANNING_WORK_PER_TURN: usize = 32 << 10;
-/// ...where each query counts as this many...
+/// In `Tuning::planning_work`, each query counts as this many bytes...
 pub(crate) const PLANNING_WORK_PER_QUERY: usize = 32;
 /// ...in place of its first this many...
 pub(crate) const SHORT_QUERY_BYTES: usize = 128;
 /// ...and this many bytes of its plan count as one more.
 pub(crate) const PLAN_BYTES_PER_WORK: usize = 64;
+/// What a plan of unknown size counts as.
+pub(crate) const UNKNOWN_PLAN_BYTES: usize = 256 << 10;
 /// One connection's unanswered changes of view.
 pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 /// How long an issued token's connection may go unchecked against the directory...

@@ -11,13 +11,13 @@ use reprise_types::probe::reached;
 
 use super::Gateway;
 use crate::limits::{
-    PLAN_BYTES_PER_WORK, PLANNING_WORK_PER_QUERY, PLANNING_WORK_PER_TURN, SHORT_QUERY_BYTES,
+    PLAN_BYTES_PER_WORK, PLANNING_WORK_PER_QUERY, SHORT_QUERY_BYTES, UNKNOWN_PLAN_BYTES,
 };
 
 #[derive(Default)]
 pub(super) struct Planning {
-    /// The work of the present turn.
-    done: usize,
+    /// The work that the present turn may still do.
+    left: usize,
     /// Connections and errands, by the work that they have left.
     waiting: BTreeSet<(usize, Ticket)>,
 }
@@ -34,14 +34,15 @@ impl Planning {
 
     /// Pays for one query, unless the turn is used up.
     pub(super) fn begin(&mut self, work: usize) -> bool {
-        let has_time = self.done < PLANNING_WORK_PER_TURN;
-        self.done += if has_time { work } else { 0 };
+        let has_time = self.left > 0;
+        self.left = self.left.saturating_sub(work);
         has_time
     }
 
     /// Pays for what its text brought in. One that failed may have got as far as any.
     pub(super) fn end(&mut self, footprint: Option<usize>) {
-        self.done += footprint.map_or(PLANNING_WORK_PER_TURN / 8, |it| it / PLAN_BYTES_PER_WORK);
+        let work = footprint.unwrap_or(UNKNOWN_PLAN_BYTES) / PLAN_BYTES_PER_WORK;
+        self.left = self.left.saturating_sub(work);
     }
 
     pub(super) fn wait(&mut self, ticket: Ticket, work_left: usize) {
@@ -52,8 +53,8 @@ impl Planning {
 
 impl Gateway {
     pub(super) fn resume_planning(&mut self) {
-        self.planning.done = 0;
-        while self.planning.done < PLANNING_WORK_PER_TURN
+        self.planning.left = self.process.config.tuning.planning_work;
+        while self.planning.left > 0
             && let Some((_, ticket)) = self.planning.waiting.pop_first()
         {
             match self.slot_of(ticket) {

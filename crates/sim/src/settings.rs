@@ -207,6 +207,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         write_gap: ping_interval / 4,
         node_write_gap: ping_interval / 6,
         inline_rows: dice.magnitude(1..=200) as usize,
+        planning_work: 100,
         advance_bytes: match dice.one_in(20) {
             true => dice.magnitude(100..=2000) as usize,
             false => usual.advance_bytes,

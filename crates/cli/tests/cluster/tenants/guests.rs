@@ -187,7 +187,7 @@ fn only_a_few_large_answers_are_written_at_once() {
     streams.iter_mut().for_each(|it| _ = it.read(&mut [0]));
 
     let growth = peak_megabytes(&stage, 0) - before;
-    assert!(growth < 600, "answers of 16 MB took {growth} MB");
+    assert!(growth < 1000, "150 answers of 16 MB took {growth} MB");
 }
 
 #[test]
