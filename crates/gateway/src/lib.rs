@@ -13,9 +13,11 @@ mod flow_control;
 mod forgetting;
 mod greeting;
 mod heartbeat;
+mod leases;
 mod limits;
 mod outbox;
 mod retraction;
+mod planning;
 mod retry;
 mod schedule;
 mod shedding;
@@ -40,9 +42,11 @@ use slab::Slab;
 
 use self::connection::Connection;
 use self::departures::Departures;
-use self::errand::{Arrivals, Errand};
+use self::errand::{Arrivals, Errand, Room};
 use self::heartbeat::Heartbeats;
 use self::retraction::Trust;
+use self::leases::Leases;
+use self::planning::Planning;
 use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
@@ -68,9 +72,12 @@ pub struct Gateway {
     resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
     shares: Vec<errand::Share>,
+    errand_room: Room,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
+    leases: Leases,
+    planning: Planning,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     departures: Departures,
@@ -90,6 +97,7 @@ impl Actor for Gateway {
 
     fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
         (self.now, self.wall) = (now.steady, now.wall);
+        self.review_leases();
         match event {
             GatewayEvent::Opened {
                 connection,
@@ -123,6 +131,7 @@ impl Actor for Gateway {
 
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.now = now.steady;
+        self.review_leases();
         if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
             self.sweep();
         }
@@ -130,6 +139,7 @@ impl Actor for Gateway {
         self.see_players_off();
         self.check_heartbeats();
         self.resume_reading();
+        self.resume_planning();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -154,6 +164,8 @@ impl Actor for Gateway {
             .flatten()
             .chain(self.departures.deadline())
             .chain(self.heartbeats.deadline())
+            .chain(self.leases.deadline())
+            .chain(self.planning.has_waiting().then_some(self.now))
             .min()
     }
 }
@@ -178,8 +190,11 @@ impl Gateway {
             resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
             shares: Vec::new(),
+            errand_room: Room::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
+            leases: Leases::default(),
+            planning: Planning::default(),
             sweep_at: None,
             departures: Departures::default(),
         }
@@ -209,6 +224,7 @@ impl Gateway {
             ToGateway::Done(ticket, Done::Watching(result)) => {
                 self.on_watching(world, ticket, result);
             }
+            ToGateway::Done(ticket, Done::Synced) if self.leases.on_synced(ticket) => {}
             ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
                 Some(slot) => self.on_located(slot),
                 None => self.on_errand_done(ticket, done),

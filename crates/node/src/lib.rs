@@ -27,7 +27,7 @@ use reprise_types::BootId;
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, ENDED,
-    Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now,
+    Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Need, Now,
     OtherSecrets, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request,
     RequestKind, Role, Severity, Shortfall, SignIn, Stopwatch, ToReplicator, TokenRequest, Tuning, Until,
     ViewActorId,

@@ -12,6 +12,7 @@ mod naming;
 mod publish;
 mod quotas;
 mod shares;
+mod room;
 mod steps;
 mod tokens;
 
@@ -33,6 +34,7 @@ use serde_json::Value as Json;
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
 pub(crate) use self::shares::Share;
+pub(super) use self::room::Room;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
@@ -94,6 +96,8 @@ enum Wait {
     Founding,
     /// For the primary of a world that is to be deleted. It asks again at each sweep.
     Ending(Deletion),
+    /// For a turn with time to plan its query.
+    Planning,
 }
 
 enum Step {
@@ -369,7 +373,7 @@ impl Gateway {
         }
     }
 
-    fn proceed_with(&mut self, ticket: Ticket) {
+    pub(super) fn proceed_with(&mut self, ticket: Ticket) {
         if let Some(errand) = self.errands.remove(&ticket) {
             self.proceed(ticket, errand);
         }
@@ -434,7 +438,7 @@ impl Gateway {
                 self.proceed_with(ticket);
                 Ok(())
             }
-            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) => Ok(()),
+            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) | Wait::Planning => Ok(()),
         }
     }
 

@@ -4,6 +4,7 @@ mod amplification;
 mod bodies;
 mod entries;
 mod grants;
+mod guests;
 mod holding;
 mod modules;
 mod reads;
