@@ -85,7 +85,7 @@ impl Calls {
     pub(super) fn admit(
         &mut self,
         sequence: Sequence,
-        invocation: Option<Invocation>,
+        mut invocation: Option<Invocation>,
         venue: &mut Venue,
         tuning: &Tuning,
         now: Moment,
@@ -113,12 +113,11 @@ impl Calls {
             self.payer.address = None;
         }
         let mut payer = self.payer;
-        if let (Some(invocation), Some(catalog)) = (&invocation, &venue.catalog) {
+        if let (Some(call), Some(catalog)) = (&invocation, &venue.catalog) {
             let schema = catalog.schema();
-            let reducer = schema.callable(&invocation.reducer, payer.caller)?;
-            schema
-                .reducer(reducer)
-                .check_arguments(&invocation.arguments)?;
+            let reducer = schema.callable(&call.reducer, payer.caller)?;
+            schema.reducer(reducer).check_arguments(&call.arguments)?;
+            invocation = invocation.map(|it| it.signed(venue.signatures[usize::from(reducer.0)]));
             payer = payer.running(reducer, schema);
             self.check_throttled(payer.reducer, now)?;
             venue.check_time(payer.caller, self.unanswered.len(), tuning, now)?;

@@ -17,6 +17,7 @@ use super::calls::Calls;
 use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
+use super::signatures::{Doubt, Informed};
 use super::venue::Parting;
 use super::view::View;
 use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
@@ -53,6 +54,7 @@ pub(super) struct Player {
     pub welcomed_at: Moment,
     pub may_call: bool,
     pub calls: Calls,
+    pub informed: Informed,
     pub view: View,
     pub queries_in_flight: usize,
 }
@@ -164,12 +166,15 @@ impl Gateway {
                 },
                 true,
             ) => {
-                return Ok(self.on_call(slot, sequence, acknowledged, Some(invocation)));
+                return self.on_call(slot, sequence, acknowledged, Some(invocation));
             }
             (ClientMessage::Withdraw { sequence }, true) => {
-                return Ok(self.on_call(slot, sequence, Sequence(0), None));
+                return self.on_call(slot, sequence, Sequence(0), None);
             }
             (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),
+            (ClientMessage::Adopted { position }, true) => {
+                self.connections[slot].player().informed = Informed::at(position);
+            }
             (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
             (
                 ClientMessage::Query {
@@ -196,27 +201,32 @@ impl Gateway {
         sequence: Sequence,
         acknowledged: Sequence,
         invocation: Option<Invocation>,
-    ) -> Reading {
+    ) -> Result<Reading, Error> {
         let Player {
             world,
             calls,
             may_call,
+            informed,
             ..
         } = self.connections[slot].player();
         let (world, tuning) = (*world, &self.process.config.tuning);
         let venue = self.venues.get(world);
         calls.acknowledge(acknowledged);
 
-        let admitted = match *may_call || invocation.is_none() {
-            true => calls.admit(sequence, invocation, venue, tuning, self.now),
-            false => Err(only_reads()),
+        let doubt = (invocation.as_ref())
+            .and_then(|it| informed.doubt(&it.reducer, (sequence, acknowledged), &venue.changed));
+        let admitted = match doubt {
+            _ if invocation.is_some() && !*may_call => Err(only_reads()),
+            Some(Doubt::Close(error)) => return Err(error),
+            Some(Doubt::Refuse(error)) => Err(error),
+            None => calls.admit(sequence, invocation, venue, tuning, self.now),
         };
         match admitted {
             Ok(()) => {}
-            Err(error) if calls.should_wait(&error, self.now) => return Reading::Deferred,
+            Err(error) if calls.should_wait(&error, self.now) => return Ok(Reading::Deferred),
             Err(error) => self.reply(slot, world, sequence, Answer::Refused(error)),
         }
-        Reading::Done
+        Ok(Reading::Done)
     }
 
     /// Writes are most of a gateway's work, so while it is overloaded a reply waits for the next.

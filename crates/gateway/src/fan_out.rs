@@ -86,7 +86,12 @@ impl Gateway {
                 }
                 self.try_again(slot);
             }
-            (NoticeBody::Answered(answer), _) => self.on_errand_answered(world, ticket, answer),
+            (NoticeBody::Answered(answer), _) => {
+                self.on_errand_answered(world, ticket, answer, None)
+            }
+            (NoticeBody::Recalled(answer, returns), _) => {
+                self.on_errand_answered(world, ticket, answer, Some(returns))
+            }
             (NoticeBody::Attached { session, .. }, Some(slot)) => {
                 self.welcome(slot, world, *session, position);
             }

@@ -15,6 +15,7 @@ use reprise_world::directory;
 use super::Gateway;
 use super::calls::Calls;
 use super::connection::{Player, Stage};
+use super::signatures::Informed;
 use super::venue::Venue;
 use super::view::View;
 
@@ -204,6 +205,7 @@ impl Gateway {
             welcomed_at: self.now,
             may_call: greeting.may_call,
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
+            informed: Informed::at(position),
             view: View::default(),
             queries_in_flight: 0,
         }));

@@ -17,6 +17,7 @@ mod outbox;
 mod retry;
 mod schedule;
 mod shedding;
+mod signatures;
 mod switch;
 mod venue;
 mod view;
@@ -180,7 +181,9 @@ impl Gateway {
                 let error =
                     ErrorCode::Unavailable.because("this copy has been reloaded; reconnect");
                 self.close_all(world, &error, Connection::is_playing);
-                self.venues.get(world).adopt(edition, catalog);
+                let venue = self.venues.get(world);
+                venue.changed = Default::default();
+                venue.adopt(edition, catalog);
             }
             ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),

@@ -60,3 +60,6 @@ pub(crate) const WRITE_SLACK_ONE_IN: u32 = 8;
 pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
 pub(crate) const QUIET_DELAYS: u32 = 2;
+/// The changed reducers that a gateway remembers for clients who have not said that they know of them.
+/// Beyond that, those clients must reconnect.
+pub(crate) const MAX_CHANGED_REDUCERS: usize = 4096;

@@ -3,9 +3,11 @@
 use reprise_actor::Switch;
 use reprise_types::probe::reached;
 use reprise_types::protocol::{ServerMessage, Upgraded};
-use reprise_types::{WorldId, wire};
+use reprise_types::{Position, WorldId, wire};
 
 use super::Gateway;
+use super::connection::{Connection, Stage};
+use super::signatures::reconnect;
 
 fn message(switch: &Switch, is_kept: bool) -> Vec<u8> {
     wire::encode(&ServerMessage::Upgraded(Box::new(Upgraded {
@@ -15,8 +17,30 @@ fn message(switch: &Switch, is_kept: bool) -> Vec<u8> {
     })))
 }
 
+fn informed_to(connection: &Connection) -> Option<Position> {
+    match &connection.stage {
+        Stage::Playing(player) => Some(player.informed.position),
+        Stage::Greeting(_) => None,
+    }
+}
+
 impl Gateway {
+    fn note_changed_reducers(&mut self, world: WorldId, switch: &Switch) {
+        let venue = self.venues.get(world);
+        let Some(old) = &venue.catalog else {
+            return;
+        };
+        let connections = (self.connections.iter()).filter(|(_, it)| it.world() == Some(world));
+        let known_to_all = connections.filter_map(|(_, it)| informed_to(it)).min();
+        let known_to_all = known_to_all.unwrap_or(switch.position);
+        let schemas = (&**old.schema(), &**switch.catalog.schema());
+        if !venue.changed.note(schemas, switch.position, known_to_all) {
+            self.close_all(world, &reconnect(), Connection::is_playing);
+        }
+    }
+
     pub(super) fn on_switch(&mut self, world: WorldId, switch: &Switch) {
+        self.note_changed_reducers(world, switch);
         (self.venues.get(world)).adopt(switch.edition, switch.catalog.clone());
         let [dropped, kept] = [false, true].map(|is_kept| message(switch, is_kept));
 

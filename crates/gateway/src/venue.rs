@@ -9,10 +9,11 @@ use reprise_actor::metrics::Traffic;
 use reprise_actor::{Edition, Payer, Proposal, Role, Status, Ticket, Tuning};
 use reprise_query::{Catalog, FeedId};
 use reprise_types::upgrade::Standing;
-use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Trigger};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Trigger};
 
 use super::admission::Admission;
 use super::shedding::Backlog;
+use super::signatures::ChangedReducers;
 use crate::limits::{FEW_CALLS, MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
 
 #[derive(Default)]
@@ -21,6 +22,9 @@ pub(super) struct Venue {
     /// `None` until the world has a module.
     pub catalog: Option<Arc<Catalog>>,
     pub edition: Edition,
+    /// Those of the catalog's reducers.
+    pub signatures: Vec<Signature>,
+    pub changed: ChangedReducers,
     /// How its latest upgrade stands.
     pub upgrade: Option<Arc<Standing>>,
     pub watchers: Watchers,
@@ -66,6 +70,7 @@ pub(super) struct Watcher {
 
 impl Venue {
     pub(super) fn adopt(&mut self, edition: Edition, catalog: Arc<Catalog>) {
+        self.signatures = catalog.schema().signatures();
         (self.edition, self.catalog) = (edition, Some(catalog));
     }
 

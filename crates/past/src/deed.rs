@@ -89,7 +89,7 @@ fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static 
         matches!(&notice.body, NoticeBody::Answered(Answer::Ran(it)) if it.position == now)
     });
     let name = match keyed.action {
-        Action::Import(_) if has_run => "(import)",
+        _ if has_run && keyed.action.import().is_some() => "(import)",
         Action::Restore(Restoration::Open { .. }) if has_run => "(restore)",
         _ if output.published => "(publish)",
         _ => return None,

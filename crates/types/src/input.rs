@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
 use crate::{
-    BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
-    TableId, Timestamp, wire,
+    BootId, Digest, Error, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence,
+    SessionId, Signature, TableId, Timestamp, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
@@ -184,12 +184,33 @@ pub enum Attempt {
     },
     /// An [`Attach`].
     Attach(Origin),
+    /// As `Request`, for an [`Action::Sent`].
+    Sent {
+        /// Who awaits the answer.
+        origin: Origin,
+        /// As in the request.
+        key: u128,
+        /// What was asked.
+        hashes: RequestHashes,
+    },
+}
+
+/// What tells a retry of an [`Action::Sent`] from another request with the same key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestHashes {
+    /// As in the action.
+    pub digest: Option<u128>,
+    /// Of what it was packed into, if it could be.
+    pub packed: Option<u128>,
+    /// What it was packed for, if it is a call.
+    pub signature: Option<Signature>,
 }
 
 /// A reducer and its packed arguments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invocation {
-    /// By name, which a publish between the call and its turn cannot change the meaning of.
+    /// By name, since a publish may come between the call and its turn. It is
+    /// [signed](Self::signed) on its way to the log, so look it up by [`name`](Self::name).
     pub reducer: String,
     /// Packed like a row.
     pub arguments: Bytes,
@@ -249,6 +270,53 @@ pub enum Action {
     Import(Import),
     /// Gives the world a quota of its own, in bytes, or with `None` goes back to the default.
     SetQuota(Option<u64>),
+    /// A call or an import that its caller sent as JSON. An upgrade changes how that is packed, so
+    /// its receipt knows it by what was sent.
+    Sent {
+        /// A hash of that, if the key is the caller's own and so may come again.
+        digest: Option<u128>,
+        /// What the gateway's schema made of it.
+        packing: Packing,
+    },
+}
+
+/// What a schema makes of a request in JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Packing {
+    /// If its signature is not the live one it leaves no receipt, so that it can be packed again.
+    Call(Invocation),
+    /// Rows.
+    Import(Import),
+    /// Nothing. It gets this refusal unless its key has a receipt, and leaves none.
+    Unfit(Error),
+    /// As `Unfit`, after an attempt that did fit. It leaves a receipt, so that no repeat of that runs.
+    NoLongerFit(Error),
+}
+
+impl Action {
+    /// The call, if it is one.
+    pub fn invocation(&self) -> Option<&Invocation> {
+        match self {
+            Self::Invoke(call)
+            | Self::Sent {
+                packing: Packing::Call(call),
+                ..
+            } => Some(call),
+            _ => None,
+        }
+    }
+
+    /// The import, if it is one.
+    pub fn import(&self) -> Option<&Import> {
+        match self {
+            Self::Import(import)
+            | Self::Sent {
+                packing: Packing::Import(import),
+                ..
+            } => Some(import),
+            _ => None,
+        }
+    }
 }
 
 /// A step of a restore. None does anything to a world that has been opened or published to.

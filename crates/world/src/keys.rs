@@ -8,8 +8,8 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
 use reprise_types::{
-    Answer, Blob, Data, Field, Identity, Index, IndexId, Reader, Schema, Table, TableId, TableKind,
-    Timestamp, Type, Visibility, probe, wire,
+    Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Reader, Schema,
+    Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,36 @@ pub(crate) struct KeyedReceipt {
     /// A hash of what was asked.
     pub(crate) action: u128,
     pub(crate) answer: Answer,
+    /// It follows the rest, if the request was sent as JSON.
+    #[serde(skip)]
+    pub(crate) sent: Option<Sent>,
+}
+
+/// What lets a receipt outlast the module that its request was packed for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sent {
+    /// A hash of what the caller sent.
+    pub(crate) digest: Option<u128>,
+    /// What a call was packed for.
+    pub(crate) signature: Option<Signature>,
+    /// The type of its result, encoded.
+    pub(crate) returns: Option<Bytes>,
+}
+
+impl KeyedReceipt {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = wire::encode(self);
+        self.sent.iter().for_each(|it| wire::write(&mut bytes, it));
+        bytes
+    }
+
+    fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut receipt: Self = wire::take(&mut bytes)?;
+        if !bytes.is_empty() {
+            receipt.sent = Some(wire::decode(bytes)?);
+        }
+        Ok(receipt)
+    }
 }
 
 pub(crate) struct Keys {
@@ -126,7 +156,7 @@ impl Keys {
         let key: Key = (caller, Identity(key));
         let row = self.tables().get(RECEIPTS, &key.to_packed())?;
         let (_, _, Blob(receipt)) = unpack::<(Key, Timestamp, Blob)>(row);
-        Some(wire::decode(&receipt).expect("only `keep` writes receipts"))
+        Some(KeyedReceipt::decode(&receipt).expect("only `keep` writes receipts"))
     }
 
     /// Stores the receipt of a key that has none.
@@ -137,7 +167,7 @@ impl Keys {
         expires: Timestamp,
         receipt: &KeyedReceipt,
     ) {
-        let row = (caller, Identity(key), expires, Blob(wire::encode(receipt)));
+        let row = (caller, Identity(key), expires, Blob(receipt.encode()));
         let inserted = self.store.insert(RECEIPTS, &row.to_packed());
         inserted.expect("the key is new, and answers are smaller than rows");
         self.commit();
@@ -197,7 +227,15 @@ mod tests {
     fn hoard(keys: &mut Keys, caller: Identity) -> u128 {
         let (position, result) = (Position(1), Ok(vec![0; 64 << 10].into()));
         let (action, answer) = (0, Answer::Ran(Outcome { position, result }));
-        let (receipt, mut count) = (KeyedReceipt { action, answer }, 0);
+        let sent = None;
+        let (receipt, mut count) = (
+            KeyedReceipt {
+                action,
+                answer,
+                sent,
+            },
+            0,
+        );
         while keys.has_room_for(caller, Some(0)) && count < 10_000 {
             keys.keep(caller, count, Timestamp(0), &receipt);
             count += 1;

@@ -30,6 +30,8 @@ pub(crate) const PLAYER_RECEIPTS_ONE_IN: u64 = 16;
 pub(crate) const FEW_RECEIPT_BYTES: u64 = 16 << 10;
 /// The message of a refusal that is kept in a receipt.
 pub const MAX_REFUSAL_BYTES: usize = 4 << 10;
+/// The longest type, encoded, that a keyed receipt keeps beside its result.
+pub const MAX_KEPT_TYPE_BYTES: usize = 1 << 10;
 /// Receipts expire on a multiple of this, so that a steady stream of them needs few ticks.
 pub const EXPIRY_STEP: Duration = Duration::from_secs(1);
 

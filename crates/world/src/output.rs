@@ -10,7 +10,7 @@ use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
     Answer, Bytes, Error, Identity, LogLine, Position, ReducerId, Schema, Sequence, SessionId,
-    TableId, Timestamp,
+    TableId, Timestamp, Type,
 };
 
 /// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
@@ -92,6 +92,8 @@ pub enum NoticeBody {
     },
     /// Answers a keyed request.
     Answered(Answer),
+    /// Answers a retry of a request in JSON, whose result has this type whatever module is live now.
+    Recalled(Answer, Box<Type>),
     /// The connection has the session. If the connection is gone, its node must log a `Detach`.
     Attached {
         /// Which session.

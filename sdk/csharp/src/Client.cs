@@ -119,14 +119,28 @@ namespace Reprise
                 Signature = signature,
                 Arguments = arguments.ToArray(),
                 Deadline = session.Now + (CallTimeout?.TotalMilliseconds ?? double.PositiveInfinity),
-                Settle = verdict => callbacks.Add(() =>
-                {
-                    var value = verdict.Error == null ? read(new Reader(verdict.Value)) : default(T);
-                    call.Settle(new Verdict<T>(verdict.Outcome, verdict.Error, verdict.Position, value));
-                }),
+                Settle = verdict => callbacks.Add(() => call.Settle(Unpack(verdict, read))),
             });
             session.SendRequests();
             return call;
+        }
+
+        /// <summary>A result that cannot be read still settles its call.</summary>
+        private static Verdict<T> Unpack<T>(Verdict<byte[]> verdict, Func<Reader, T> read)
+        {
+            if (verdict.Error != null) return new Verdict<T>(verdict.Outcome, verdict.Error, verdict.Position);
+            var reader = new Reader(verdict.Value);
+            try
+            {
+                var value = read(reader);
+                if (reader.IsAtEnd) return new Verdict<T>(verdict.Outcome, null, verdict.Position, value);
+            }
+            catch (Exception)
+            {
+                // It is reported as one that is too long is.
+            }
+            var error = new RepriseException(ErrorCode.OutdatedClient, "its result is of another type");
+            return new Verdict<T>(Outcome.Unknown, error);
         }
 
         internal Mirror<TRow> Bind<TRow>(Shape shape, Func<Reader, TRow> read, Action<TRow, TRow> changed)

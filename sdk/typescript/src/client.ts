@@ -183,8 +183,10 @@ export class Client {
       this.#session.wake();
     });
     if (verdict.outcome !== "committed") return verdict;
-    const value = unpack(new Reader(verdict.value), reducer.returns);
-    return { ...verdict, value: isUnit(reducer.returns) ? undefined : value };
+    const read = readResult(reducer, verdict.value);
+    if (read) return { ...verdict, value: read.value };
+    const error = new RepriseError("outdated_client", "its result is of another type");
+    return { outcome: "unknown", error };
   }
 
   #findReducer(name: string, expected: string | undefined): ReducerSchema | RepriseError {
@@ -227,6 +229,16 @@ export class Client {
   /** Says goodbye, so that the player leaves the world at once. */
   close(): void {
     this.#session.close();
+  }
+}
+
+function readResult({ returns }: ReducerSchema, packed: Uint8Array): { value: unknown } | undefined {
+  const reader = new Reader(packed);
+  try {
+    const value = unpack(reader, returns);
+    return reader.remaining > 0 ? undefined : { value: isUnit(returns) ? undefined : value };
+  } catch {
+    return undefined;
   }
 }
 

@@ -2,11 +2,12 @@
 
 use reprise_actor::Ticket;
 use reprise_sandbox::METERING_VERSION;
-use reprise_types::input::{Action, Import, Restoration};
+use reprise_types::input::{Action, Import, Packing, Restoration};
 use reprise_types::{Bytes, Error, ErrorCode, Table, TableKind, Type, WorldId, json};
 use serde_json::Value as Json;
 
 use super::Errand;
+use super::by_name::Packed;
 use super::steps::Stepped;
 use crate::Gateway;
 use crate::limits::MAX_IMPORT_BYTES;
@@ -17,8 +18,19 @@ impl Gateway {
         world: WorldId,
         ticket: Ticket,
         errand: &Errand,
-        (name, rows, is_whole): (&str, &[Json], bool),
+        sent: (&str, &[Json], bool),
     ) -> Stepped {
+        let packed = self.pack_import(world, errand, sent);
+        let packed = packed.or_else(|error| errand.look_for_receipt(world, error))?;
+        self.propose_packed(world, ticket, errand, packed)
+    }
+
+    fn pack_import(
+        &mut self,
+        world: WorldId,
+        errand: &Errand,
+        (name, rows, is_whole): (&str, &[Json], bool),
+    ) -> Packed {
         let catalog = self.catalog(world, errand)?;
         let schema = catalog.schema();
         let table = schema.table_id(name).map(|id| schema.table(id));
@@ -31,7 +43,7 @@ impl Gateway {
             rows: pack(table, rows)?,
             is_whole,
         };
-        self.propose(world, ticket, errand, Action::Import(import), Type::UNIT)
+        Ok((Packing::Import(import), Type::UNIT))
     }
 
     pub(super) fn restore(

@@ -3,6 +3,7 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
+mod by_name;
 mod cut_off;
 mod fleet;
 mod load;
@@ -52,6 +53,8 @@ pub(super) struct Errand {
     has_kept_quota: bool,
     /// The module that a job is to compile. If the errand ends first, the job is left with nothing.
     offered: Option<Arc<Bytes>>,
+    /// The key of an attempt that was packed for another module. The next has the same.
+    earlier_key: Option<u128>,
     wait: Wait,
 }
 
@@ -171,6 +174,7 @@ impl Gateway {
             compiled: None,
             has_kept_quota: false,
             offered: None,
+            earlier_key: None,
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);
@@ -242,7 +246,14 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_errand_answered(&mut self, from: WorldId, ticket: Ticket, answer: &Answer) {
+    /// An answer from a receipt comes with the type of its result.
+    pub(super) fn on_errand_answered(
+        &mut self,
+        from: WorldId,
+        ticket: Ticket,
+        answer: &Answer,
+        recalled: Option<&Type>,
+    ) {
         // An input that was logged twice is answered twice, perhaps after the errand has moved on.
         let is_awaited =
             |it: &Errand| matches!(it.wait, Wait::Answer { world, .. } if world == from);
@@ -268,6 +279,10 @@ impl Gateway {
         self.venues
             .get(from)
             .on_answer(self.now.since(*proposed_at));
+        let returns = recalled.unwrap_or(returns);
+        if matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient) {
+            return self.call_again(from, errand);
+        }
         if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&errand.kind, answer)
             && from != WorldId::DIRECTORY
         {

@@ -11,11 +11,11 @@ use reprise_actor::{
     unknown_world,
 };
 use reprise_query::Catalog;
-use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
+use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId, json};
+use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId};
 use reprise_world::directory;
-use serde_json::{Value as Json, json};
+use serde_json::json;
 
 use super::{Asker, Errand, Step, Wait};
 use crate::{Gateway, describe};
@@ -143,9 +143,7 @@ impl Gateway {
             }
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand.caller)),
-            RequestKind::Call {
-                reducer, arguments, ..
-            } => self.call(world, ticket, errand, reducer, arguments),
+            RequestKind::Call { .. } => self.call(world, ticket, errand),
             RequestKind::Sql { sql, arguments, .. } => {
                 self.query(world, ticket, errand, sql, arguments)
             }
@@ -200,31 +198,6 @@ impl Gateway {
             time: self.wall,
         };
         self.ask(world, ToExecutor::Admit(admit))
-    }
-
-    fn call(
-        &mut self,
-        world: WorldId,
-        ticket: Ticket,
-        errand: &Errand,
-        name: &str,
-        arguments: &Json,
-    ) -> Stepped {
-        let catalog = self.catalog(world, errand)?;
-        let schema = catalog.schema();
-        let id = schema.callable(name, errand.caller)?;
-        let reducer = schema.reducer(id);
-        let arguments = json::pack_arguments(reducer, arguments)?;
-
-        // All HTTP calls count as one sender's, since a sender can make them on any gateway.
-        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        venue.check_time(errand.caller, venue.requests_in_flight(), tuning, self.now)?;
-
-        let invoke = Action::Invoke(Invocation {
-            reducer: name.to_owned(),
-            arguments,
-        });
-        self.propose(world, ticket, errand, invoke, reducer.returns.clone())
     }
 
     fn query(
@@ -293,7 +266,7 @@ impl Gateway {
                 let hash = blake3::hash(key.as_bytes());
                 u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
             }
-            _ => self.random.random(),
+            _ => errand.earlier_key.unwrap_or_else(|| self.random.random()),
         };
         let (origin, caller) = (self.origin(ticket), errand.caller);
         let input = Input::Keyed(Box::new(Keyed {
@@ -316,12 +289,15 @@ impl Gateway {
 
     /// Only calls to a module's reducers wait for a turn.
     fn payer(&mut self, world: WorldId, errand: &Errand, action: &Action) -> Option<Payer> {
-        let (Action::Invoke(call), Asker::Http(.., address)) = (action, errand.asker) else {
+        let (RequestKind::Call { .. }, Asker::Http(.., address)) = (&errand.kind, errand.asker)
+        else {
             return None;
         };
         let catalog = self.venues.get(world).catalog.as_ref();
         let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
-        Some(Payer::new(errand.caller, address).running(schema.reducer_id(&call.reducer)?, schema))
+        let payer = Payer::new(errand.caller, address);
+        let reducer = (action.invocation()).and_then(|call| schema.reducer_id(call.name()));
+        Some(reducer.map_or(payer, |it| payer.running(it, schema)))
     }
 
     pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {

@@ -171,6 +171,7 @@ fn payload_bytes(input: &Input) -> usize {
             Action::Invoke(invocation) => invocation.arguments.len(),
             Action::Publish { module, .. } => module.len(),
             Action::SetQuota(_) => 0,
+            Action::Sent { packing, .. } => wire::encode(packing).len(),
             Action::Restore(Restoration::Begin { module, .. }) => module.len(),
             Action::Restore(
                 Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. },

@@ -93,11 +93,14 @@ pub(super) fn is_thread_behind(delivery: &Delivery, now: Moment) -> bool {
 fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
     let (attempt, reducer) = match input {
         Input::Call(mut call) => match call.invocation.take() {
-            Some(invocation) => (Attempt::Call(call), invocation.reducer),
+            Some(invocation) => (Attempt::Call(call), invocation.name().to_owned()),
             None => return Input::Call(call),
         },
         Input::Keyed(keyed) => match &keyed.action {
-            Action::Invoke(invocation) => (attempt_of(&keyed), invocation.reducer.clone()),
+            Action::Invoke(_) | Action::Sent { .. } => {
+                let reducer = keyed.action.invocation().map_or("", |it| it.name());
+                (attempt_of(&keyed), reducer.to_owned())
+            }
             _ => return Input::Keyed(keyed),
         },
         Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),

@@ -95,7 +95,7 @@ impl SessionCalls {
         };
         require!(
             RunOnce,
-            is_as_told && runs.iter().all(|run| run.invocation == call.invocation),
+            is_as_told && runs.iter().all(|run| is_as_meant(run, &call.invocation)),
             "call {sequence} of {sessions:?} in {} is {:?}, the client has {:?}, and what ran is {runs:?}",
             history.name,
             call.invocation,
@@ -119,7 +119,7 @@ impl KeyedCalls {
     pub(crate) fn ran(
         &mut self,
         caller: Identity,
-        invocation: &Invocation,
+        (invocation, arguments): (&Invocation, &Json),
         answer: Option<&Json>,
         seen_before: Position,
         history: &History,
@@ -129,19 +129,24 @@ impl KeyedCalls {
 
         let (_, positions) = self.settled_keys(caller, history)[self.answered - 1];
         let runs: Vec<&Run> = positions.iter().map(|it| history.run_at(*it)).collect();
-        let schema = history.model().state.schema();
-        let returns = schema.reducer_id(&invocation.reducer);
-        let returns = returns.map_or(Type::UNIT, |id| schema.reducer(id).returns.clone());
+        let Run {
+            reducer,
+            invocation: ran,
+            ..
+        } = runs[0];
+        let is_same_by_name = reducer.name == invocation.name()
+            && json::pack_arguments(reducer, arguments).as_ref() == Ok(&ran.arguments);
         let is_as_told = |run: &&Run| match (&run.result, answer) {
             (Ok(value), Some(answer)) => {
                 answer["position"] == run.position.0
-                    && json::from_packed(&returns, value).as_ref() == Ok(&answer["value"])
+                    && json::from_packed(&run.reducer.returns, value).as_ref()
+                        == Ok(&answer["value"])
             }
             (result, answer) => result.is_err() && answer.is_none(),
         };
         require!(
             RunOnce,
-            runs.iter().any(is_as_told) && runs[0].invocation == *invocation,
+            runs.iter().any(is_as_told) && (ran == invocation || is_same_by_name),
             "the keyed call {invocation:?} in {} is answered {answer:?}, and what ran is {runs:?}",
             history.name
         );
@@ -188,6 +193,12 @@ impl KeyedCalls {
         );
         Ok(())
     }
+}
+
+/// A call is unsigned only if no reducer had its name when it was made.
+fn is_as_meant(run: &Run, call: &Invocation) -> bool {
+    let ran = &run.invocation;
+    ran == call || (ran.name(), &ran.arguments) == (&call.reducer, &call.arguments)
 }
 
 fn runs_after(run: &Run, seen_before: Position) -> Checked {

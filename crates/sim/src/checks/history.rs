@@ -374,7 +374,9 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
     };
     let told = match &notice.body {
         NoticeBody::Reply { sequence, answer } => Told::Reply(*sequence, fate(answer)),
-        NoticeBody::Answered(answer) => Told::Answered(fate(answer)),
+        NoticeBody::Answered(answer) | NoticeBody::Recalled(answer, _) => {
+            Told::Answered(fate(answer))
+        }
         NoticeBody::Attached { session, .. } => Told::Attached(*session),
         NoticeBody::Rejected(error) => Told::Rejected(error.code),
         NoticeBody::Detached(_) => Told::Detached,

@@ -159,12 +159,19 @@ impl Caller {
             (
                 Errand::Call {
                     invocation,
+                    arguments,
                     seen_before,
                     ..
                 },
                 _,
             ) => {
-                (self.keyed).ran(identity, invocation, answer.as_ref(), *seen_before, history)?;
+                (self.keyed).ran(
+                    identity,
+                    (invocation, arguments),
+                    answer.as_ref(),
+                    *seen_before,
+                    history,
+                )?;
                 self.has_got_through |= task.began_in_calm;
             }
             (Errand::SignUp, Some(answer)) => {

@@ -17,6 +17,8 @@ pub(super) enum Errand {
     Publish(Bytes, u64, Until),
     Call {
         invocation: Invocation,
+        /// The same by name. Every attempt sends just this, whatever module is live by then.
+        arguments: serde_json::Value,
         key: String,
         seen_before: Position,
     },
@@ -50,6 +52,7 @@ impl Errand {
 
     pub(super) fn call(invocation: Invocation, history: &History, dice: &mut Dice) -> Self {
         Self::Call {
+            arguments: arguments_in_json(&invocation, history),
             invocation,
             key: format!("{:x}", dice.number()),
             seen_before: history.seen,
@@ -72,10 +75,13 @@ impl Errand {
                 ceiling_us: None,
             }),
             Self::Call {
-                invocation, key, ..
+                invocation,
+                arguments,
+                key,
+                ..
             } => RequestKind::Call {
-                arguments: arguments_in_json(&invocation, history),
-                reducer: invocation.reducer,
+                arguments,
+                reducer: invocation.name().to_owned(),
                 key: Some(key),
             },
             Self::Query(asked) => RequestKind::Sql {
@@ -93,7 +99,7 @@ impl Errand {
 
 fn arguments_in_json(invocation: &Invocation, history: &History) -> serde_json::Value {
     let schema = history.model().state.schema();
-    let arguments = schema.reducer_id(&invocation.reducer).and_then(|id| {
+    let arguments = schema.reducer_id(invocation.name()).and_then(|id| {
         let parameters = Type::Struct(schema.reducer(id).parameters.clone());
         json::from_packed(&parameters, &invocation.arguments).ok()
     });

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use reprise_types::input::Invocation;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Moment};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Signature};
 
 pub(crate) use self::callers::{Caller, CallerEvent, Requests};
 pub(crate) use self::players::{Player, PlayerEvent};
@@ -35,14 +35,18 @@ impl Simulation {
     }
 }
 
-/// Packs a move for the module that is live.
+/// Packs a move for the module that is live, and signs it so, which says what its caller means.
 fn pack(chosen: &Move, history: &History) -> Invocation {
     let schema = history.model().state.schema();
     let reducer = schema.reducer_id(&chosen.reducer);
     let parameters = reducer.map_or(&[][..], |id| &schema.reducer(id).parameters);
-    Invocation {
+    let invocation = Invocation {
         reducer: chosen.reducer.clone(),
         arguments: pack_all(parameters.iter().map(|it| &it.ty), &chosen.arguments).into(),
+    };
+    match reducer {
+        Some(id) => invocation.signed(Signature::of(schema.reducer(id))),
+        None => invocation,
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use reprise_disk::Entry;
 use reprise_node::{ReplicatorEvent, ViewActorId};
 use reprise_store::{Audit, Tables};
-use reprise_types::input::{Action, Batch, Input};
+use reprise_types::input::{Action, Batch, Input, Packing};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId, probe, wire};
 
@@ -262,7 +262,11 @@ fn alter(entry: &mut Entry) -> Option<()> {
     let invocations = batch.inputs.iter_mut().filter_map(|input| match input {
         Input::Call(call) => call.invocation.as_mut(),
         Input::Keyed(keyed) => match &mut keyed.action {
-            Action::Invoke(invocation) => Some(invocation),
+            Action::Invoke(invocation)
+            | Action::Sent {
+                packing: Packing::Call(invocation),
+                ..
+            } => Some(invocation),
             _ => None,
         },
         _ => None,

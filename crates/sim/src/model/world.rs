@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::input::{Action, Attempt, Input, Invocation, Keyed, Origin, Throttled};
+use reprise_types::input::{Action, Attempt, Input, Invocation, Keyed, Origin, Packing, Throttled};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
     Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Revision, Schema,
-    Sequence, SessionId, Timestamp, Trigger, Type, Value,
+    Sequence, SessionId, Signature, Timestamp, Trigger, Type, Value,
 };
 use reprise_world::{Pause, attempt_of};
 
@@ -68,7 +69,9 @@ pub(crate) struct Run {
     pub(crate) position: Position,
     pub(crate) source: Source,
     pub(crate) caller: Identity,
+    /// Signed as its reducer was.
     pub(crate) invocation: Invocation,
+    pub(crate) reducer: Rc<Reducer>,
     pub(crate) result: Result<Bytes, FailureKind>,
     /// Each packed, and then unpacked, after its table's name.
     pub(crate) events: Vec<(String, Vec<u8>, super::Row)>,
@@ -194,18 +197,38 @@ impl Model {
 
     fn keyed(&mut self, keyed: &Keyed, schema: Option<Arc<Schema>>) {
         let fate = match self.receipts.get(&(keyed.caller, keyed.key)) {
-            Some(receipt) if receipt.action == keyed.action => receipt.fate.clone(),
+            Some(receipt) if is_retry(&receipt.action, &keyed.action) => receipt.fate.clone(),
             Some(_) => Fate::NotRun(ErrorCode::KeyReused),
             None => {
                 let fate = match &keyed.action {
-                    Action::Invoke(it) => match self.admit_caller(keyed.caller) {
+                    Action::Invoke(it)
+                    | Action::Sent {
+                        packing: Packing::Call(it),
+                        ..
+                    } => match self.admit_caller(keyed.caller) {
                         Ok(()) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
                         Err(code) => Fate::NotRun(code),
                     },
                     Action::Publish { module, .. } => self.publish(module, schema),
                     &Action::SetQuota(bytes) => self.set_quota(bytes),
-                    Action::Restore(_) | Action::Import(_) => unreachable!("no client asks for it"),
+                    Action::Sent {
+                        packing: Packing::Unfit(error),
+                        ..
+                    } => {
+                        let told = Told::Answered(Fate::NotRun(error.code));
+                        return self.step.told.push((keyed.origin, told));
+                    }
+                    Action::Sent {
+                        packing: Packing::NoLongerFit(error),
+                        ..
+                    } => Fate::NotRun(error.code),
+                    Action::Restore(_) | Action::Import(_) | Action::Sent { .. } => {
+                        unreachable!("no client asks for it")
+                    }
                 };
+                if fate == Fate::NotRun(ErrorCode::OutdatedClient) {
+                    return self.step.told.push((keyed.origin, Told::Answered(fate)));
+                }
                 let receipt = Receipt {
                     action: keyed.action.clone(),
                     fate: fate.clone(),
@@ -247,6 +270,22 @@ impl Model {
                     });
                 self.step.told.push((origin, Told::Answered(fate)));
             }
+            Attempt::Sent {
+                origin,
+                key,
+                hashes,
+            } => {
+                let fate = match self.receipts.get(&(throttled.caller, key)) {
+                    Some(Receipt {
+                        action: Action::Sent { digest, .. },
+                        fate,
+                        ..
+                    }) if *digest == hashes.digest => fate.clone(),
+                    Some(_) => Fate::NotRun(ErrorCode::KeyReused),
+                    None => Fate::NotRun(code),
+                };
+                self.step.told.push((origin, Told::Answered(fate)));
+            }
             Attempt::Attach(to) => self.step.told.push((to, Told::Rejected(code))),
         }
     }
@@ -271,13 +310,16 @@ impl Model {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
         let schema = self.state.schema().clone();
-        let Some(reducer) = schema.reducers.iter().find(|it| it.name == call.reducer) else {
+        let Some(reducer) = schema.reducers.iter().find(|it| it.name == call.name()) else {
             return Fate::NotRun(ErrorCode::UnknownReducer);
         };
         match reducer.trigger {
             Trigger::Anyone => {}
             Trigger::Owner | Trigger::Invariant if caller == Identity::OWNER => {}
             _ => return Fate::NotRun(ErrorCode::Forbidden),
+        }
+        if (call.target().1).is_some_and(|it| it != Signature::of(reducer)) {
+            return Fate::NotRun(ErrorCode::OutdatedClient);
         }
 
         let parameters = Type::Struct(reducer.parameters.clone());
@@ -397,7 +439,8 @@ impl Model {
             position: self.position,
             source,
             caller,
-            invocation,
+            invocation: invocation.signed(Signature::of(reducer)),
+            reducer: Rc::new(reducer.clone()),
             result: result.clone(),
             state: match transaction.events.is_empty() {
                 true => State::default(),
@@ -406,5 +449,13 @@ impl Model {
             events: transaction.events.into_iter().map(event).collect(),
         });
         result
+    }
+}
+
+/// No caller here spells one request in two ways.
+fn is_retry(first: &Action, later: &Action) -> bool {
+    match (first, later) {
+        (Action::Sent { digest, .. }, Action::Sent { digest: other, .. }) => digest == other,
+        _ => first == later,
     }
 }

@@ -68,6 +68,12 @@ pub enum ClientMessage {
     Goodbye,
     /// Answers an `Upgraded` that dropped the view. Until then the node ignores `Subscribe`.
     Noted,
+    /// Answers an `Upgraded` that changed or dropped a reducer. Until then the node takes a call of
+    /// such a reducer to have been packed for its old form, and refuses it.
+    Adopted {
+        /// That of the `Upgraded`.
+        position: Position,
+    },
 }
 
 impl ClientMessage {

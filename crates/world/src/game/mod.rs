@@ -9,6 +9,7 @@ mod quota;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
+mod signatures;
 pub(crate) mod timers;
 mod upgrade;
 
@@ -23,13 +24,14 @@ use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, SessionId, Trigger,
+    Outcome, Reducer, ReducerId, SessionId, Signature, Trigger, probe,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admission;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
+use self::signatures::Signed;
 use self::timers::TimerTable;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
@@ -73,6 +75,8 @@ struct Live {
     is_paused: bool,
     /// Those of the schema's tables whose rows are timers.
     timer_tables: Vec<TimerTable>,
+    /// By reducer.
+    signed: Vec<Signed>,
 }
 
 /// What a module runs under.
@@ -225,7 +229,12 @@ impl Game {
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         self.check_running()?;
         let schema = self.tables().schema();
-        let id = schema.callable(&invocation.reducer, caller)?;
+        let (name, signature) = invocation.target();
+        let id = schema.callable(name, caller)?;
+        if signature.is_some_and(|it| it != self.signature(id)) {
+            probe::reached("world: a call was packed for another module");
+            return Err(Signature::misfit(name));
+        }
         schema.reducer(id).check_arguments(&invocation.arguments)?;
         Ok(id)
     }

@@ -11,7 +11,7 @@ use reprise_types::{
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::restoring::load_closed;
-use super::{Candidate, FrozenRules, Game, Live, Rules, Terms, TimerTable, never_runs};
+use super::{Candidate, FrozenRules, Game, Live, Rules, Signed, Terms, TimerTable, never_runs};
 use crate::clock::Clock;
 use crate::limits::MAX_CEILING_US;
 use crate::{Output, directory};
@@ -158,6 +158,7 @@ pub(super) fn load(
     let seed = u64::from(terms.metering) << 32 | u64::from(terms.ceiling_us);
     let live = Live {
         timer_tables: TimerTable::all_of(module.schema()),
+        signed: Signed::all_of(module.schema()),
         instance: Instance::new(&module).map_err(LoadError::Host)?,
         wasm: wasm.clone(),
         terms,

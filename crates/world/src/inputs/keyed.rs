@@ -1,16 +1,22 @@
 //! Requests outside any session: each runs once for its caller and key.
 
 use reprise_sandbox::HostFault;
-use reprise_types::input::{Action, Attempt, Keyed};
+use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
 use reprise_types::{Answer, Error, ErrorCode, Identity, Revision, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use super::sent;
 use crate::keys::KeyedReceipt;
 use crate::limits::EXPIRY_STEP;
 use crate::{NoticeBody, Output, World};
 
 impl World {
     pub(super) fn keyed(&mut self, keyed: &Keyed, out: &mut Output) -> Result<(), HostFault> {
+        if let Action::Sent { digest, packing } = &keyed.action {
+            let body = self.answer_sent(keyed, (*digest, packing), out)?;
+            out.tell(keyed.origin, body);
+            return Ok(());
+        }
         let action = hash(&keyed.action);
         let first = self.first_answer(keyed.caller, keyed.key, action);
         let answer = match first.or_else(|| self.lack_of_room(keyed.caller).map(Answer::Refused)) {
@@ -21,7 +27,11 @@ impl World {
                     Answer::Refused(error)
                 }
                 answer => {
-                    let receipt = KeyedReceipt { action, answer };
+                    let receipt = KeyedReceipt {
+                        action,
+                        answer,
+                        sent: None,
+                    };
                     let expires = self.clock.receipt_expiry();
                     self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
                     receipt.answer
@@ -36,15 +46,14 @@ impl World {
     pub(super) fn first_answer(&self, caller: Identity, key: u128, action: u128) -> Option<Answer> {
         let receipt = self.keys.get(caller, key)?;
         if receipt.action != action {
-            let problem = "this key was first used for a different request; choose a new one";
-            return Some(Answer::NeverRuns(ErrorCode::KeyReused.because(problem)));
+            return Some(key_reused());
         }
         probe::reached("world: a keyed retry got its receipt");
         Some(receipt.answer)
     }
 
     /// With no room for a receipt nothing can be promised: a repeat may yet find room.
-    fn lack_of_room(&self, caller: Identity) -> Option<Error> {
+    pub(super) fn lack_of_room(&self, caller: Identity) -> Option<Error> {
         if self.revision() < Revision::SHARED_RECEIPTS {
             let problem = "the world has no room for more receipts; retry with the same key";
             return (self.keys.is_full() && !caller.is_owner())
@@ -59,16 +68,24 @@ impl World {
         })
     }
 
-    fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {
+    pub(super) fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
-            Action::Invoke(ref invocation) => {
+            Action::Invoke(ref invocation)
+            | Action::Sent {
+                packing: Packing::Call(ref invocation),
+                ..
+            } => {
                 if let Err(error) = game.admit_caller(keyed.caller, clock, out)? {
                     probe::reached("world: a keyed call was turned away by the game");
                     return Ok(Answer::NeverRuns(error));
                 }
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
+            Action::Sent {
+                packing: Packing::Unfit(ref error) | Packing::NoLongerFit(ref error),
+                ..
+            } => Ok(Answer::NeverRuns(error.clone())),
             _ if !keyed.caller.is_owner() => {
                 let problem = "that needs the admin token";
                 Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))
@@ -81,31 +98,50 @@ impl World {
             } => game.publish(module, (metering, ceiling_us), destroy, clock, out),
             Action::Restore(ref step) => self.take_restoration(step, out),
             Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
-            Action::Import(ref import) => Ok(game.import(import, clock, out)),
+            Action::Import(ref import)
+            | Action::Sent {
+                packing: Packing::Import(ref import),
+                ..
+            } => Ok(game.import(import, clock, out)),
         }
     }
 }
 
 /// What is logged of a request that is throttled: enough to find its receipt.
 pub fn attempt_of(keyed: &Keyed) -> Attempt {
-    Attempt::Request {
-        origin: keyed.origin,
-        key: keyed.key,
-        action: hash(&keyed.action),
+    let Keyed { origin, key, .. } = *keyed;
+    match &keyed.action {
+        Action::Sent { digest, packing } => Attempt::Sent {
+            origin,
+            key,
+            hashes: sent::hashes(*digest, packing),
+        },
+        action => Attempt::Request {
+            origin,
+            key,
+            action: hash(action),
+        },
     }
+}
+
+pub(super) fn key_reused() -> Answer {
+    let problem = "this key was first used for a different request; choose a new one";
+    Answer::NeverRuns(ErrorCode::KeyReused.because(problem))
+}
+
+pub(super) fn hash_call(call: &Invocation) -> u128 {
+    xxh3_128_with_seed(&call.arguments, xxh3_64(call.name().as_bytes()))
 }
 
 /// Tells a retry from a different request. The metering version is left out, because it is the
 /// choice of whichever node took the request.
-fn hash(action: &Action) -> u128 {
+pub(super) fn hash(action: &Action) -> u128 {
     match action {
-        Action::Invoke(call) => {
-            xxh3_128_with_seed(&call.arguments, xxh3_64(call.reducer.as_bytes()))
-        }
+        Action::Invoke(call) => hash_call(call),
         Action::Publish {
             module, ceiling_us, ..
         } => xxh3_128_with_seed(module, ceiling_us.map_or(u64::MAX, u64::from)),
-        Action::Restore(_) | Action::Import(_) | Action::SetQuota(_) => {
+        Action::Restore(_) | Action::Import(_) | Action::SetQuota(_) | Action::Sent { .. } => {
             xxh3_128_with_seed(&wire::encode(action), 0)
         }
     }

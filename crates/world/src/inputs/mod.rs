@@ -5,6 +5,7 @@ mod call;
 mod keyed;
 mod restore;
 mod revise;
+mod sent;
 mod throttled;
 mod tick;
 

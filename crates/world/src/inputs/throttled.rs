@@ -40,6 +40,17 @@ impl World {
                     NoticeBody::Answered(first.unwrap_or(Answer::Refused(error))),
                 );
             }
+            Attempt::Sent {
+                origin,
+                key,
+                hashes,
+            } => {
+                let first = self.recall(input.caller, key, hashes, &input.reducer);
+                out.tell(
+                    origin,
+                    first.unwrap_or(NoticeBody::Answered(Answer::Refused(error))),
+                );
+            }
             Attempt::Attach(to) => out.tell(to, NoticeBody::Rejected(error)),
         }
         Ok(())

@@ -68,7 +68,7 @@ impl Client {
     ) -> impl Future<Output = Verdict> + use<> {
         let reducer = reducer.to_owned();
         let verdict = self.ask(move |task, answer| {
-            match pack_json(task.core.cache().schema(), reducer, &arguments) {
+            match pack_json(task.core.schema(), reducer, &arguments) {
                 Ok(invocation) => task.call(invocation, None, answer),
                 Err(error) => drop(answer.send(Verdict::Refused(error))),
             }

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_types::input::Invocation;
 use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_NAME_BYTES, MAX_UNSETTLED_CALLS};
 use reprise_types::protocol::ClientMessage;
-use reprise_types::{Answer, Error, ErrorCode, Moment, Outcome, Sequence, probe};
+use reprise_types::{
+    Answer, Error, ErrorCode, Moment, Outcome, Schema, Sequence, Signature, probe,
+};
 
 use super::{Outbox, pause_after};
 use crate::limits::MAX_QUEUED_CALLS;
@@ -26,11 +28,16 @@ pub(super) struct Calls {
     withdrawals: BTreeSet<(Moment, Sequence)>,
     /// The reducers that are no longer what their arguments would be packed for.
     barred: Vec<(&'static str, Error)>,
+    /// Each reducer's, in the newest schema that a node has sent.
+    signatures: Option<BTreeMap<String, Signature>>,
 }
 
 #[derive(Debug)]
 struct Call {
+    /// Unsigned, as a node takes it.
     invocation: Invocation,
+    /// What it was packed for. `None` until the client has been told of its reducer.
+    signature: Option<Signature>,
     deadline: Option<Moment>,
     stage: Stage,
 }
@@ -50,13 +57,16 @@ impl Calls {
     /// Takes a call on, or refuses it if no node could.
     pub(super) fn add(
         &mut self,
-        invocation: Invocation,
+        mut invocation: Invocation,
         deadline: Option<Moment>,
         outbox: &mut Outbox,
     ) -> Sequence {
         self.newest.0 += 1;
         let call = self.newest;
-        if let Err(error) = self.admit(&invocation) {
+        let (name, signature) = invocation.target();
+        let signature = signature.or_else(|| self.signatures.as_ref()?.get(name).copied());
+        invocation.reducer.truncate(name.len());
+        if let Err(error) = self.admit(&invocation, signature) {
             let verdict = Verdict::Refused(error);
             outbox.tell(Event::Settled { call, verdict });
             return call;
@@ -65,6 +75,7 @@ impl Calls {
         self.deadlines.extend(deadline.map(|at| (at, call)));
         let unsent = Call {
             invocation,
+            signature,
             deadline,
             stage: Stage::Unsent,
         };
@@ -72,8 +83,8 @@ impl Calls {
         call
     }
 
-    fn admit(&self, invocation: &Invocation) -> Result<(), Error> {
-        if let Some(misfit) = self.misfit(invocation) {
+    fn admit(&self, invocation: &Invocation, signature: Option<Signature>) -> Result<(), Error> {
+        if let Some(misfit) = self.misfit(&invocation.reducer, signature) {
             Err(misfit)
         } else if invocation.reducer.len() > MAX_NAME_BYTES {
             Err(ErrorCode::UnknownReducer.because("no reducer has so long a name"))
@@ -87,16 +98,35 @@ impl Calls {
         }
     }
 
-    fn misfit(&self, invocation: &Invocation) -> Option<Error> {
-        let barred = self.barred.iter().find(|it| it.0 == invocation.reducer);
-        barred.map(|(_, misfit)| misfit.clone())
+    fn misfit(&self, reducer: &str, signature: Option<Signature>) -> Option<Error> {
+        if let Some((_, misfit)) = self.barred.iter().find(|it| it.0 == reducer) {
+            return Some(misfit.clone());
+        }
+        let live = self.signatures.as_ref()?.get(reducer);
+        (live != Some(&signature?)).then(|| Signature::misfit(reducer))
     }
 
-    /// Makes no further attempt on these reducers. A call in doubt is withdrawn instead.
-    pub(super) fn bar(&mut self, reducers: Vec<(&'static str, Error)>, outbox: &mut Outbox) {
-        self.barred = reducers;
-        let misfit =
-            |(&sequence, call): (_, &Call)| Some((sequence, self.misfit(&call.invocation)?));
+    /// Makes no further attempt on the `barred` reducers, nor at a call that was packed for another
+    /// signature than this schema's. A call in doubt is withdrawn instead.
+    pub(super) fn adopt(
+        &mut self,
+        schema: &Schema,
+        barred: Vec<(&'static str, Error)>,
+        outbox: &mut Outbox,
+    ) {
+        let names = schema.reducers.iter().map(|it| it.name.clone());
+        let signatures = BTreeMap::from_iter(names.zip(schema.signatures()));
+        for call in self.unsettled.values_mut() {
+            call.signature = (call.signature).or(signatures.get(&call.invocation.reducer).copied());
+        }
+        (self.barred, self.signatures) = (barred, Some(signatures));
+
+        let misfit = |(&sequence, call): (_, &Call)| {
+            Some((
+                sequence,
+                self.misfit(&call.invocation.reducer, call.signature)?,
+            ))
+        };
         let misfits: Vec<_> = self.unsettled.iter().filter_map(misfit).collect();
         for (sequence, misfit) in misfits {
             match self

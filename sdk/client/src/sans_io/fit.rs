@@ -1,9 +1,9 @@
 //! Holding each schema that a node sends against what the game's bindings expect of it.
 
 use reprise_types::Error;
-use reprise_types::protocol::ServerMessage;
+use reprise_types::protocol::{ClientMessage, ServerMessage};
 
-use super::Core;
+use super::{Core, Phase};
 
 impl Core {
     /// Fails if acting on this message would put rows in the view that the game cannot read.
@@ -19,14 +19,21 @@ impl Core {
                 return tables.try_for_each(|table| expected.check_table(table));
             }
             ServerMessage::Upgraded(upgraded) => {
-                self.schema = upgraded.schema.clone();
+                let old = std::mem::replace(&mut self.schema, upgraded.schema.clone());
+                if old.reducers_changed_in(&self.schema).next().is_some()
+                    && let Some(link) = self.link_in(Phase::Welcomed)
+                {
+                    let position = upgraded.position;
+                    self.outbox.send(link, &ClientMessage::Adopted { position });
+                }
                 if upgraded.kept.is_some() && self.view.is_live() {
                     self.check_view()?;
                 }
             }
             _ => return Ok(()),
         }
-        (self.calls).bar(expected.misfits(&self.schema), &mut self.outbox);
+        let barred = expected.misfits(&self.schema);
+        self.calls.adopt(&self.schema, barred, &mut self.outbox);
         Ok(())
     }
 

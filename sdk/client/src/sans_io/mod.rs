@@ -85,7 +85,9 @@ impl Core {
 
     /// Runs a reducer, after this client's earlier calls. [`Event::Settled`] says what came of it.
     ///
-    /// The client keeps trying until it knows, or until `deadline`.
+    /// The client keeps trying until it knows, or until `deadline`. The arguments are taken to be
+    /// packed for the reducer as [`schema`](Self::schema) has it, unless the call is
+    /// [signed](Invocation::signed). It is refused if an upgrade changes that before it runs.
     pub fn call(&mut self, invocation: Invocation, deadline: Option<Moment>) -> Sequence {
         self.calls.add(invocation, deadline, &mut self.outbox)
     }
@@ -121,6 +123,11 @@ impl Core {
     /// The rows in the view.
     pub fn cache(&self) -> &Cache {
         &self.view.cache
+    }
+
+    /// The newest schema that a node has sent. The cache's follows it once the view is restored.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
     }
 
     /// Where the view stands. It never goes down.

@@ -173,6 +173,7 @@ namespace Reprise
 
         private void Upgraded(Upgrade upgrade)
         {
+            if (upgrade.Schema.ChangesAReducerOf(schema)) link.Socket.Send(Encode.Adopted(upgrade.Position));
             schema = upgrade.Schema;
             View.Upgraded(upgrade, link.Socket, Now);
         }

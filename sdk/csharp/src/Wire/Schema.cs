@@ -63,6 +63,9 @@ namespace Reprise
             return schema;
         }
 
+        /// <summary>Whether this lacks one of an earlier schema's reducers, or has it with another signature.</summary>
+        public bool ChangesAReducerOf(Schema earlier) => earlier.Signatures.Any(it => Misfit(it.Key, it.Value) != null);
+
         /// <summary>Why a call that was packed for this signature must not be sent, or null.</summary>
         public RepriseException Misfit(string reducer, string signature)
         {

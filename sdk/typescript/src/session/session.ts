@@ -12,7 +12,7 @@ import {
   readMessage,
   type Welcome,
 } from "../wire/messages.js";
-import type { Schema } from "../wire/schema.js";
+import { changesAReducer, type Schema } from "../wire/schema.js";
 import { Calls } from "./calls.js";
 import { Link, type SocketClass, socketUrl } from "./link.js";
 import { Nodes } from "./nodes.js";
@@ -194,6 +194,9 @@ export class Session {
       case "closing":
         return this.#turnedAway(message.error, now);
       case "upgraded":
+        if (changesAReducer(this.schema, message.upgrade.schema)) {
+          link.send([encode.adopted(message.upgrade.position)]);
+        }
         this.schema = message.upgrade.schema;
         return this.view.upgraded(message.upgrade, now);
       case "nodes":

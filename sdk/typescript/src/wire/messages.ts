@@ -53,6 +53,7 @@ export const encode = {
   ping: (): Uint8Array => Uint8Array.of(5),
   goodbye: (): Uint8Array => Uint8Array.of(6),
   noted: (): Uint8Array => Uint8Array.of(7),
+  adopted: (position: number): Uint8Array => new Writer().uint(8).uint(position).finish(),
 };
 
 export interface Welcome {

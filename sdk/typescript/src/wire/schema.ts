@@ -156,3 +156,9 @@ export function describe(type: Type): string {
 export function signature({ parameters, returns }: ReducerSchema): string {
   return `${describe({ kind: "struct", fields: parameters })} -> ${describe(returns)}`;
 }
+
+/** Whether a later schema lacks one of the reducers, or has it with another signature. */
+export function changesAReducer(old: Schema, later: Schema): boolean {
+  const signatures = new Map(later.reducers.map((it) => [it.name, signature(it)]));
+  return old.reducers.some((it) => signatures.get(it.name) !== signature(it));
+}

@@ -1,0 +1,139 @@
+//! Requests whose values come by name, as JSON, and so mean the same under any module.
+//!
+//! An attempt is packed by the schema that this gateway has. If an upgrade gets to the log first, the
+//! world passes the attempt over, and it is packed again.
+
+use reprise_actor::{RequestKind, Ticket};
+use reprise_types::input::{Action, Input, Invocation, Packing};
+use reprise_types::probe::reached;
+use reprise_types::{Error, ErrorCode, Type, WorldId, json};
+use reprise_world::limits::MAX_REFUSAL_BYTES;
+use serde_json::Value as Json;
+
+use super::steps::Stepped;
+use super::{Errand, Step, Wait};
+use crate::Gateway;
+
+/// A request as it is logged, and the type of its result.
+pub(super) type Packed = Result<(Packing, Type), Error>;
+
+impl Gateway {
+    pub(super) fn call(&mut self, world: WorldId, ticket: Ticket, errand: &Errand) -> Stepped {
+        let packed = self.pack_call(world, errand);
+        let packed = packed.or_else(|error| errand.look_for_receipt(world, error))?;
+
+        // All HTTP calls count as one sender's, since a sender can make them on any gateway.
+        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
+        venue.check_time(errand.caller, venue.requests_in_flight(), tuning, self.now)?;
+        self.propose_packed(world, ticket, errand, packed)
+    }
+
+    /// The world has passed over the errand's call, under a module that this gateway has by now.
+    pub(super) fn call_again(&mut self, world: WorldId, mut errand: Errand) {
+        let Wait::Answer {
+            input, is_repeated, ..
+        } = &errand.wait
+        else {
+            unreachable!("it has just been answered")
+        };
+        reached("node: a call is packed again after an upgrade");
+        let was_repeated = *is_repeated;
+        if let Input::Keyed(keyed) = &input.input {
+            errand.earlier_key = Some(keyed.key);
+        }
+        let packed = (self.pack_call(world, &errand))
+            .unwrap_or_else(|error| (Packing::NoLongerFit(brief(error)), Type::UNIT));
+
+        // A repeat of the earlier attempt may be answered too, and may run if its module comes back.
+        let ticket = self.issue_ticket(0);
+        let mut stepped = self.propose_packed(world, ticket, &errand, packed);
+        match &mut stepped {
+            Ok(Step::Wait(Wait::Answer { is_repeated, .. })) => *is_repeated = was_repeated,
+            Err(error) if was_repeated => error.code = ErrorCode::Unknown,
+            _ => {}
+        }
+        self.act_on(ticket, errand, stepped);
+    }
+
+    fn pack_call(&mut self, world: WorldId, errand: &Errand) -> Packed {
+        let RequestKind::Call {
+            reducer: name,
+            arguments,
+            ..
+        } = &errand.kind
+        else {
+            unreachable!("only a call is packed as one")
+        };
+        let catalog = self.catalog(world, errand)?;
+        let id = catalog.schema().callable(name, errand.caller)?;
+        let reducer = catalog.schema().reducer(id);
+        let call = Invocation {
+            reducer: name.clone(),
+            arguments: json::pack_arguments(reducer, arguments)?,
+        };
+        let call = call.signed(self.venues.get(world).signatures[usize::from(id.0)]);
+        Ok((Packing::Call(call), reducer.returns.clone()))
+    }
+
+    pub(super) fn propose_packed(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        (packing, returns): (Packing, Type),
+    ) -> Stepped {
+        let digest = match &errand.kind {
+            RequestKind::Call {
+                reducer,
+                arguments,
+                key: Some(_),
+            } => Some(digest(("call", reducer), [arguments])),
+            RequestKind::Import {
+                table,
+                rows,
+                is_whole,
+                key: Some(_),
+            } => Some(digest(
+                (if *is_whole { "replace" } else { "import" }, table),
+                rows,
+            )),
+            _ => None,
+        };
+        let action = Action::Sent { digest, packing };
+        self.propose(world, ticket, errand, action, returns)
+    }
+}
+
+impl Errand {
+    /// A request that the newest schema refuses may be the retry of one that ran under another. Only
+    /// the world can tell.
+    pub(super) fn look_for_receipt(&self, world: WorldId, error: Error) -> Packed {
+        let has_key = matches!(
+            self.kind,
+            RequestKind::Call { key: Some(_), .. } | RequestKind::Import { key: Some(_), .. }
+        );
+        match has_key && self.synced == Some(world) && error.code != ErrorCode::UnknownWorld {
+            true => Ok((Packing::Unfit(brief(error)), Type::UNIT)),
+            false => Err(error),
+        }
+    }
+}
+
+/// Short enough to log, though it may quote a type of any size.
+fn brief(mut error: Error) -> Error {
+    let end = error.message.floor_char_boundary(MAX_REFUSAL_BYTES);
+    error.message.truncate(end);
+    error
+}
+
+/// A hash of what a caller sent, whatever its spacing and the order of its names.
+fn digest<'a>((verb, name): (&str, &str), values: impl IntoIterator<Item = &'a Json>) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(format!("{verb} {name:?}").as_bytes());
+    for value in values {
+        let mut sorted = value.clone();
+        sorted.sort_all_objects();
+        hasher.update(format!(" {sorted}").as_bytes());
+    }
+    u128::from_le_bytes(*(hasher.finalize().as_bytes().first_chunk()).expect("a hash is 32 bytes"))
+}

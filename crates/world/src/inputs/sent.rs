@@ -1,0 +1,123 @@
+//! Keyed requests that were sent as JSON. Each attempt is packed by the schema of its moment, so a
+//! receipt knows its request by what was sent, and keeps the type of its result.
+
+use reprise_sandbox::HostFault;
+use reprise_types::input::{Action, Keyed, Packing, RequestHashes};
+use reprise_types::upgrade::Stage;
+use reprise_types::{Answer, ErrorCode, Identity, Outcome, Position, Type, probe, wire};
+
+use super::keyed::{hash, hash_call, key_reused};
+use crate::keys::{KeyedReceipt, Sent};
+use crate::{NoticeBody, Output, World};
+
+impl World {
+    pub(super) fn answer_sent(
+        &mut self,
+        keyed: &Keyed,
+        (digest, packing): (Option<u128>, &Packing),
+        out: &mut Output,
+    ) -> Result<NoticeBody, HostFault> {
+        let hashes = hashes(digest, packing);
+        let reducer = keyed.action.invocation().map_or("", |it| it.name());
+        if let Some(first) = self.recall(keyed.caller, keyed.key, hashes, reducer) {
+            return Ok(first);
+        }
+        let answer = match (packing, self.lack_of_room(keyed.caller)) {
+            (Packing::Unfit(error), _) => Answer::Refused(error.clone()),
+            (_, Some(error)) => Answer::Refused(error),
+            (_, None) => self.act(keyed, out)?,
+        };
+        Ok(NoticeBody::Answered(match answer {
+            Answer::Refused(_) => answer,
+            // A receipt would refuse the very attempt that is to follow.
+            Answer::NeverRuns(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::Unavailable | ErrorCode::OutdatedClient
+                ) =>
+            {
+                Answer::Refused(error)
+            }
+            answer => {
+                let has_value = matches!(&answer, Answer::Ran(it) if it.result.is_ok());
+                let sent = Sent {
+                    digest,
+                    signature: hashes.signature,
+                    returns: (digest.filter(|_| has_value))
+                        .and_then(|_| self.game.kept_type(reducer)),
+                };
+                let receipt = KeyedReceipt {
+                    action: hashes.packed.unwrap_or_default(),
+                    answer,
+                    sent: Some(sent),
+                };
+                let expires = self.clock.receipt_expiry();
+                self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
+                receipt.answer
+            }
+        }))
+    }
+
+    /// What a request is told if its key has been used before.
+    pub(super) fn recall(
+        &self,
+        caller: Identity,
+        key: u128,
+        hashes: RequestHashes,
+        reducer: &str,
+    ) -> Option<NoticeBody> {
+        let receipt = self.keys.get(caller, key)?;
+        // One value may be spelt in several ways.
+        let is_packed_alike = hashes.packed == Some(receipt.action);
+        let is_retry = receipt.sent.as_ref().map_or(is_packed_alike, |sent| {
+            sent.digest == hashes.digest || (is_packed_alike && sent.signature == hashes.signature)
+        });
+        if !is_retry {
+            return Some(NoticeBody::Answered(key_reused()));
+        }
+        probe::reached("world: a keyed retry got its receipt");
+        // No value is shown for a type that holds nothing.
+        let returns = self.type_of_result(&receipt, reducer).unwrap_or(Type::UNIT);
+        Some(NoticeBody::Recalled(receipt.answer, Box::new(returns)))
+    }
+
+    fn type_of_result(&self, receipt: &KeyedReceipt, reducer: &str) -> Option<Type> {
+        let Answer::Ran(Outcome { position, .. }) = receipt.answer else {
+            return None;
+        };
+        match &receipt.sent {
+            Some(Sent {
+                returns: Some(kept),
+                ..
+            }) => wire::decode(kept).ok(),
+            Some(sent) => self.game.returns_of(sent.signature?).cloned(),
+            // An earlier binary left it.
+            None => {
+                let schema = self.tables().schema();
+                let returns = &schema.reducer(schema.reducer_id(reducer)?).returns;
+                self.was_module_live_at(position).then(|| returns.clone())
+            }
+        }
+    }
+
+    /// Only the latest upgrade is remembered, so it may say no when it was.
+    fn was_module_live_at(&self, position: Position) -> bool {
+        self.upgrade().is_none_or(|latest| match latest.stage {
+            Stage::Switched(at) => position > at,
+            _ => position > latest.began,
+        })
+    }
+}
+
+pub(super) fn hashes(digest: Option<u128>, packing: &Packing) -> RequestHashes {
+    let (packed, signature) = match packing {
+        Packing::Call(call) => (Some(hash_call(call)), call.target().1),
+        Packing::Import(import) => (Some(hash(&Action::Import(import.clone()))), None),
+        Packing::Unfit(_) | Packing::NoLongerFit(_) => (None, None),
+    };
+    RequestHashes {
+        digest,
+        packed,
+        signature,
+    }
+}
