@@ -33,6 +33,7 @@ mod rows;
 mod sweep;
 mod table;
 mod tx;
+mod writes;
 
 pub use declarations::{Event, Row, Timer};
 pub use error::{Error, Result, WriteError};

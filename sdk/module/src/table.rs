@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 
+use crate::writes::{self, Kind};
 use crate::{Index, Key, Row, Rows, WriteError, host, key};
 
 /// The table whose rows are `R`, as `tx.vein()` gives it. It borrows nothing, so a reducer may use
@@ -36,22 +37,34 @@ impl<R: Row> Table<R> {
         if let Some(number) = host::insert(R::declaration(), &host::packed(&row))? {
             row.set_number(number);
         }
+        writes::note(R::declaration(), Kind::Insert, |out| row.pack_key(out));
         Ok(row)
     }
 
     /// Replaces the row that has the same primary key.
     pub fn update(&self, row: &R) -> Result<(), WriteError> {
-        host::update(R::declaration(), &host::packed(row))
+        host::update(R::declaration(), &host::packed(row))?;
+        writes::note(R::declaration(), Kind::Update, |out| row.pack_key(out));
+        Ok(())
     }
 
     /// Replaces the row that has the same primary key, or else adds it.
     pub fn upsert(&self, row: &R) -> Result<(), WriteError> {
-        host::upsert(R::declaration(), &host::packed(row))
+        host::upsert(R::declaration(), &host::packed(row))?;
+        writes::note(R::declaration(), Kind::Update, |out| row.pack_key(out));
+        Ok(())
     }
 
     /// Removes the row with this primary key, and says whether there was one.
     pub fn delete(&self, key: impl Key<R::Key>) -> bool {
-        host::delete(R::declaration(), &key::packed(key))
+        let key = key::packed(key);
+        let was_there = host::delete(R::declaration(), &key);
+        if was_there {
+            writes::note(R::declaration(), Kind::Delete, |out| {
+                out.extend_from_slice(&key)
+            });
+        }
+        was_there
     }
 
     #[doc(hidden)]
