@@ -112,12 +112,19 @@ impl Deed {
         }
     }
 
+    pub(crate) fn returns(&self) -> &Type {
+        static NOTHING: Type = Type::UNIT;
+        self.reducer().map_or(&NOTHING, |it| &it.returns)
+    }
+
     /// Everything about it, with values as the HTTP API shows them.
     pub fn to_json(&self) -> Json {
         let parameters = self.reducer().map_or(&[][..], |it| &it.parameters);
-        let returns = self.reducer().map_or(Type::UNIT, |it| it.returns.clone());
         let (value, error) = match &self.finished.result {
-            Ok(value) => (json::from_packed(&returns, value).unwrap_or_default(), None),
+            Ok(value) => (
+                json::from_packed(self.returns(), value).unwrap_or_default(),
+                None,
+            ),
             Err(it) => (
                 Json::Null,
                 Some(json!({"kind": it.kind, "message": it.message})),

@@ -1,7 +1,10 @@
 //! What only a replay of the past may do to a world. A living copy that did any of it would part
 //! from the others.
 
+use std::sync::Arc;
+
 use reprise_sandbox::LoadError;
+use reprise_types::upgrade::Plan;
 use reprise_types::{Bytes, Position};
 
 use crate::World;
@@ -13,8 +16,9 @@ impl World {
     }
 
     /// Migrates to another module at once. Unlike a publish it takes no position, so that later
-    /// inputs meet the same sessions and draw the same random numbers.
-    pub fn substitute(&mut self, module: &Bytes) -> Result<(), LoadError> {
+    /// inputs meet the same sessions and draw the same random numbers. Returns what became of the
+    /// tables, if it had a module.
+    pub fn substitute(&mut self, module: &Bytes) -> Result<Option<Arc<Plan>>, LoadError> {
         self.game.substitute(module, &self.clock)
     }
 

@@ -25,7 +25,7 @@ pub(crate) struct Replay {
     /// makes, and none of their consequences
     #[arg(long)]
     isolate: bool,
-    /// Exit with 1 if any outcome or table would differ, as a gate before publishing
+    /// Exit with 1 if any outcome or table would differ, or cannot be compared, as a gate before publishing
     #[arg(long)]
     expect_same: bool,
     #[command(flatten)]
@@ -44,7 +44,7 @@ impl Replay {
         let rehearsal =
             output.during("replaying", || past.rehearse(span, &module, self.isolate))?;
         output.show(&json!(rehearsal), || describe(&rehearsal, self.isolate))?;
-        match self.expect_same && rehearsal.differs() {
+        match self.expect_same && !rehearsal.is_same() {
             true => Err(Differs.into()),
             false => Ok(()),
         }
@@ -82,7 +82,8 @@ fn summary(rehearsal: &Rehearsal) -> String {
     let total: u64 = verdicts().map(|(_, count)| count).sum();
     let others = verdicts().filter(|(verdict, _)| **verdict != Verdict::Same);
     let finding = match others.map(|(_, count)| count).sum() {
-        0 if !rehearsal.differs() => paint(GOOD, "Every outcome and every row would be the same."),
+        0 if rehearsal.is_same() => paint(GOOD, "Every outcome and every row would be the same."),
+        0 if !rehearsal.differs() => paint(STRONG, "What could be compared would be the same."),
         others => paint(
             STRONG,
             format!("{} would have gone differently.", thousands(others)),
@@ -92,6 +93,13 @@ fn summary(rehearsal: &Rehearsal) -> String {
     let (from, through) = (rehearsal.starts[0], rehearsal.through);
     let total = count(total, "transaction");
     let mut text = format!("Replayed {total}, from position {from} to {through}. {finding}");
+    if !rehearsal.uncompared.is_empty() {
+        let names = Vec::from_iter(rehearsal.uncompared.iter().map(|it| format!("`{it}`")));
+        text += &format!(
+            "\nNot compared, being dropped or of another type: {}.",
+            names.join(", ")
+        );
+    }
     for start in &rehearsal.starts[1..] {
         text += &format!("\nAt {start} a module was published, and the candidate began afresh.");
     }

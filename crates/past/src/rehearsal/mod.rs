@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, bail};
 use reprise_sandbox::LoadError;
 use reprise_types::Bytes;
 use reprise_types::input::{Action, Input};
+use reprise_types::upgrade::is_within;
 use reprise_world::World;
 
 use self::pairing::Pairing;
@@ -43,6 +44,8 @@ impl Past {
                 _ => false,
             };
             if step.published || has_strayed && isolates {
+                let unpaired = understudy.iter().flat_map(|it| &it.pairing.unpaired);
+                report.uncompared.extend(unpaired.cloned());
                 understudy = self.cast(&mut playhead.world, module)?;
                 let is_start = step.published && understudy.is_ok();
                 report
@@ -54,6 +57,7 @@ impl Past {
 
         let understudy = understudy.map_err(|problem| anyhow!(problem))?;
         let tables = (playhead.world.tables(), understudy.world.tables());
+        (report.uncompared).extend(understudy.pairing.unpaired.iter().cloned());
         report.tables = understudy.pairing.compare_tables(tables);
         report.through = playhead.world.position();
         Ok(report)
@@ -66,14 +70,14 @@ impl Past {
             return Ok(Err("the world had no module to compare with".to_owned()));
         }
         let mut world = World::restore(self.runtime.clone(), recorded.freeze())?;
-        match world.substitute(module) {
-            Ok(()) => {}
+        let plan = match world.substitute(module) {
+            Ok(plan) => plan.expect("the world had a module"),
             Err(LoadError::Invalid(problem)) => {
                 return Ok(Err(format!("the module could not be published: {problem}")));
             }
             Err(LoadError::Host(fault)) => bail!(fault),
-        }
-        let pairing = Pairing::new(recorded.tables().schema(), world.tables().schema());
+        };
+        let pairing = Pairing::new(&plan);
         Ok(Ok(Understudy { world, pairing }))
     }
 }
@@ -113,6 +117,9 @@ impl Understudy {
             (Ok(_), Err(_)) => Verdict::NowFails,
             (Err(_), Ok(_)) => Verdict::NowSucceeds,
             (then, now) if then != now => Verdict::OtherAnswer,
+            (Ok(_), _) if !is_within(recorded.returns(), rehearsed.returns()) => {
+                Verdict::OtherAnswer
+            }
             _ if !self.pairing.have_same_effect(recorded, rehearsed) => Verdict::OtherWrites,
             _ => Verdict::Same,
         }

@@ -1,9 +1,10 @@
-//! Comparing rows across two schemas, whose tables and columns are matched by name.
+//! Comparing rows across two schemas, whose tables and columns are matched as an upgrade would.
 
 use std::collections::BTreeMap;
 
 use reprise_store::Tables;
-use reprise_types::{IndexId, Schema, Table, TableId, row};
+use reprise_types::upgrade::{Plan, is_within};
+use reprise_types::{IndexId, Schema, TableId, row};
 
 use super::TableReport;
 use crate::Deed;
@@ -13,6 +14,8 @@ use crate::limits::EXAMPLE_ROWS;
 /// The recorded side comes first in every pair.
 pub(super) struct Pairing {
     pairs: Vec<Pair>,
+    /// Each recorded `table` and `table.column` that the candidate drops, or gives another type.
+    pub(super) unpaired: Vec<String>,
     is_identical: bool,
 }
 
@@ -33,24 +36,28 @@ type Effect<'a> = (
 );
 
 impl Pairing {
-    pub(super) fn new(recorded: &Schema, candidate: &Schema) -> Self {
-        let pair = |(id, old): (TableId, &Table)| {
-            let new_id = candidate.table_id(&old.name)?;
-            let new = candidate.table(new_id);
-            let columns = (0..).zip(&old.columns).filter_map(|(place, column)| {
-                let other = new.columns.iter().position(|it| it == column)?;
-                Some([place, other as u16])
-            });
-            let (ids, columns) = ([id, new_id], columns.collect());
-            Some(Pair { ids, columns })
-        };
+    pub(super) fn new(plan: &Plan) -> Self {
+        let (mut pairs, mut unpaired) = (Vec::new(), Vec::new());
+        for (id, old) in (0..).map(TableId).zip(&plan.old.tables) {
+            let Some((heir, descent)) = plan.heir_of(id) else {
+                unpaired.push(old.name.clone());
+                continue;
+            };
+            let (new, mut columns) = (&plan.new.table(heir).columns, Vec::new());
+            for (place, column) in (0..).zip(&old.columns) {
+                let is_alike = |other: &u16| is_within(&column.ty, &new[usize::from(*other)].ty);
+                match descent.place_of(place).filter(is_alike) {
+                    Some(other) => columns.push([place, other]),
+                    None => unpaired.push(format!("{}.{}", old.name, column.name)),
+                }
+            }
+            let ids = [id, heir];
+            pairs.push(Pair { ids, columns });
+        }
         Self {
-            pairs: (0..)
-                .map(TableId)
-                .zip(&recorded.tables)
-                .filter_map(pair)
-                .collect(),
-            is_identical: recorded.tables == candidate.tables,
+            pairs,
+            unpaired,
+            is_identical: plan.old.tables == plan.new.tables,
         }
     }
 
@@ -87,8 +94,10 @@ impl Pairing {
         &self,
         (recorded, candidate): (&Tables, &Tables),
     ) -> Vec<TableReport> {
-        let may_differ =
-            |it: &&Pair| recorded.table_hash(it.ids[0]) != candidate.table_hash(it.ids[1]);
+        let may_differ = |it: &&Pair| {
+            recorded.table_hash(it.ids[0]) != candidate.table_hash(it.ids[1])
+                || it.columns.iter().any(|[old, new]| old != new)
+        };
         let reports = self.pairs.iter().filter(may_differ);
         let reports = reports.map(|pair| pair.compare([recorded, candidate]));
         reports.filter(|it| !it.examples.is_empty()).collect()

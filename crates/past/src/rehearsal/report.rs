@@ -1,6 +1,6 @@
 //! What a rehearsal found.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::Position;
 use serde::Serialize;
@@ -21,6 +21,9 @@ pub struct Rehearsal {
     pub differences: Vec<Difference>,
     /// Those that differ at the end.
     pub tables: Vec<TableReport>,
+    /// Each recorded `table` and `table.column` that the candidate drops or gives another type, and
+    /// that so could not be compared.
+    pub uncompared: BTreeSet<String>,
 }
 
 /// How one transaction went under the candidate.
@@ -95,6 +98,11 @@ impl Rehearsal {
     /// Whether anything but costs would have differed.
     pub fn differs(&self) -> bool {
         !self.differences.is_empty() || !self.tables.is_empty()
+    }
+
+    /// Whether everything could be compared, and nothing but costs would have differed.
+    pub fn is_same(&self) -> bool {
+        !self.differs() && self.uncompared.is_empty()
     }
 
     pub(super) fn note(

@@ -87,3 +87,19 @@ fn a_module_that_could_not_be_published_is_refused() {
             .contains("could not be published")
     );
 }
+
+#[test]
+fn what_is_renamed_is_compared_and_what_cannot_be_is_named() {
+    let mut studio = orchard();
+    let from = Some(Point::Position(studio.publish("orchard-2")));
+    studio.call("tend", (1u32, 3u8));
+    let span = Span { from, ..ALL };
+    let rehearse = |name| studio.past().rehearse(span, &module(name), false).unwrap();
+
+    // Both rename `basket` and `tree.age`, but the fourth makes every tree a year older.
+    let (third, fourth) = (rehearse("orchard-3"), rehearse("orchard-4"));
+
+    assert!(!third.differs() && !third.is_same(), "{third:#?}");
+    assert_eq!(Vec::from_iter(third.uncompared), ["scrap", "tree.height"]);
+    assert!(fourth.uncompared.contains("tree.fruit") && !fourth.uncompared.contains("tree.age"));
+}

@@ -7,9 +7,9 @@ mod steps;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::plan::{Descent, Plan};
+pub use self::plan::{Descent, Plan, is_within};
 pub use self::steps::Step;
-use crate::{Field, NodeId, Position, row};
+use crate::{Field, NodeId, Position, Timestamp, row};
 
 /// What a module says of one table, for the sake of a world that has an earlier form of it.
 ///
@@ -71,4 +71,13 @@ pub enum Stage {
     Switched(Position),
     /// It was given up for this reason, and changed nothing.
     Failed(String),
+    /// The tables are converted, but a job is part way through one whose keys change.
+    Waiting {
+        /// The job's own table.
+        job: String,
+        /// When the wait began.
+        since: Timestamp,
+        /// When the job was last seen.
+        seen_at: Timestamp,
+    },
 }

@@ -206,7 +206,7 @@ fn check_types(old: &Table, new: &Table, sources: &[Source]) -> Result<(), Strin
 
 /// Whether every packed value of one type means the same in the other, which it does if enums have
 /// only gained variants at their ends.
-fn is_within(old: &Type, new: &Type) -> bool {
+pub fn is_within(old: &Type, new: &Type) -> bool {
     let start_alike = |old: &[Field], new: &[Field]| {
         let is_alike =
             |(old, new): (&Field, &Field)| old.name == new.name && is_within(&old.ty, &new.ty);
