@@ -32,6 +32,7 @@ pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
         Stage::Converting { done, total } => {
             json!({"began": began, "stage": "converting", "done": done, "total": total})
         }
+        Stage::Waiting { job, .. } => json!({"began": began, "stage": "waiting", "job": job}),
         Stage::Switched(position) => json!({"began": began, "stage": "live", "position": position}),
         Stage::Failed(problem) => json!({"began": began, "stage": "failed", "problem": problem}),
     }

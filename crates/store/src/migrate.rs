@@ -30,6 +30,8 @@ pub struct Migration {
     /// By new table, for those that need any work.
     drafts: BTreeMap<TableId, Draft>,
     frontier: Frontier,
+    /// By new table, how many of the converted rows have another primary key than they had.
+    rekeyed: BTreeMap<TableId, u64>,
 }
 
 impl Migration {
@@ -42,6 +44,7 @@ impl Migration {
         Self {
             drafts: unbuilt.map(draft).collect(),
             frontier: Frontier::default(),
+            rekeyed: BTreeMap::new(),
             plan,
         }
     }
@@ -66,6 +69,12 @@ impl Migration {
     /// How far it has come.
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    /// The old tables in which a converted row has another primary key than it had.
+    pub fn rekeyed(&self) -> impl Iterator<Item = TableId> {
+        let rekeyed = self.rekeyed.iter().filter(|(_, rows)| **rows > 0);
+        rekeyed.map(|(id, _)| self.drafts[id].from)
     }
 
     /// How many rows it has converted, and how many there are.
@@ -122,10 +131,13 @@ impl Migration {
                 }
                 let function_us = convert(&self.plan, id, row, &mut converted, functions)?;
                 draft.add(&converted, tables)?;
+                *self.rekeyed.entry(id).or_default() += is_rekeyed(&self.plan, id, row, &converted);
                 let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
                 work_us += u64::from(function_us) + (draft.tree_count() + size_us) as u64;
             }
         }
+        // The switch may have to wait, and every write meanwhile is behind the frontier.
+        self.frontier = (TableId(u16::MAX), Vec::new());
         Ok(true)
     }
 
@@ -152,10 +164,14 @@ impl Migration {
             for before in net.values().filter_map(|(before, _)| before.as_ref()) {
                 convert(&self.plan, id, before, &mut converted, functions)?;
                 draft.remove(&converted)?;
+                *self.rekeyed.entry(id).or_default() -=
+                    is_rekeyed(&self.plan, id, before, &converted);
             }
             for after in net.values().filter_map(|(_, after)| after.as_ref()) {
                 convert(&self.plan, id, after, &mut converted, functions)?;
                 draft.add(&converted, tables)?;
+                *self.rekeyed.entry(id).or_default() +=
+                    is_rekeyed(&self.plan, id, after, &converted);
             }
         }
         Ok(())
@@ -180,6 +196,18 @@ impl Migration {
             generation: old.generation,
         }
     }
+}
+
+/// 1 if an old row's primary key is not that of the row which it becomes, and otherwise 0.
+fn is_rekeyed(plan: &upgrade::Plan, table: TableId, row: &[u8], converted: &[u8]) -> u64 {
+    let descent = plan.tables[usize::from(table.0)].as_ref();
+    let Some(descent) = descent.filter(|it| it.indexes[0].is_none()) else {
+        return 0;
+    };
+    let (mut before, mut after) = (Vec::new(), Vec::new());
+    (plan.old.table(descent.from)).write_key(&mut before, IndexId::PRIMARY, row);
+    (plan.new.table(table)).write_key(&mut after, IndexId::PRIMARY, converted);
+    u64::from(before != after)
 }
 
 /// Leaves in `out` what an old row becomes, and returns the work of its function, if it has one.

@@ -6,7 +6,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use reprise_types::{Blob, Data, Malformed, Reader, Timestamp, Type};
+use reprise_types::{Blob, Data, Malformed, Reader, Timestamp, Type, cursor};
 
 use crate::{Result, Row, Timer, Tx};
 
@@ -31,7 +31,8 @@ impl Tx {
     /// When there are none, returns the job as the visits have left it.
     ///
     /// Call it from the job's timer reducer. Every row that exists throughout is visited exactly
-    /// once. A slice that fails is rolled back, and ends the job.
+    /// once. A slice that fails is rolled back, and ends the job. An upgrade that changes the
+    /// table's keys waits for the job to end.
     ///
     /// ```
     /// # use reprise_module::prelude::*;
@@ -65,6 +66,9 @@ impl Tx {
     ) -> Result<Option<J>> {
         assert!(slice_rows > 0, "a sweep must visit some rows in each slice");
         let Cursor(Blob(mut reached)) = job.progress().0.clone();
+        if let Some((key, _)) = cursor::split(&reached) {
+            reached.truncate(key.len());
+        }
 
         for _ in 0..slice_rows {
             // Each row is read just before its visit, which an earlier visit may have changed.
@@ -76,6 +80,7 @@ impl Tx {
             visit(self, &mut job, row)?;
         }
 
+        cursor::name_table(&mut reached, R::declaration().name);
         let (cursor, due) = job.progress();
         (*cursor, *due) = (Cursor(Blob(reached)), self.time() + PAUSE);
         self.table().upsert(&job)?;

@@ -19,7 +19,7 @@ use reprise_types::{
     Trigger,
 };
 pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
-use reprise_world::limits::MAX_SLICE_US;
+use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_SLICE_US};
 use reprise_world::{NoticeBody, Output, World};
 
 /// When every test world begins.
@@ -69,6 +69,9 @@ impl TestWorld {
         while self.world.candidate().is_some() {
             let budget_us = MAX_SLICE_US;
             self.apply(Input::Upgrade { upgrade, budget_us });
+            if (self.world.upgrade()).is_some_and(|it| matches!(it.stage, Stage::Waiting { .. })) {
+                self.wait(JOB_LOOK_INTERVAL);
+            }
         }
         let standing = self.world.upgrade().filter(|it| it.began == upgrade);
         match standing.map(|it| &it.stage) {

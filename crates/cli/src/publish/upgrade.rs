@@ -60,6 +60,9 @@ fn follow(mut target: Target, mut upgrade: Value, bar: &ProgressBar) -> Result<u
                 return Err(ErrorCode::BadModule.because(problem).into());
             }
             Some("converting") => count_up(bar, "converting rows", number("done"), number("total")),
+            Some("waiting") => {
+                bar.set_message(format!("waiting for a job in `{}`", plain(&upgrade["job"])))
+            }
             _ => bar.set_message("compiling on every copy"),
         }
         thread::sleep(POLL_INTERVAL);

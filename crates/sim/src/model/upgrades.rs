@@ -121,8 +121,7 @@ impl Model {
             self.modules.failed.push((module, blame));
         }
 
-        let is_open =
-            |it: &&Standing| matches!(it.stage, Stage::Compiling(_) | Stage::Converting { .. });
+        let is_open = |it: &&Standing| !matches!(it.stage, Stage::Switched(_) | Stage::Failed(_));
         let expected = self.modules.pending.as_ref().map(|(began, _)| *began);
         require!(
             Promise::SerialOrder,

@@ -68,7 +68,7 @@ impl Game {
         let (live, module) = load(&self.runtime, wasm, terms)?;
         let store = Store::new(module.schema().clone());
         let game = Self::new(Arc::clone(&self.runtime), store, Rules::Module(live));
-        self.hand_over(game, Trigger::Init, clock, out)?;
+        self.hand_over(game, Some(Trigger::Init), clock, out)?;
         Ok(clock.position)
     }
 
@@ -76,7 +76,7 @@ impl Game {
     pub(super) fn hand_over(
         &mut self,
         mut next: Self,
-        trigger: Trigger,
+        trigger: Option<Trigger>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
@@ -86,9 +86,10 @@ impl Game {
             transcript,
             ..Output::default()
         };
-        let result = next
-            .hook(trigger, (Identity::OWNER, None), clock, &mut first)?
-            .result;
+        let result = match trigger {
+            Some(it) => (next.hook(it, (Identity::OWNER, None), clock, &mut first)?).result,
+            None => Ok(Bytes::new()),
+        };
         out.logs.append(&mut first.logs);
         out.transcript = first.transcript.take();
         if result.is_ok() {
@@ -99,7 +100,7 @@ impl Game {
         }
         out.spent.push(Box::new(next));
 
-        let hook = if trigger == Trigger::Init {
+        let hook = if trigger == Some(Trigger::Init) {
             "init"
         } else {
             "upgrade"

@@ -6,13 +6,14 @@
 //! so an upgrade that fails has nothing to undo.
 
 mod conversion;
+mod jobs;
 
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
 use reprise_store::{Change, Frontier, Tables};
-use reprise_types::upgrade::{Stage, Standing};
-use reprise_types::{Bytes, NodeId, Position, Trigger, probe, wire};
+use reprise_types::upgrade::{Plan, Stage, Standing};
+use reprise_types::{Bytes, NodeId, Position, Revision, Trigger, probe, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -231,6 +232,9 @@ impl Game {
             let (done, total) = conversion.migration.progress(self.tables());
             return Ok(Stage::Converting { done, total });
         }
+        if let Some(waiting) = self.wait_for_jobs(&conversion.migration, clock)? {
+            return Ok(waiting);
+        }
         self.switch(
             pending.conversion.take().expect("it has just finished"),
             clock,
@@ -247,8 +251,11 @@ impl Game {
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
         let (live, store) = conversion.finish(self.tables());
+        let is_only_new_terms = clock.revision >= Revision::CORRECTIONS
+            && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
+        let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
-        self.hand_over(next, Trigger::Upgrade, clock, out)?;
+        self.hand_over(next, trigger, clock, out)?;
 
         probe::reached("world: a module was replaced");
         self.limits.paused_until.clear();
@@ -267,7 +274,11 @@ impl Game {
     }
 
     /// See [`World::substitute`](crate::World::substitute).
-    pub(crate) fn substitute(&mut self, wasm: &Bytes, clock: &Clock) -> Result<(), LoadError> {
+    pub(crate) fn substitute(
+        &mut self,
+        wasm: &Bytes,
+        clock: &Clock,
+    ) -> Result<Option<Arc<Plan>>, LoadError> {
         let terms = Terms {
             metering: METERING_VERSION,
             ceiling_us: self.ceiling_us(),
@@ -277,12 +288,13 @@ impl Game {
             &mut Output::default(),
         );
         if !self.is_published() {
-            return self.found(wasm, terms, clock, out).map(drop);
+            return self.found(wasm, terms, clock, out).map(|_| None);
         }
         let mut conversion = Conversion::new(wasm, terms, &self.runtime, self.tables())?;
         while !conversion.advance(u32::MAX, self.tables())? {}
         self.upgrades.cancel(out);
-        self.switch(conversion, clock, out)
+        self.switch(conversion, clock, out)?;
+        Ok(out.plan.take())
     }
 
     /// Converts again all that had been converted.
