@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reprise_types::input::{Attach, Call, Claim, Origin};
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Sequence, SessionId};
+use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Revision, Sequence, SessionId};
 use reprise_types::{Timestamp, Trigger};
 
 use super::{Fate, Model, Source, Told};
@@ -41,6 +41,10 @@ impl Model {
 
     pub(super) fn end_sessions(&mut self) {
         for (player, spared) in std::mem::take(&mut self.step.endings) {
+            if self.revision >= Revision::CORRECTIONS {
+                (self.sessions)
+                    .retain(|id, it| it.identity != player || it.is_present || Some(*id) == spared);
+            }
             let theirs = (self.sessions.iter_mut())
                 .filter(|(id, it)| it.identity == player && it.is_open() && Some(**id) != spared);
             let mut theirs: Vec<_> = theirs.map(|(_, it)| it).collect();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
+use reprise_types::{Identity, ReducerId, Revision, TableId, TableKind, Timestamp, Trigger, Value};
 use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
 use super::{Model, Row, Source};
@@ -23,6 +23,7 @@ impl Model {
             let Some(timer) = self.first_timer(only).filter(|it| it.due <= self.time) else {
                 return;
             };
+            let bytes_before = self.state.bytes();
             match timer.period {
                 Some(period) => {
                     let mut advanced = timer.row.to_vec();
@@ -39,7 +40,11 @@ impl Model {
             let schema = self.state.schema().clone();
             let argument = [Value::Struct(timer.row.to_vec())];
             let reducer = schema.reducer(timer.reducer);
+            if self.revision >= Revision::CORRECTIONS {
+                self.step.freed_bytes = bytes_before - self.state.bytes();
+            }
             drop(self.run(reducer, &argument, Identity::WORLD, Source::World));
+            self.step.freed_bytes = 0;
         }
     }
 

@@ -37,7 +37,7 @@ pub(crate) struct Model {
     /// The world's own. No run comes near the default.
     pub(super) quota: Option<u64>,
     seed: [u8; 16],
-    revision: Revision,
+    pub(super) revision: Revision,
     receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,
 }
@@ -61,6 +61,8 @@ pub(crate) struct Step {
     pub(crate) told: Vec<(Origin, Told)>,
     /// The players whose sessions are to end, each with one that is spared.
     pub(super) endings: Vec<(Identity, Option<SessionId>)>,
+    /// The size of the row that the timer which is running has consumed.
+    pub(super) freed_bytes: u64,
 }
 
 /// One transaction.
@@ -302,7 +304,8 @@ impl Model {
             Trigger::Migration | Trigger::Upgrade => u64::MAX,
             _ => quota,
         };
-        (self.quota.map(most)).is_some_and(|most| after.bytes() > most.max(self.state.bytes()))
+        let before = self.state.bytes() + self.step.freed_bytes;
+        (self.quota.map(most)).is_some_and(|most| after.bytes() > most.max(before))
     }
 
     pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {

@@ -4,7 +4,7 @@
 //! HTTP request, and no leaving.
 
 use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
-use reprise_types::{Error, ErrorCode, Identity, ReducerId, Timestamp, Trigger};
+use reprise_types::{Error, ErrorCode, Identity, ReducerId, Revision, Timestamp, Trigger};
 
 use super::{Game, Rules, cost};
 use crate::Output;
@@ -31,6 +31,10 @@ impl Game {
             let (verdict, work_us) = (Ok(()), 0);
             return Ok(Admission { verdict, work_us });
         };
+        if let Err(paused) = self.check_running() {
+            let (verdict, work_us) = (Err(paused), 0);
+            return Ok(Admission { verdict, work_us });
+        }
         let finished = self.run_and_roll_back(reducer, caller, time, clock)?;
         Ok(Admission {
             work_us: finished.work_us,
@@ -48,6 +52,9 @@ impl Game {
         let Some(reducer) = self.connect_for(caller) else {
             return Ok(Ok(()));
         };
+        if self.is_paused() && clock.revision >= Revision::CORRECTIONS {
+            return Ok(self.check_running());
+        }
         let finished = self.run_and_roll_back(reducer, caller, clock.time, clock)?;
         out.costs.extend(cost(reducer, caller, &finished));
         Ok(verdict(finished))

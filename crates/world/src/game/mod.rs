@@ -32,7 +32,7 @@ pub use self::admission::Admission;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
 use self::signatures::Signed;
-use self::timers::TimerTable;
+use self::timers::{Firing, TimerTable};
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
 use self::upgrade::Upgrades;
@@ -49,6 +49,8 @@ pub(crate) struct Game {
     emitted: Emitted,
     /// Room for a timer's next row, or its key.
     scratch: Cell<Vec<u8>>,
+    /// The timer whose reducer is running.
+    firing: Option<Firing>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
@@ -119,6 +121,7 @@ impl Game {
             rules,
             emitted: Emitted::default(),
             scratch: Cell::default(),
+            firing: None,
             limits: Limits::default(),
             upgrades: Upgrades::default(),
             endings: Vec::new(),
@@ -280,6 +283,7 @@ impl Game {
         }
         match &finished.result {
             Ok(_) => {
+                self.look_for_relapse();
                 self.commit(clock, out);
                 self.keep_endings(reducer, session);
             }

@@ -2,6 +2,7 @@
 //!
 //! Rows are counted as they are packed, and not as they lie in memory, so every copy gives the same
 //! verdict. A transaction is judged as a whole: one that frees as much as it takes always stands.
+//! A timer's has freed the row that it consumed.
 
 use reprise_sandbox::Finished;
 use reprise_types::probe::{planted, reached};
@@ -52,7 +53,8 @@ impl Game {
         let size = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as i64);
         let changes = self.store.pending().iter();
         let growth = changes.map(|it| size(it.after.as_deref()) - size(it.before.as_deref()));
-        if growth.sum::<i64>() <= 0 && !planted("refuse-deletes-over-quota") {
+        let freed = self.firing.as_ref().map_or(0, |it| it.freed_bytes as i64);
+        if growth.sum::<i64>() <= freed && !planted("refuse-deletes-over-quota") {
             return Ok(());
         }
         let Some(quota) = self.limits.quota_bytes() else {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use reprise_sandbox::{Finished, HostFault};
 use reprise_store::{Direction, KeyRange, Row, Store, Tables};
 use reprise_types::{
-    Data, Identity, IndexId, Reader, ReducerId, Schema, Table, TableId, TableKind, Timestamp,
-    Trigger, Type, probe, row,
+    Data, Identity, IndexId, Reader, ReducerId, Revision, Schema, Table, TableId, TableKind,
+    Timestamp, Trigger, Type, probe, row,
 };
 
 use super::{Game, Rules, cost};
@@ -30,6 +30,16 @@ pub(super) struct TimerTable {
     period_column: Option<u16>,
     /// How many of its first rows have been brought into the cache. It is no part of the state.
     warm_rows: Cell<usize>,
+}
+
+/// A timer while its reducer runs.
+pub(super) struct Firing {
+    /// The size of its row, if that was deleted.
+    pub(super) freed_bytes: usize,
+    /// Its table and when it was due, if it is overdue.
+    overdue: Option<(TableId, Timestamp)>,
+    /// Whether its reducer has set a timer there for no later than that, which would fire next.
+    has_relapsed: bool,
 }
 
 /// The first row of a timer table.
@@ -103,7 +113,13 @@ impl Game {
         let row = Row::from(timer.row(table, &self.store));
         let mut scratch = self.scratch.take();
 
-        if timer.advance(table, &row, clock.time, &mut scratch) {
+        let repeats = timer.advance(table, &row, clock.time, &mut scratch);
+        let firing = Firing {
+            freed_bytes: if repeats { 0 } else { row.len() },
+            overdue: is_overdue.then_some((id, timer.due)),
+            has_relapsed: false,
+        };
+        if repeats {
             let updated = self.store.update(id, &scratch);
             updated.expect("a due time is in no key or unique index");
         } else {
@@ -118,8 +134,10 @@ impl Game {
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
             self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         }
+        self.firing = (clock.revision >= Revision::CORRECTIONS).then_some(firing);
         let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
-        let has_bred = backlog.is_some_and(|before| self.count_timers() > before);
+        let has_relapsed = self.firing.take().is_some_and(|it| it.has_relapsed);
+        let has_bred = has_relapsed || backlog.is_some_and(|before| self.count_timers() > before);
         if has_bred {
             probe::reached("world: an overdue timer breeds");
         }
@@ -127,6 +145,27 @@ impl Game {
             self.pause_timers(reducer, finished.work_us, clock, out);
         }
         Ok(Some(finished))
+    }
+
+    /// Reads the writes of a transaction that is about to commit.
+    #[inline]
+    pub(super) fn look_for_relapse(&mut self) {
+        let Some(firing) = &mut self.firing else {
+            return;
+        };
+        let Some((id, due)) = firing.overdue else {
+            return;
+        };
+        let table = self.store.tables().schema().table(id);
+        let TableKind::Timers { due: index, .. } = table.kind else {
+            unreachable!("a timer has come from it")
+        };
+        let column = table.indexes[usize::from(index.0)].columns[0];
+        let is_due =
+            |row: Option<&[u8]>| row.is_some_and(|it| read::<Timestamp>(table, it, column) <= due);
+        let mut writes = self.store.pending().iter().filter(|it| it.table == id);
+        firing.has_relapsed =
+            writes.any(|it| is_due(it.after.as_deref()) && !is_due(it.before.as_deref()));
     }
 
     /// Lets other reducers' timers pass. The scheduler cannot, since a tick names no reducer.

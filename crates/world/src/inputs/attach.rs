@@ -6,7 +6,9 @@
 use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::{BootId, Error, ErrorCode, Failure, NodeId, SessionId, Trigger, probe};
+use reprise_types::{
+    BootId, Error, ErrorCode, Failure, NodeId, Revision, SessionId, Trigger, probe,
+};
 
 use crate::limits::MAX_SESSIONS;
 use crate::sessions::{Presence, Receipts, Session};
@@ -173,6 +175,16 @@ impl World {
     /// tick, since ticks are what bound the work of many disconnects.
     pub(super) fn end_sessions(&mut self, out: &mut Output) {
         for (Ending { player, reason }, spared) in std::mem::take(&mut self.game.endings) {
+            if self.revision() >= Revision::CORRECTIONS {
+                let absent = self
+                    .sessions
+                    .left_by(player)
+                    .filter(|&id| Some(id) != spared);
+                for id in absent.collect::<Vec<_>>() {
+                    probe::reached("world: the game ended an absent session");
+                    self.sessions.take(id);
+                }
+            }
             let open = self
                 .sessions
                 .open_to(player)

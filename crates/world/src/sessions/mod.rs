@@ -79,6 +79,13 @@ impl Sessions {
         sessions.filter(|it| it.presence.is_open()).map(|it| it.id)
     }
 
+    /// The sessions that a player has been seen to leave, and may yet resume.
+    pub(crate) fn left_by(&self, player: Identity) -> impl Iterator<Item = SessionId> {
+        let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
+        let sessions = theirs.filter_map(|(_, id)| self.get(*id));
+        (sessions.filter(|it| !it.presence.is_present())).map(|it| it.id)
+    }
+
     /// Each session that the game has seen arrive and not leave, in order.
     pub(crate) fn present(&self) -> Vec<(Identity, SessionId)> {
         let sessions = self.by_opening.values().filter_map(|id| self.get(*id));
