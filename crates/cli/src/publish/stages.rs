@@ -4,7 +4,7 @@
 //! same command carries on from where it stopped.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
@@ -14,6 +14,9 @@ use super::plan::some_of;
 use super::{Plan, Release};
 use crate::api::Request;
 use crate::output::{Output, list, plain};
+
+/// A copy that restarts has lost some of its log, so the log is read throughout a soak.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Rollout<'a> {
     pub(super) release: &'a Release,
@@ -80,10 +83,20 @@ impl Rollout<'_> {
 
 /// The world must still answer, and no reducer may have panicked, trapped or run out of budget.
 fn check_health(plan: &Plan, switched_at: u64, soak: Duration) -> Result<()> {
-    thread::sleep(soak);
-    plan.target.send(Request::get("schema"))?;
+    let (began, mut after) = (Instant::now(), switched_at.saturating_sub(1));
+    loop {
+        let left = soak.saturating_sub(began.elapsed());
+        thread::sleep(left.min(LOOK_INTERVAL));
+        plan.target.send(Request::get("schema"))?;
+        after = after.max(check_log(plan, after)?);
+        if left <= LOOK_INTERVAL {
+            return Ok(());
+        }
+    }
+}
 
-    let after = switched_at.saturating_sub(1);
+/// Returns the position up to which it has read.
+fn check_log(plan: &Plan, after: u64) -> Result<u64> {
     let logs = plan
         .target
         .send(Request::get(format!("logs?after={after}")))?;
@@ -95,6 +108,6 @@ fn check_health(plan: &Plan, switched_at: u64, soak: Duration) -> Result<()> {
             let (reducer, message) = (plain(&line["reducer"]), plain(&line["message"]));
             bail!("it has the new module, and `{reducer}` has logged an error: {message}")
         }
-        None => Ok(()),
+        None => Ok(logs["position"].as_u64().unwrap_or(after)),
     }
 }

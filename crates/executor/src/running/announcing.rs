@@ -5,7 +5,7 @@ use reprise_actor::{
 };
 use reprise_disk::snapshot::Label;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, WorldId};
+use reprise_types::{LogLevel, Moment, WorldId};
 
 use super::Running;
 use crate::limits::MAX_LOG_LINES;
@@ -41,8 +41,14 @@ impl Running {
             .map(|it| u64::from(it.work_us))
             .sum::<u64>();
         self.logs.extend(self.output.logs.drain(..));
-        self.logs
-            .drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        // A staged publish looks for errors, so no amount of chatter may push out the last.
+        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        if let Some(error) = dropped
+            .filter(|it| it.level == LogLevel::Error)
+            .max_by_key(|it| it.position)
+        {
+            self.logs.push_front(error);
+        }
         self.output.clear();
 
         let progress = ToReplicator::Executed(Box::new(Progress {
