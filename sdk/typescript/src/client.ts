@@ -232,7 +232,10 @@ export class Client {
   }
 }
 
-function readResult({ returns }: ReducerSchema, packed: Uint8Array): { value: unknown } | undefined {
+function readResult(
+  { returns }: ReducerSchema,
+  packed: Uint8Array,
+): { value: unknown } | undefined {
   const reader = new Reader(packed);
   try {
     const value = unpack(reader, returns);

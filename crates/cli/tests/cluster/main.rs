@@ -37,6 +37,7 @@ mod runaways;
 mod scheduling;
 mod scrubbing;
 mod security;
+mod signatures;
 mod snapshots;
 mod spreading;
 mod tenants;

@@ -207,3 +207,20 @@ fn many_worlds_are_published_in_stages_up_to_the_first_failure_and_then_from_the
     publish(&stage, 3, &all).unwrap();
     assert_eq!(upgraded(&stage), stage.worlds);
 }
+
+#[test]
+fn the_panic_that_a_soak_looks_for_outlasts_any_number_of_ordinary_log_lines() {
+    let stage = Stage::with("payroll-1");
+    assert_eq!(stage.attempt("chatter", json!({"lines": 0})).status, 422);
+    for _ in 0..70 {
+        stage.run("chatter", json!({"lines": 64}));
+    }
+    stage.settle();
+
+    let path = format!("worlds/{}/logs", stage.world());
+    let logs = stage.insist(NODES, |node| {
+        stage.http(node, "GET", &path, &stage.token, &[])
+    });
+
+    assert_says(&logs.body["lines"][0]["message"], "there is nothing to say");
+}

@@ -215,13 +215,14 @@ impl Game for OrchardGame {
 
     fn choose_move(&self, _: &State, _: Identity, dice: &mut Dice) -> Move {
         let [id, other, plot] = [self.trees, self.trees, PLOTS].map(|it| dice.within(0..it));
-        let (reducer, arguments) = match dice.within(0..10) {
+        let (reducer, arguments) = match dice.within(0..13) {
             _ if dice.one_in(self.retag_odds) => ("retag", vec![id, other]),
             0 => return Move::new("fence", [Value::Integer(plot), Value::Bool(dice.one_in(2))]),
             1 => ("fell", vec![id]),
             // A new tree may get a tag that has been swapped to another.
             2 | 3 => ("plant", vec![id, 1, plot]),
             4 if self.retag_odds < 300 => ("swap_tags", vec![id, other]),
+            5..8 => ("graft", vec![id, other]),
             _ => ("tend", vec![id, plot]),
         };
         Move::new(
@@ -264,6 +265,15 @@ impl Game for OrchardGame {
             "fell" => ensure(state.delete(state.table("tree"), arguments))?,
             "tend" => tend(transaction, number(0), number(1))?,
             "retag" => retag(state, number(0), number(1))?,
+            "graft" => {
+                let by_name = |name| reducer.parameters.iter().position(|it| it.name == name);
+                let [from, onto] =
+                    ["from", "onto"].map(|it| by_name(it).expect("every version has it"));
+                let (scion, mut stock) = (find(state, number(from))?, find(state, number(onto))?);
+                let plot = read(state, &scion, "plot").expect("every version has it");
+                write(state, &mut stock, "plot", plot);
+                ensure(state.update(state.table("tree"), stock).is_ok())?;
+            }
             "swap_tags" => {
                 let (one, other) = (number(0), number(1));
                 let tags = (tag_of(state, one)?, tag_of(state, other)?);

@@ -6,6 +6,7 @@ mod history;
 mod importing;
 mod keyed;
 mod mischief;
+mod payroll;
 mod placement;
 mod publishing;
 mod quota;

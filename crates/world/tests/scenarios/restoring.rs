@@ -149,6 +149,19 @@ fn a_paused_world_runs_no_reducer_until_a_publish_of_the_same_module_or_another(
 }
 
 #[test]
+fn a_paused_world_does_not_ask_the_game_about_a_player() {
+    let mut stage = Stage::over(paused().world.at_newest_revision());
+    // `connect` would turn this one away.
+    let player = Identity(recorder::UNLUCKY.into());
+
+    let call = stage.answer(keyed(player, 1, invoke("act", 7u8)));
+    let query = stage.world.admit(player, stage.now).unwrap().verdict;
+
+    assert!(matches!(call, Answer::Refused(it) if it.code == ErrorCode::Unavailable));
+    assert_eq!(query.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[test]
 fn a_restored_world_tells_the_game_which_sessions_have_left_and_lets_none_resume() {
     let (mut original, mut restored) = (Stage::unpublished(), Stage::unpublished());
     let module = reprise_builder::bundled_module("mischief").unwrap();

@@ -7,7 +7,7 @@ use reprise_client::Verdict;
 use reprise_types::input::Claim;
 use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_UNSETTLED_CALLS};
 use reprise_types::protocol::{ClientMessage, ServerMessage};
-use reprise_types::{Answer, Error, ErrorCode, Position, Sequence};
+use reprise_types::{Answer, Error, ErrorCode, Position, Reducer, Sequence, Trigger, Type};
 
 use crate::stage::{Op, Stage, committed, ran, sail};
 
@@ -182,4 +182,32 @@ fn closing_says_goodbye_and_settles_every_call() {
         [(_, Verdict::Unknown(_)), (_, Verdict::Refused(_))]
     ));
     assert_eq!((stage.link, stage.core.deadline()), (None, None));
+}
+
+#[test]
+fn a_call_without_bindings_is_not_sent_to_a_reducer_that_changed_while_the_client_was_away() {
+    let mut stage = Stage::connected();
+    stage.schema.reducers.push(Reducer {
+        name: sail().reducer,
+        trigger: Trigger::Anyone,
+        parameters: Vec::new(),
+        returns: Type::I64,
+        budget_us: None,
+    });
+    stage.reconnect(10);
+    let in_doubt = stage.call();
+    stage.core.handle_closed(stage.link.unwrap());
+    stage.poll();
+    let unsent = stage.call();
+
+    stage.schema.reducers[0].returns = Type::F64;
+    stage.open();
+    stage.forget();
+    stage.welcome(11);
+
+    assert_eq!(stage.sent, [ClientMessage::Withdraw { sequence: in_doubt }]);
+    let [(call, Verdict::Refused(error))] = &stage.verdicts()[..] else {
+        panic!("one call is refused");
+    };
+    assert_eq!((*call, error.code), (unsent, ErrorCode::OutdatedClient));
 }

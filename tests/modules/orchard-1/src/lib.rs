@@ -30,3 +30,8 @@ pub struct Scrap {
 pub fn init(tx: &mut Tx) -> Result<()> {
     Ok(tx.scrap().upsert(&Scrap { id: 1 })?)
 }
+
+#[reducer]
+pub fn graft(tx: &mut Tx, from: u32, onto: u32) -> Result<()> {
+    rules::move_beside(tx, onto, from)
+}

@@ -76,3 +76,10 @@ pub fn swap_tags(tx: &mut Tx, one: u32, other: u32) -> Result<()> {
 pub fn fence(tx: &mut Tx, id: u8, is_open: bool) -> Result<()> {
     Ok(tx.plot().upsert(&Plot { id, is_open })?)
 }
+
+pub fn move_beside(tx: &mut Tx, id: u32, other: u32) -> Result<()> {
+    Ok(tx.tree().update(&Tree {
+        plot: find(tx, other)?.plot,
+        ..find(tx, id)?
+    })?)
+}

@@ -42,3 +42,8 @@ pub fn count_trees(tx: &mut Tx) -> Result<()> {
     let trees = tx.tree().count();
     Ok(tx.basket().upsert(&Basket { trees })?)
 }
+
+#[reducer]
+pub fn graft(tx: &mut Tx, from: u32, onto: u32) -> Result<()> {
+    rules::move_beside(tx, onto, from)
+}

@@ -29,3 +29,9 @@ pub struct Barrel {
     #[key]
     pub trees: u64,
 }
+
+/// Its parameters have changed places.
+#[reducer]
+pub fn graft(tx: &mut Tx, onto: u32, from: u32) -> Result<()> {
+    rules::move_beside(tx, onto, from)
+}

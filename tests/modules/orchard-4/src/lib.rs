@@ -85,3 +85,9 @@ pub fn from_third(old: ThirdTree) -> Result<Tree> {
 pub fn open_the_gate(tx: &mut Tx) -> Result<()> {
     fence(tx, 9, true)
 }
+
+/// Its parameters have changed places again.
+#[reducer]
+pub fn graft(tx: &mut Tx, from: u32, onto: u32) -> Result<()> {
+    rules::move_beside(tx, onto, from)
+}

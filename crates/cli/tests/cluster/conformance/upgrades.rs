@@ -4,7 +4,7 @@ use reprise_builder::bundled_module;
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
 use reprise_types::upgrade::Source;
-use reprise_types::{Data, Position};
+use reprise_types::{Answer, Data, Outcome, Position, Schema, Sequence, Type};
 use serde_json::json;
 
 use super::player::Player;
@@ -102,5 +102,46 @@ fn a_view_that_an_upgrade_drops_is_loaded_again_and_a_change_on_its_way_is_repea
         assert_eq!(repeated.remove, change.remove);
         node.swap(&repeated, 12, false, Vec::new());
         assert_eq!(player.answer(), "ok");
+    });
+}
+
+#[test]
+fn a_client_says_when_it_has_read_that_a_reducer_has_changed_and_sends_no_call_of_its_old_form() {
+    ScriptedNode::tell(&[], |node, player| {
+        player.ask("bump 1");
+        assert_eq!(node.hear_call().0, 1);
+
+        let mut schema = Schema::clone(&node.schema);
+        let bump = schema.reducer_id("bump").unwrap();
+        schema.reducers[usize::from(bump.0)].returns = Type::F64;
+        node.schema = schema.into();
+        let position = Position(12);
+        node.say(&ServerMessage::Upgraded(Box::new(Upgraded {
+            position,
+            schema: node.schema.clone(),
+            kept: Some(vec![Vec::new(); node.schema.tables.len()]),
+        })));
+        assert_eq!(node.hear(), ClientMessage::Adopted { position });
+
+        node.welcome(12);
+        let sequence = Sequence(1);
+        assert_eq!(node.hear(), ClientMessage::Withdraw { sequence });
+    });
+}
+
+#[test]
+fn a_result_that_cannot_be_read_still_settles_its_call() {
+    ScriptedNode::tell(&[], |node, player| {
+        player.ask("bump 2");
+        for length in [4, 9] {
+            let (position, result) = (Position(11), Ok(vec![0; length].into()));
+            let (sequence, _) = node.hear_call();
+            node.reply(sequence, Answer::Ran(Outcome { position, result }));
+        }
+
+        assert_eq!(
+            player.wait_for(2, "settled"),
+            ["unknown outdated_client"; 2]
+        );
     });
 }

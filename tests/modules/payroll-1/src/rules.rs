@@ -1,0 +1,103 @@
+//! What both versions of the payroll have in common.
+
+use std::time::Duration;
+
+use reprise_module::prelude::*;
+
+use crate::{Purse, PurseAccess, PurseId};
+
+#[table(public)]
+pub struct Payment {
+    #[key]
+    #[auto]
+    pub id: u64,
+    pub payer: u8,
+}
+
+#[table(public)]
+pub struct Gift {
+    #[key]
+    #[auto]
+    pub id: u64,
+}
+
+#[table(public)]
+pub struct Payday {
+    #[key]
+    pub id: u8,
+    #[due]
+    pub due: Timestamp,
+    #[cursor]
+    pub cursor: Cursor,
+}
+
+#[table(public)]
+pub struct Beat {
+    #[key]
+    pub id: u8,
+    #[due]
+    pub due: Timestamp,
+    pub count: u32,
+    pub gap: Duration,
+}
+
+pub fn record(tx: &mut Tx, payer: u8) -> Result<u8> {
+    Ok(tx.payment().insert(Payment { id: 0, payer })?.payer)
+}
+
+#[reducer(upgrade)]
+pub fn give(tx: &mut Tx) -> Result {
+    tx.gift().insert(Gift { id: 0 })?;
+    Ok(())
+}
+
+#[reducer(budget_us = 10_000)]
+pub fn chatter(_: &mut Tx, lines: u8) {
+    assert!(lines > 0, "there is nothing to say");
+    (0..lines).for_each(|_| log::info!("chatter"));
+}
+
+#[reducer]
+pub fn dismiss(tx: &mut Tx, player: Identity) {
+    tx.end_sessions(player, "you are dismissed");
+}
+
+#[reducer(budget_us = 10_000)]
+pub fn hire(tx: &mut Tx, count: u16) -> Result {
+    for id in (0..count).map(PurseId::from) {
+        tx.purse().insert(Purse { id, gold: 10 })?;
+    }
+    Ok(())
+}
+
+#[reducer]
+pub fn begin_payday(tx: &mut Tx) -> Result {
+    let (due, cursor) = (tx.time(), Cursor::default());
+    Ok(tx.payday().upsert(&Payday { id: 0, due, cursor })?)
+}
+
+#[reducer(background)]
+pub fn pay_everyone(tx: &mut Tx, payday: Payday) -> Result {
+    tx.sweep(payday, 1, |tx, _, mut purse: Purse| {
+        purse.gold += 10;
+        Ok(tx.purse().update(&purse)?)
+    })?;
+    Ok(())
+}
+
+#[reducer]
+pub fn begin_beat(tx: &mut Tx, gap: Duration) -> Result {
+    let (id, due, count) = (0, tx.time(), 0);
+    Ok(tx.beat().upsert(&Beat {
+        id,
+        due,
+        count,
+        gap,
+    })?)
+}
+
+#[reducer(timer)]
+pub fn beat(tx: &mut Tx, mut beat: Beat) -> Result {
+    (beat.due, beat.count) = (beat.due + beat.gap, beat.count + 1);
+    Ok(tx.beat().upsert(&beat)?)
+}
