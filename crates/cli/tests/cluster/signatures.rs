@@ -190,9 +190,7 @@ fn a_new_ceiling_for_the_same_module_runs_no_upgrade_reducer() {
     let stage = Stage::with("payroll-1");
     let module = bundled_module("payroll-1").unwrap();
     let revision = |node| stage.copy(node, stage.world())["revision"].take();
-    wait_until("the newest revision", || {
-        revision(0) == reprise_types::Revision::NEWEST.0
-    });
+    wait_until("the world to be revised", || revision(0).as_u64() > Some(1));
 
     let published = stage.post(0, "publish?ceiling_us=20000", &stage.token, &module);
 
