@@ -86,3 +86,6 @@ pub(crate) const QUIET_DELAYS: u32 = 2;
 pub(crate) const MAX_TOKEN_INPUT_BYTES: usize = 64 << 20;
 /// ...not counting those that take no more than this.
 pub(crate) const SMALL_INPUT_BYTES: usize = 8 << 10;
+/// The changed reducers that a gateway remembers for clients who have not said that they know of them.
+/// Beyond that, those clients must reconnect.
+pub(crate) const MAX_CHANGED_REDUCERS: usize = 4096;

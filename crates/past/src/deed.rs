@@ -94,7 +94,7 @@ fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static 
         matches!(&notice.body, NoticeBody::Answered(Answer::Ran(it)) if it.position == now)
     });
     let name = match keyed.action {
-        Action::Import(_) if has_run => "(import)",
+        _ if has_run && keyed.action.import().is_some() => "(import)",
         Action::Restore(Restoration::Open { .. }) if has_run => "(restore)",
         _ if output.published => "(publish)",
         _ => return None,
@@ -117,14 +117,21 @@ impl Deed {
         }
     }
 
+    pub(crate) fn returns(&self) -> &Type {
+        static NOTHING: Type = Type::UNIT;
+        self.reducer().map_or(&NOTHING, |it| &it.returns)
+    }
+
     /// Everything about it, with values as the HTTP API shows them.
     pub fn to_json(&self) -> Json {
         let reducer = self.reducer().filter(|_| !self.omitted.arguments);
         let parameters = reducer.map_or(&[][..], |it| &it.parameters);
-        let returns = self.reducer().map_or(Type::UNIT, |it| it.returns.clone());
         let (value, error) = match &self.finished.result {
             Ok(_) if self.omitted.value => (Json::Null, None),
-            Ok(value) => (json::from_packed(&returns, value).unwrap_or_default(), None),
+            Ok(value) => (
+                json::from_packed(self.returns(), value).unwrap_or_default(),
+                None,
+            ),
             Err(it) => (
                 Json::Null,
                 Some(json!({"kind": it.kind, "message": it.message})),

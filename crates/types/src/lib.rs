@@ -4,6 +4,7 @@
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
 pub mod abi;
+pub mod cursor;
 mod data;
 mod decoder;
 mod error;
@@ -24,6 +25,7 @@ mod revision;
 pub mod row;
 mod schema;
 pub mod seal;
+mod signature;
 mod time;
 mod ty;
 pub mod upgrade;
@@ -43,6 +45,7 @@ pub use outcome::{Answer, Failure, FailureKind, LogLevel, LogLine, Outcome};
 pub use packing::{Malformed, Reader, write_escaped, write_length};
 pub use revision::{Pledge, Revision};
 pub use schema::*;
+pub use signature::Signature;
 pub use time::{Moment, Timestamp};
 pub use ty::{Field, Type, Variant};
 pub use value::Value;

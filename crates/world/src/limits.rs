@@ -39,6 +39,8 @@ pub(crate) const PLAYER_RECEIPTS_ONE_IN: u64 = 16;
 pub(crate) const FEW_RECEIPT_BYTES: u64 = 16 << 10;
 /// The message of a refusal that is kept in a receipt.
 pub const MAX_REFUSAL_BYTES: usize = 4 << 10;
+/// The longest type, encoded, that a keyed receipt keeps beside its result.
+pub const MAX_KEPT_TYPE_BYTES: usize = 1 << 10;
 /// Receipts expire on a multiple of this, so that a steady stream of them needs few ticks.
 pub const EXPIRY_STEP: Duration = Duration::from_secs(1);
 
@@ -103,3 +105,7 @@ pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
 pub(crate) const MAX_IDLE_ROW_BYTES: usize = 1024;
 /// The timers of one table whose rows are brought into the cache together.
 pub(crate) const TIMERS_WARMED: usize = 16;
+/// How long an upgrade that changes a table's keys waits for the jobs that are part way through it.
+pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
+/// How often it looks at them meanwhile.
+pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);

@@ -45,6 +45,7 @@ mod runaways;
 mod scheduling;
 mod scrubbing;
 mod security;
+mod signatures;
 mod snapshots;
 mod spreading;
 mod tenants;

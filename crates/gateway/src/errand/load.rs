@@ -2,10 +2,11 @@
 
 use reprise_actor::Ticket;
 use reprise_sandbox::METERING_VERSION;
-use reprise_types::input::{Action, Import, Restoration};
+use reprise_types::input::{Action, Import, Packing, Restoration};
 use reprise_types::{ErrorCode, Field, TableKind, Type, WorldId, json};
 
 use super::Errand;
+use super::by_name::Packed;
 use super::steps::Stepped;
 use crate::Gateway;
 use crate::limits::MAX_IMPORT_BYTES;
@@ -16,8 +17,20 @@ impl Gateway {
         world: WorldId,
         ticket: Ticket,
         errand: &Errand,
-        (name, rows, is_whole): (&str, &[u8], bool),
+        sent: (&str, &[u8], bool),
     ) -> Stepped {
+        let packed = self.pack_import(world, ticket, errand, sent);
+        let packed = packed.or_else(|error| errand.look_for_receipt(world, error))?;
+        self.propose_packed(world, ticket, errand, packed)
+    }
+
+    fn pack_import(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        (name, rows, is_whole): (&str, &[u8], bool),
+    ) -> Packed {
         let catalog = self.catalog(world, errand)?;
         let schema = catalog.schema();
         let table = schema.table_id(name).map(|id| schema.table(id));
@@ -34,7 +47,7 @@ impl Gateway {
             rows,
             is_whole,
         };
-        self.propose(world, ticket, errand, Action::Import(import), Type::UNIT)
+        Ok((Packing::Import(import), Type::UNIT))
     }
 
     pub(super) fn restore(

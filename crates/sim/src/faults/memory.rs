@@ -10,7 +10,7 @@ use std::time::Duration;
 use reprise_disk::Entry;
 use reprise_node::{ReplicatorEvent, ViewActorId};
 use reprise_store::Tables;
-use reprise_types::input::{Action, Batch, Input, Invocation};
+use reprise_types::input::{Action, Batch, Input, Invocation, Packing};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId, probe, wire};
 use reprise_world::Part;
@@ -328,7 +328,11 @@ fn invocation_in(input: &mut Input) -> Option<&mut Invocation> {
     match input {
         Input::Call(call) => call.invocation.as_mut(),
         Input::Keyed(keyed) => match &mut keyed.action {
-            Action::Invoke(invocation) => Some(invocation),
+            Action::Invoke(invocation)
+            | Action::Sent {
+                packing: Packing::Call(invocation),
+                ..
+            } => Some(invocation),
             _ => None,
         },
         _ => None,

@@ -9,6 +9,7 @@ mod quota;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
+mod signatures;
 pub(crate) mod timers;
 mod upgrade;
 
@@ -23,7 +24,7 @@ use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, SessionId, Trigger,
+    Outcome, Reducer, ReducerId, SessionId, Signature, Trigger, probe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +33,8 @@ pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
 pub(crate) use self::restoring::in_steps;
-use self::timers::TimerTable;
+use self::signatures::Signed;
+use self::timers::{Firing, TimerTable};
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
 use self::upgrade::Upgrades;
@@ -49,6 +51,8 @@ pub(crate) struct Game {
     emitted: Emitted,
     /// Room for a timer's next row, or its key.
     scratch: Cell<Vec<u8>>,
+    /// The timer whose reducer is running.
+    firing: Option<Firing>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
@@ -76,6 +80,8 @@ struct Live {
     is_paused: bool,
     /// Those of the schema's tables whose rows are timers.
     timer_tables: Vec<TimerTable>,
+    /// By reducer.
+    signed: Vec<Signed>,
 }
 
 /// What a module runs under.
@@ -118,6 +124,7 @@ impl Game {
             rules,
             emitted: Emitted::default(),
             scratch: Cell::default(),
+            firing: None,
             limits: Limits::default(),
             upgrades: Upgrades::default(),
             endings: Vec::new(),
@@ -252,7 +259,12 @@ impl Game {
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         self.check_running()?;
         let schema = self.tables().schema();
-        let id = schema.callable(&invocation.reducer, caller)?;
+        let (name, signature) = invocation.target();
+        let id = schema.callable(name, caller)?;
+        if signature.is_some_and(|it| it != self.signature(id)) {
+            probe::reached("world: a call was packed for another module");
+            return Err(Signature::misfit(name));
+        }
         schema.reducer(id).check_arguments(&invocation.arguments)?;
         Ok(id)
     }
@@ -305,6 +317,7 @@ impl Game {
         match &finished.result {
             Ok(value) => {
                 out.weigh(value.len());
+                self.look_for_relapse();
                 self.commit(clock, out);
                 self.keep_endings(reducer, session);
             }

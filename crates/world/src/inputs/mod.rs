@@ -6,6 +6,7 @@ mod call;
 mod keyed;
 mod restore;
 mod revise;
+mod sent;
 mod throttled;
 mod tick;
 
