@@ -22,6 +22,10 @@ fn steps(stage: &Stage) -> Vec<Action> {
     steps.map(Action::Restore).collect()
 }
 
+fn is_carry(step: &Action) -> bool {
+    matches!(step, Action::Restore(Restoration::Carry { .. }))
+}
+
 #[test]
 fn a_restored_world_has_the_same_hash_at_a_higher_position_and_sees_its_players_leave() {
     let (original, mut restored) = (original(), Stage::unpublished());
@@ -62,6 +66,7 @@ fn a_world_that_lacks_a_step_stays_closed_until_the_restore_is_begun_again() {
     let mut lossy = steps(&original);
     lossy.remove(1);
     let last = lossy.pop().unwrap();
+    lossy.retain(|it| !is_carry(it));
     lossy
         .into_iter()
         .for_each(|step| drop(value(restored.ask(step))));
@@ -164,4 +169,43 @@ fn a_restored_world_tells_the_game_which_sessions_have_left_and_lets_none_resume
     assert_eq!(refusal, ErrorCode::SessionExpired);
     restored.wait(SECOND);
     assert_eq!(restored.world.tables().rows(visit).count(), 0);
+}
+
+#[test]
+fn the_receipts_of_a_restore_that_never_opened_go_with_its_rows() {
+    let mut original = original();
+    let earlier = steps(&original);
+    let call = keyed(Identity::OWNER, 1, invoke("act", 8u8));
+    value(original.answer(call.clone()));
+    let mut later = steps(&original);
+    later.pop();
+
+    for sequel in [earlier, vec![publish(recorder::module(), None)]] {
+        let mut restored = Stage::unpublished();
+        for step in later.iter().chain(&sequel) {
+            value(restored.ask(step.clone()));
+        }
+        restored.ran();
+        value(restored.answer(call.clone()));
+        assert_eq!(restored.ran(), ["act(8)"]);
+    }
+}
+
+#[test]
+fn receipts_are_refused_if_they_are_malformed_or_of_another_state() {
+    let (mut original, mut restored) = (original(), Stage::unpublished());
+    let mut earlier = steps(&original);
+    let open = earlier.pop().unwrap();
+    value(original.ask(invoke("act", 8u8)));
+    let stale = steps(&original).into_iter().find(is_carry).unwrap();
+    let mut malformed = earlier.last().unwrap().clone();
+    if let Action::Restore(Restoration::Carry { receipts, .. }) = &mut malformed {
+        receipts.push(vec![0; 41].into());
+    }
+    (earlier.into_iter()).for_each(|step| drop(value(restored.ask(step))));
+
+    for step in [stale, malformed] {
+        assert_eq!(never_runs(restored.ask(step)), ErrorCode::BadArguments);
+    }
+    value(restored.ask(open));
 }
