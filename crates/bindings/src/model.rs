@@ -52,6 +52,8 @@ struct TableModel {
     /// The class that a query's conditions start from.
     columns_type: String,
     columns: Vec<Member>,
+    /// The primary key's columns, as the module spells them, each in quotes and with commas between.
+    key: String,
     /// The primary key first.
     lookups: Vec<Lookup>,
 }
@@ -181,8 +183,10 @@ impl Speller<'_> {
                 columns: pick(&columns),
             }
         };
+        let key = table.key_columns().map(|it| format!("\"{}\"", it.name));
         TableModel {
             name: table.name.clone(),
+            key: Vec::from_iter(key).join(", "),
             identifier: self.method(&table.name),
             lookups: table.indexes.iter().enumerate().map(lookup).collect(),
             handle: self.names.scope.claim(format!("{title}Table")),

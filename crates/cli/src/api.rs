@@ -121,6 +121,17 @@ impl Refusal {
         self.status == 404
     }
 
+    /// Whether the request may have been carried out all the same.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.status == ErrorCode::Unknown.http_status()
+    }
+
+    /// Puts these words before its message, where `--json` shows them too.
+    pub(crate) fn after(self, words: &str) -> Self {
+        let message = format!("{words}: {}", self.message);
+        Self { message, ..self }
+    }
+
     pub(crate) fn is_redirect(&self) -> bool {
         self.location.is_some()
     }
@@ -191,6 +202,9 @@ impl Cluster {
                 status if status != 422 && request.key.is_some() => {
                     return Err(unsettled.unwrap_or(refusal));
                 }
+                307 | 503 if request.method != Method::GET => {
+                    return Err(unsettled.unwrap_or(refusal));
+                }
                 _ => return Err(refusal),
             }
             thread::sleep(RETRY_PAUSE);
@@ -254,7 +268,12 @@ fn exchange(
 
     let strange = |_| {
         let message = format!("{url} answered {status}, but not as a Reprise node does");
-        Refusal::from(ErrorCode::Malformed.because(message))
+        // A proxy that has given up on a node cannot tell what the node went on to do.
+        let code = match status {
+            500.. => ErrorCode::Unknown,
+            _ => ErrorCode::Malformed,
+        };
+        Refusal::from(code.because(message))
     };
     let mut answer: Value = serde_json::from_slice(&body).map_err(strange)?;
     if status == 200 {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use reprise_types::Escaped;
 use serde_json::{Map, Value, json};
 
-use crate::api::{Request, Target, path_step};
+use crate::api::{Refusal, Request, Target, path_step};
 use crate::output::{Output, list, plain, table};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +34,13 @@ impl Call {
         let body = arguments(&self.arguments)?.to_string();
         let key = (self.key).unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let request = Request::post(format!("call/{}", self.reducer), body);
-        let answer = self.target.send(request.once_for(key))?;
+        let explain = |refusal: Refusal| match refusal.is_in_doubt() {
+            true => refusal.after(&format!(
+                "the call may or may not have run; repeat it with --key {key}"
+            )),
+            false => refusal,
+        };
+        let answer = (self.target.send(request.once_for(key.clone()))).map_err(explain)?;
         output.show(&answer, || match (&answer["position"], &answer["value"]) {
             (position, Value::Null) => format!("committed at position {position}"),
             (position, value) => format!("committed at position {position}: {}", Escaped(value)),

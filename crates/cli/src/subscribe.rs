@@ -60,8 +60,8 @@ fn show(event: &Event, cache: &Cache, output: Output) -> Result<()> {
             if *missed_events {
                 eprintln!("the view was reloaded, so events may have been missed");
             }
-            for (table, change) in cache.changes() {
-                show_change(*position, cache.schema().table(table), change, output)?;
+            for change in cache.all_changes() {
+                show_change(*position, change, output)?;
             }
             for result in cache.results().filter(|result| result.has_changed()) {
                 show_result(*position, result, output)?;
@@ -76,11 +76,10 @@ fn show(event: &Event, cache: &Cache, output: Output) -> Result<()> {
 
 fn show_change(
     position: Position,
-    table: &Table,
-    change: RowChange<&[u8]>,
+    change: RowChange<(&Table, &[u8])>,
     output: Output,
 ) -> Result<()> {
-    let (kind, row) = match change {
+    let (kind, (table, row)) = match change {
         RowChange::Insert(row) => ("insert", row),
         RowChange::Update { after, .. } => ("update", after),
         RowChange::Delete(row) => ("delete", row),

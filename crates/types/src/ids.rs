@@ -42,7 +42,7 @@ ids! {
     IndexId(u16) as "{}";
     /// A reducer's place in [`Schema::reducers`](crate::Schema::reducers).
     ReducerId(u16) as "{}";
-    /// A client's session: the position at which it was opened.
+    /// A client's session: the position at which it was opened, and an offset that its world draws once.
     SessionId(u64) as "{}";
     /// A call's place among its session's calls, from 1.
     Sequence(u64) as "{}";

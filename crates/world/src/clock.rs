@@ -3,9 +3,12 @@
 
 use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Position, Revision, Timestamp, whereabouts};
+use reprise_types::{Position, Revision, SessionId, Timestamp, whereabouts};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION, UNKNOWN_POSITIONS};
+use crate::limits::{
+    EXPIRY_STEP, MAX_COUNTED_POSITION, MAX_LEAP_POSITION, MAX_SESSION_OFFSET, UNKNOWN_POSITIONS,
+};
 
 /// Hands out positions. Every input takes at least one, and no two transactions share one.
 #[derive(Debug, Default)]
@@ -16,6 +19,8 @@ pub(crate) struct Clock {
     pub(crate) revision: Revision,
     /// The latest that has begun. Only an accepted loss begins one.
     pub(crate) era: u64,
+    /// What is added to a position to make a session's id, or 0 if none has been drawn.
+    pub(crate) session_offset: u64,
     /// Whether no transaction has run at `position` yet.
     is_vacant: bool,
     /// Where a replay is to stop, even in the middle of a tick.
@@ -58,11 +63,27 @@ impl Clock {
         !self.is_vacant && self.halt.is_some_and(|halt| self.position >= halt)
     }
 
+    /// The id of a session that is opened here. A cluster that is founded again counts each world's
+    /// positions from 0 again, so they alone would give one client the id that another still holds.
+    pub(crate) fn new_session(&mut self) -> SessionId {
+        let is_counted = self.position.0 <= MAX_COUNTED_POSITION;
+        if self.session_offset == 0 && is_counted && self.revision >= Revision::CORRECTIONS {
+            self.session_offset = session_offset(self.seed);
+        }
+        SessionId(self.high_mark().0)
+    }
+
+    /// No position and no session's id has been beyond this.
+    pub(crate) fn high_mark(&self) -> Position {
+        Position(self.position.0.saturating_add(self.session_offset))
+    }
+
     /// Moves to the position that is the time in microseconds. No world runs a million transactions
     /// a second all its life, so that is beyond whatever a client saw of any earlier one.
     pub(crate) fn leap(&mut self) {
         let landing = self.time.0.clamp(0, MAX_LEAP_POSITION);
-        self.position = self.position.max(Position(landing.unsigned_abs()));
+        self.position = self.high_mark().max(Position(landing.unsigned_abs()));
+        self.session_offset = 0;
     }
 
     pub(crate) fn skip(&mut self, positions: u64) {
@@ -85,4 +106,9 @@ impl Clock {
         let end = (self.time + RECEIPT_LIFETIME).0;
         Timestamp(end.saturating_add((-end).rem_euclid(step)))
     }
+}
+
+/// What a world adds to its positions to make its sessions' ids, if it draws that in a batch with this seed.
+pub fn session_offset(seed: [u8; 16]) -> u64 {
+    1 + xxh3_64(&seed) % MAX_SESSION_OFFSET
 }

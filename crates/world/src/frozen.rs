@@ -51,6 +51,7 @@ pub struct Header {
 struct Additions {
     era: u64,
     is_carrying: bool,
+    session_offset: u64,
 }
 
 impl Header {
@@ -98,6 +99,7 @@ impl World {
                 additions: Additions {
                     era: self.era(),
                     is_carrying: self.is_carrying,
+                    session_offset: self.clock.session_offset,
                 },
             },
             module,
@@ -128,6 +130,7 @@ impl World {
         };
         world.game.limits = header.limits;
         world.clock.era = header.additions.era;
+        world.clock.session_offset = header.additions.session_offset;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

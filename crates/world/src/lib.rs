@@ -21,6 +21,7 @@ mod rerun;
 mod sessions;
 mod world;
 
+pub use clock::session_offset;
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
 pub use game::Candidate;

@@ -51,6 +51,10 @@ pub const MAX_LEAP_POSITION: i64 = 1 << 52;
 /// How far a history may have gone beyond the last position that is known of it: half an hour of a busy
 /// world. It matters only if the calendars have gone back, and the time overtakes it in about a minute.
 pub const UNKNOWN_POSITIONS: u64 = 1 << 26;
+/// How far a session's id may be beyond the position at which it was opened. It is far below any leap.
+pub const MAX_SESSION_OFFSET: u64 = 1 << 34;
+/// Only a leap takes a world beyond this position.
+pub const MAX_COUNTED_POSITION: u64 = 1 << 40;
 /// The rows that an import may look through for those that it leaves out.
 pub const MAX_REPLACED_ROWS: u64 = 100_000;
 

@@ -142,6 +142,7 @@ impl World {
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
         let receipts = receipts.wrapping_add(u128::from(self.is_carrying) << 65);
         let receipts = receipts.wrapping_add(u128::from(self.era()) << 96);
+        let receipts = receipts.wrapping_add(u128::from(self.clock.session_offset) << 24);
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),

@@ -18,6 +18,8 @@ pub struct Expected {
 pub struct Shape {
     /// Its name.
     pub table: &'static str,
+    /// The columns of its primary key. Events have none.
+    pub key: &'static [&'static str],
     /// Each one's name and type.
     pub columns: &'static [(&'static str, &'static str)],
 }
@@ -25,7 +27,10 @@ pub struct Shape {
 impl Expected {
     pub(crate) fn check_table(&self, table: &Table) -> Result<(), Error> {
         let shape = self.tables.iter().find(|shape| shape.table == table.name);
-        shape.map_or(Ok(()), |shape| shape.places_in(&table.columns).map(drop))
+        shape.map_or(Ok(()), |shape| {
+            shape.places_in(&table.columns)?;
+            check_key(shape.key.iter().copied(), table)
+        })
     }
 
     /// The reducers that must not be called under this schema, and why.
@@ -41,14 +46,30 @@ impl Expected {
 impl Shape {
     /// Where each of its columns is among these.
     pub(crate) fn places_in(&self, live: &[Field]) -> Result<Vec<usize>, Error> {
-        let place = |&(name, expected): &(&str, &str)| {
-            let place = live.iter().position(|column| column.name == name);
-            let found = place.map(|place| live[place].ty.to_string());
-            compare(&format!("{}.{name}", self.table), expected, found)?;
-            Ok(place.unwrap_or_default())
-        };
+        let place = |&(name, ty): &(&str, &str)| place_in(self.table, name, ty, live);
         self.columns.iter().map(place).collect()
     }
+}
+
+/// Where each column of a table, as a game without bindings came to know it, is in the table now.
+pub(crate) fn places_of(known: &Table, live: &Table) -> Result<Vec<usize>, Error> {
+    let place = |it: &Field| place_in(&known.name, &it.name, &it.ty.to_string(), &live.columns);
+    let places = known.columns.iter().map(place).collect::<Result<_, _>>()?;
+    check_key(known.key_columns().map(|it| &it.name[..]), live).map(|()| places)
+}
+
+fn place_in(table: &str, name: &str, expected: &str, live: &[Field]) -> Result<usize, Error> {
+    let place = live.iter().position(|column| column.name == name);
+    let found = place.map(|place| live[place].ty.to_string());
+    compare(&format!("{table}.{name}"), expected, found)?;
+    Ok(place.unwrap_or_default())
+}
+
+/// Under any other key, rows that the game takes for one would displace each other.
+fn check_key<'a>(expected: impl Iterator<Item = &'a str>, live: &Table) -> Result<(), Error> {
+    let words = |names: Vec<&str>| format!("keyed by ({})", names.join(", "));
+    let found = live.key_columns().map(|it| &it.name[..]).collect();
+    compare(&live.name, &words(expected.collect()), Some(words(found)))
 }
 
 fn compare(name: &str, expected: &str, found: Option<String>) -> Result<(), Error> {

@@ -60,9 +60,10 @@ namespace Reprise
     public sealed class Call<T>
     {
         private readonly TaskCompletionSource<Verdict<T>> verdict = new TaskCompletionSource<Verdict<T>>();
+        private readonly Callbacks caller;
         private Action<Verdict<T>> callbacks;
 
-        internal Call() { }
+        internal Call(Callbacks caller) { this.caller = caller; }
 
         /// <summary>Completes during a pump, and never faults.</summary>
         public Task<Verdict<T>> Verdict => verdict.Task;
@@ -79,7 +80,7 @@ namespace Reprise
         internal void Settle(Verdict<T> settled)
         {
             verdict.SetResult(settled);
-            callbacks?.Invoke(settled);
+            caller.Raise(callbacks, it => it(settled));
         }
 
         private async Task<T> Value()

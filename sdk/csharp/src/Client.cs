@@ -27,12 +27,12 @@ namespace Reprise
         {
             session = new Session(options, cache, callbacks)
             {
-                Connected = url => callbacks.Add(() => Connected?.Invoke(url)),
-                Disconnected = reason => callbacks.Add(() => Disconnected?.Invoke(reason)),
-                Closed = reason => callbacks.Add(() => Closed?.Invoke(reason)),
+                Connected = url => callbacks.Add(() => Raise(Connected, it => it(url))),
+                Disconnected = reason => callbacks.Add(() => Raise(Disconnected, it => it(reason))),
+                Closed = reason => callbacks.Add(() => Raise(Closed, it => it(reason))),
             };
-            session.View.Updated = missedEvents => callbacks.Add(() => Updated?.Invoke(missedEvents));
-            session.View.Lost = reason => callbacks.Add(() => ViewLost?.Invoke(reason));
+            session.View.Updated = missedEvents => callbacks.Add(() => Raise(Updated, it => it(missedEvents)));
+            session.View.Lost = reason => callbacks.Add(() => Raise(ViewLost, it => it(reason)));
         }
 
         /// <summary>The node at this URL has welcomed the client.</summary>
@@ -62,7 +62,7 @@ namespace Reprise
         /// <summary>The URL of the node that the client is connected to, or null.</summary>
         public string Node => session.Node;
 
-        /// <summary>Where the view stands. It never goes down.</summary>
+        /// <summary>Where the view stands. It goes down only if the cluster has been founded again.</summary>
         public long Position => session.View.Position;
 
         /// <summary>Whether a node is keeping the view up to date.</summary>
@@ -112,9 +112,10 @@ namespace Reprise
         /// <summary>For bindings: runs a reducer once, after this client's earlier calls.</summary>
         public Call<T> Call<T>(string reducer, string signature, Writer arguments, Func<Reader, T> read)
         {
-            var call = new Call<T>();
+            var call = new Call<T>(callbacks);
             session.Calls.Add(new Invocation
             {
+                HasBrokenText = arguments.HasBrokenText,
                 Reducer = reducer,
                 Signature = signature,
                 Arguments = arguments.ToArray(),
@@ -137,6 +138,8 @@ namespace Reprise
             cache.Bind(shape.Table, mirror);
             return mirror;
         }
+
+        internal void Raise<T>(T handlers, Action<T> call) where T : class => callbacks.Raise(handlers, call);
 
         /// <summary>A callback that pumps is already inside a pump, which will carry on.</summary>
         private void Step(Action step)

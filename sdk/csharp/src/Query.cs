@@ -58,7 +58,14 @@ namespace Reprise
         {
             var earlier = clauses.Join ?? partners.clauses.Join;
             if (earlier != null) throw new ArgumentException("a query has one join at most");
-            var on = $"a.\"{own(Columns).Name}\" = b.\"{theirs(Query<TOther, TOthers>.Columns).Name}\"";
+            string ownName = own(Columns).Name, theirName = theirs(Query<TOther, TOthers>.Columns).Name;
+            // A join has no place for a limit on the partners, and a subquery has.
+            if (partners.clauses.Limit != null)
+            {
+                var values = partners.Select($"a.\"{theirName}\"");
+                return Where(_ => new Condition(alias => $"{alias}.\"{ownName}\" IN ({values})"));
+            }
+            var on = $"a.\"{ownName}\" = b.\"{theirName}\"";
             return With(it =>
             {
                 it.Join = $" JOIN \"{partners.shape.Table}\" b ON {on}";
@@ -76,13 +83,15 @@ namespace Reprise
         /// <summary>Keeps only the first rows. In a view, they are kept up to date.</summary>
         public Query<TRow, TColumns> Limit(int rows) => With(it => it.Limit = rows);
 
-        public override string ToString()
+        public override string ToString() => Select("a.*");
+
+        private string Select(string columns)
         {
             var tests = clauses.Conditions.Select(it => it.Sql("a"))
                 .Concat(clauses.PartnerConditions.Select(it => it.Sql("b"))).ToList();
             var filter = tests.Count == 0 ? "" : " WHERE " + string.Join(" AND ", tests);
             var limit = clauses.Limit == null ? "" : $" LIMIT {clauses.Limit}";
-            return $"SELECT a.* FROM \"{shape.Table}\" a{clauses.Join}{filter}{clauses.Order}{limit}";
+            return $"SELECT {columns} FROM \"{shape.Table}\" a{clauses.Join}{filter}{clauses.Order}{limit}";
         }
 
         internal IReadOnlyList<TRow> Unpack(PackedRows found)

@@ -17,9 +17,9 @@ namespace Reprise
         {
             mirror = client.Bind(shape, read, (before, after) =>
             {
-                if (before == null) Inserted?.Invoke(after);
-                else if (after == null) Deleted?.Invoke(before);
-                else Updated?.Invoke(after, before);
+                if (before == null) client.Raise(Inserted, it => it(after));
+                else if (after == null) client.Raise(Deleted, it => it(before));
+                else client.Raise(Updated, it => it(after, before));
             });
         }
 
@@ -67,7 +67,7 @@ namespace Reprise
 
         internal LiveResult CallingBackThrough(Callbacks callbacks)
         {
-            Mirror.Changed = (before, after) => callbacks.Add(() => Changed?.Invoke(after, before));
+            Mirror.Changed = (before, after) => callbacks.Add(() => callbacks.Raise(Changed, it => it(after, before)));
             return this;
         }
     }
@@ -77,7 +77,7 @@ namespace Reprise
     {
         public Events(Client client, Shape shape, Func<Reader, TRow> read) : base(shape, read)
         {
-            client.Bind(shape, read, (before, after) => Happened?.Invoke(after));
+            client.Bind(shape, read, (before, after) => client.Raise(Happened, it => it(after)));
         }
 
         /// <summary>An event comes once for each query of the view that matches it.</summary>

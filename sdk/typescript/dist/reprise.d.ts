@@ -218,6 +218,8 @@ declare class RowSet {
 	readonly touched: Set<string>;
 	/** Each column's type, as the bindings know it. */
 	expected: Record<string, string>;
+	/** The columns of the primary key, as the bindings know it. */
+	expectedKey: string[] | undefined;
 	readonly inserted: Signal<[
 		row: Fields
 	]>;
@@ -234,6 +236,8 @@ declare class RowSet {
 	constructor(name: string);
 	/** Throws unless rows with these columns have all that the bindings promise. */
 	checkFit(columns: Field[]): void;
+	/** Throws unless the bindings' key is the one that tells these rows apart. */
+	checkKey(key: Field[]): void;
 	/** The rows that have these values. */
 	matching(values: Fields): Iterable<Fields>;
 	replace(key: string, row: Fields | undefined): void;
@@ -344,7 +348,7 @@ export declare class Client {
 	get token(): string;
 	/** The URL of the node that the client is connected to, if it is. */
 	get node(): string | undefined;
-	/** Where the view stands. It never goes down. */
+	/** Where the view stands. It goes down only if the cluster has been founded again. */
 	get position(): number;
 	/** Whether a node is keeping the view up to date. */
 	get isLive(): boolean;
@@ -370,8 +374,8 @@ export declare class Client {
 	eventsOf(name: string): Events;
 	/** A reducer by name. Bindings also say what they expect it to take and return. */
 	reducer<Arguments = Fields, Value = unknown>(name: string, expected?: string): Reducer<Arguments, Value>;
-	/** For bindings: a table's rows, and the type that each of its columns must have. */
-	protected bind(name: string, columns: Record<string, string>): RowSet;
+	/** For bindings: a table's rows, the type that each of its columns must have, and its key. */
+	protected bind(name: string, columns: Record<string, string>, key?: string[]): RowSet;
 	/** A node has welcomed the client again. */
 	onConnected(callback: (url: string) => void): Unsubscribe;
 	/** The node was lost, and the client is looking for another. */

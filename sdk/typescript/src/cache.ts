@@ -124,6 +124,7 @@ export class Cache {
     if (!table) throw malformed("a query reads a table that the schema lacks");
     const shown = this.table(table.name);
     shown.checkFit(table.columns);
+    shown.checkKey(table.indexes[0]?.columns ?? []);
     const source = { table, shown, rows: this.#sources.get(query)?.rows ?? new Map() };
     this.#sources.set(query, source);
     return source;

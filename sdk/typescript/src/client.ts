@@ -80,7 +80,7 @@ export class Client {
     return this.#session.node;
   }
 
-  /** Where the view stands. It never goes down. */
+  /** Where the view stands. It goes down only if the cluster has been founded again. */
   get position(): number {
     return this.#session.view.position;
   }
@@ -194,9 +194,9 @@ export class Client {
     return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
   }
 
-  /** For bindings: a table's rows, and the type that each of its columns must have. */
-  protected bind(name: string, columns: Record<string, string>): RowSet {
-    return Object.assign(this.#cache.table(name), { expected: columns });
+  /** For bindings: a table's rows, the type that each of its columns must have, and its key. */
+  protected bind(name: string, columns: Record<string, string>, key?: string[]): RowSet {
+    return Object.assign(this.#cache.table(name), { expected: columns, expectedKey: key });
   }
 
   /** A node has welcomed the client again. */

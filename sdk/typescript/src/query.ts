@@ -108,6 +108,11 @@ export class Query<Row> {
     if (this.#parts.join ?? partners.#parts.join)
       throw new TypeError("a query has one join at most");
     const [own, theirs] = on(columnsOf(), columnsOf());
+    // A join has no place for a limit on the partners, and a subquery has.
+    if (partners.#parts.limit !== undefined) {
+      const values = partners.#select(`a."${theirs.name}"`);
+      return this.where(() => new Condition((alias) => `${alias}."${own.name}" IN (${values})`));
+    }
     return this.#with({ join: { table, conditions, on: `a."${own.name}" = b."${theirs.name}"` } });
   }
 
@@ -124,11 +129,15 @@ export class Query<Row> {
 
   /** The SQL. */
   toString(): string {
+    return this.#select("a.*");
+  }
+
+  #select(columns: string): string {
     const { conditions, join, order, limit } = this.#parts;
     const tests = conditions.map((condition) => condition.sql("a"));
     tests.push(...(join?.conditions ?? []).map((condition) => condition.sql("b")));
 
-    let sql = `SELECT a.* FROM "${this.table}" a`;
+    let sql = `SELECT ${columns} FROM "${this.table}" a`;
     if (join) sql += ` JOIN "${join.table}" b ON ${join.on}`;
     if (tests.length > 0) sql += ` WHERE ${tests.join(" AND ")}`;
     if (order.length > 0) sql += ` ORDER BY ${order.join(", ")}`;

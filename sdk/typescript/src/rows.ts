@@ -32,8 +32,17 @@ class Index {
   }
 
   #key(values: Fields): string {
-    return this.#columns.map((column) => literal(values[column])).join();
+    return this.#columns.map((column) => valueText(values[column])).join();
   }
+}
+
+/** The same for two values only if they are equal all the way down, whatever their fields' order. */
+function valueText(value: unknown): string {
+  if (typeof value !== "object" || !value || value instanceof Uint8Array) return literal(value);
+  if (Array.isArray(value)) return `[${value.map(valueText).join()}]`;
+  const fields = Object.entries(value).filter(([, part]) => part !== undefined);
+  const parts = fields.map(([name, part]) => `${literal(name)}:${valueText(part)}`);
+  return `{${parts.sort().join()}}`;
 }
 
 export class RowSet {
@@ -46,6 +55,8 @@ export class RowSet {
   readonly touched = new Set<string>();
   /** Each column's type, as the bindings know it. */
   expected: Record<string, string> = {};
+  /** The columns of the primary key, as the bindings know it. */
+  expectedKey: string[] | undefined;
 
   readonly inserted = new Signal<[row: Fields]>();
   readonly updated = new Signal<[row: Fields, before: Fields]>();
@@ -65,6 +76,14 @@ export class RowSet {
       const found = column ? describe(column.type) : "gone";
       if (found !== expected) throw outdated(`${this.name}.${name}`, expected, found);
     }
+  }
+
+  /** Throws unless the bindings' key is the one that tells these rows apart. */
+  checkKey(key: Field[]): void {
+    if (!this.expectedKey) return;
+    const words = (names: string[]) => `keyed by (${names.join(", ")})`;
+    const [expected, found] = [words(this.expectedKey), words(key.map(({ name }) => name))];
+    if (found !== expected) throw outdated(this.name, expected, found);
   }
 
   /** The rows that have these values. */

@@ -51,7 +51,8 @@ internal static class Player
                 answer.Wait();
                 answer = Answer(line.Split(' '));
             }
-            world?.Pump();
+            try { world?.Pump(); }
+            catch (AggregateException all) { all.Handle(error => error.Message == "a sulk"); }
             Thread.Sleep(4);
         }
     }
@@ -88,6 +89,12 @@ internal static class Player
             case "invent": await world.Reducers.Store(1, Invention); break;
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
+            case "garble": return await Garble();
+            case "seed": break;
+            case "sulk":
+                world.Tables.Piece.Inserted += row => { throw new NotSupportedException("a sulk"); };
+                world.Tables.Piece.Inserted += row => Say($"heard {Show(row)}");
+                break;
             case "richest": return await Richest();
             case "results": return Results();
             case "count": return (await world.Sql(Counting)).Select(row => row["pieces"].ToString());
@@ -132,6 +139,9 @@ internal static class Player
             case "zone": return zone;
             case "rich": return extreme.Where(it => !it.Zone.In(8, 9));
             case "labels": return tables.Label.Join(zone, label => label.Tag, piece => piece.Tag);
+            case "champions":
+                var top = tables.Piece.OrderBy(it => it.Worth, descending: true).Limit((int)number);
+                return tables.Label.Join(top, label => label.Tag, piece => piece.Tag);
             case "tally": return tables.Tally.Where(it => it.Owner.IsCaller());
             case "ticks": return world.Events.Tick;
             case "samples": return tables.Sample;
@@ -169,6 +179,15 @@ internal static class Player
             });
         }
         world.CallTimeout = null;
+    }
+
+    private static async Task<string[]> Garble()
+    {
+        var verdict = await world.Reducers.Stumble("half \ud83c").Verdict;
+        var asked = "asked";
+        try { await world.Query(world.Tables.Sample.Where(it => it.Type.Eq("\udfee"))); }
+        catch (RepriseException error) { asked = Code(error); }
+        return new[] { Describe(verdict.Outcome, verdict.Error), asked };
     }
 
     private static async Task Copy(uint from, uint to)

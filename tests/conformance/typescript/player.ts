@@ -78,6 +78,10 @@ function query(word: string) {
     zone,
     rich: extreme.where((it) => it.zone.in([8, 9]).not()),
     labels: label.join(zone, (label, piece) => [label.tag, piece.tag]),
+    champions: label.join(piece.orderBy("worth", "desc").limit(number), (label, piece) => [
+      label.tag,
+      piece.tag,
+    ]),
     tally: tally.where((it) => it.owner.eq(CALLER)),
     ticks: world.events.tick,
     samples: sample,
@@ -128,6 +132,21 @@ async function match(id: number) {
   return (await world.query(alike.orderBy("id"))).map((sample) => sample.id);
 }
 
+async function garble() {
+  const samples = [{ type: "half \ud83c" }, { note: "\udfee half" }, { float: 1e39 }];
+  const store = (odd: object) => world.reducers.store({ id: 1, sample: { ...INVENTION, ...odd } });
+  const calls = samples.map((odd) => store(odd).then(() => "stored", describe));
+  const found = world.query(world.tables.sample.where((it) => it.type.eq("\ud83c")));
+  const asked = await found.then(() => "asked", describe);
+  return [...new Set(await Promise.all(calls)), asked];
+}
+
+function sift(id: number) {
+  const { pair, figure, grid } = structuredClone(world.tables.sample.get(id)!);
+  const ids = (values: Partial<Sample>) => world.tables.sample.filter(values).map((it) => it.id);
+  return [{ pair }, { figure }, { grid }].map((values) => ids(values).sort().join("+"));
+}
+
 async function obey(command: string, words: string[]): Promise<unknown[] | void> {
   const [first = 0, second = Infinity] = words.map(Number);
   switch (command) {
@@ -159,6 +178,17 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return copy(first, second);
     case "match":
       return match(first);
+    case "garble":
+      return garble();
+    case "sift":
+      return sift(first);
+    case "seed":
+      return void (Math.random = () => 0.5);
+    case "sulk":
+      world.tables.piece.onInsert(() => {
+        throw new Error("a sulk");
+      });
+      return void world.tables.piece.onInsert((row) => console.log(`heard ${show(row)}`));
     case "richest":
       return (await world.query(world.tables.piece.orderBy("worth", "desc").limit(2))).map(show);
     case "results":
@@ -189,6 +219,10 @@ export function mistakes() {
   // @ts-expect-error Players cannot read it.
   world.tables.secret;
 }
+
+process.on("uncaughtException", (error) => {
+  if (error.message !== "a sulk") throw error;
+});
 
 for await (const line of createInterface({ input: process.stdin })) {
   const [command = "", ...words] = line.split(" ");

@@ -9,7 +9,7 @@ use reprise_past::Point;
 use reprise_types::{Escaped, Type, json};
 use serde_json::{Value as Json, json};
 
-use crate::api::{Request, Target, path_step};
+use crate::api::{Refusal, Request, Target, path_step};
 use crate::output::{Output, list};
 use crate::past::{Namesakes, Source, point, show};
 
@@ -90,13 +90,16 @@ impl Import {
             let (mut body, mut count) = (String::new(), 0);
             while let Some(line) = lines.next_if(|_| self.replace || body.len() < TRANSACTION_BYTES)
             {
-                let line = line?;
+                let line = line.with_context(|| progress(rows))?;
                 count += u64::from(!line.trim().is_empty());
                 body.extend([&line, "\n"]);
             }
-            position = self.send(body).with_context(|| match rows {
-                0 => "nothing was imported".to_owned(),
-                _ => format!("the first {rows} rows were imported; counting from the next"),
+            position = self.send(body).map_err(|refusal| {
+                let words = match refusal.is_in_doubt() {
+                    true => doubt(rows, count),
+                    false => progress(rows),
+                };
+                refusal.after(&words)
             })?;
             rows += count;
         }
@@ -106,9 +109,29 @@ impl Import {
         })
     }
 
-    fn send(&self, body: String) -> Result<Json> {
+    fn send(&self, body: String) -> Result<Json, Refusal> {
         let path = format!("import/{}?replace={}", self.table, self.replace);
         let key = format!("{:032x}", rand::random::<u128>());
         Ok(self.target.send(Request::post(path, body).once_for(key))?["position"].take())
     }
+}
+
+/// What is known to have gone in before an error.
+fn progress(rows: u64) -> String {
+    match rows {
+        0 => "nothing was imported".to_owned(),
+        _ => format!("the first {rows} rows were imported; counting from the next"),
+    }
+}
+
+fn doubt(rows: u64, unsettled: u64) -> String {
+    let unsettled = show::count(unsettled, "row");
+    let which = match rows {
+        0 => format!("the first {unsettled}"),
+        _ => format!("the first {rows} rows were imported, and the next {unsettled}"),
+    };
+    format!(
+        "{which} may or may not have been imported, or may yet be; look at the table, or import the \
+         file again"
+    )
 }

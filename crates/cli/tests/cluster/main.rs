@@ -22,6 +22,7 @@ mod fleet;
 mod folders;
 mod forgetting;
 mod histories;
+mod in_doubt;
 mod losses;
 mod monitoring;
 mod neighbours;

@@ -23,7 +23,7 @@ pub(super) fn locate(
             .parse()
             .ok()
             .map(|number| locate_integer(number, range)),
-        _ => datum(literal, ty, viewer).map(Cut::around),
+        _ => datum(literal, ty, viewer).map(|datum| locate_datum(datum, literal, ty)),
     };
     span.ok_or_else(|| {
         let (Field { name, ty }, advice) = (field, advice(ty));
@@ -41,6 +41,20 @@ pub(super) fn integer_range(ty: &Type) -> Option<(i128, i128)> {
             Some((-values()? / 2, values()? / 2 - 1))
         }
         _ => None,
+    }
+}
+
+/// A number that is too large for its float is read as an infinity, and lies just short of that.
+fn locate_datum(datum: Datum<'static>, literal: &Literal, ty: &Type) -> [Cut; 2] {
+    let is_numeral = matches!(ty, Type::F32 | Type::F64)
+        && matches!(literal, Literal::Number(text) | Literal::Text(text) | Literal::Parameter(_, Some(text))
+            if text.contains(|it: char| it.is_ascii_digit()));
+    let is_read_as = |infinity| is_numeral && datum == Datum::float(infinity);
+    let (is_above, is_below) = (is_read_as(f64::INFINITY), is_read_as(f64::NEG_INFINITY));
+    match Cut::around(datum) {
+        [before, _] if is_above => [before.clone(), before],
+        [_, after] if is_below => [after.clone(), after],
+        around => around,
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use reprise_types::input::{Attach, Beginning, Call, Claim, Origin};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Sequence, SessionId};
-use reprise_types::{Timestamp, Trigger};
-use reprise_world::limits::UNKNOWN_POSITIONS;
+use reprise_types::{Revision, Timestamp, Trigger};
+use reprise_world::limits::{MAX_COUNTED_POSITION, UNKNOWN_POSITIONS};
 
 use super::{Fate, Model, Source, Told};
 
@@ -53,7 +53,8 @@ impl Model {
             return;
         }
         let eras = beginning.era - std::mem::replace(&mut self.era, beginning.era);
-        let first = now.max(self.position.0 + UNKNOWN_POSITIONS);
+        let first =
+            now.max(self.position.0 + std::mem::take(&mut self.session_offset) + UNKNOWN_POSITIONS);
         self.position = Position(first + (eras - 1) * UNKNOWN_POSITIONS);
         self.sessions.retain(|_, it| it.is_present);
         for session in self.sessions.values_mut() {
@@ -124,7 +125,12 @@ impl Model {
     }
 
     fn open(&mut self, nonce: u64, attach: &Attach) -> Result<SessionId, ErrorCode> {
-        let id = SessionId(self.position.0);
+        let draws =
+            self.revision >= Revision::CORRECTIONS && self.position.0 <= MAX_COUNTED_POSITION;
+        if draws && self.session_offset == 0 {
+            self.session_offset = reprise_world::session_offset(self.seed);
+        }
+        let id = SessionId(self.position.0 + self.session_offset);
         if !self.is_published() {
             return Err(ErrorCode::UnknownWorld);
         }

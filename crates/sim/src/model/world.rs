@@ -35,8 +35,9 @@ pub(crate) struct Model {
     coming_pauses: Vec<Pause>,
     /// The world's own. No run comes near the default.
     pub(super) quota: Option<u64>,
-    seed: [u8; 16],
+    pub(super) seed: [u8; 16],
     pub(super) revision: Revision,
+    pub(super) session_offset: u64,
     pub(super) era: u64,
     receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,
@@ -126,6 +127,7 @@ impl Model {
             quota: None,
             seed: [0; 16],
             revision: Revision::FIRST,
+            session_offset: 0,
             era: 0,
             receipts: BTreeMap::new(),
             modules: Modules::default(),

@@ -70,6 +70,24 @@ pub fn from_value(ty: &Type, value: &Value) -> Json {
     }
 }
 
+/// The nearest float of that width, unless the number is beyond them all.
+fn to_float(ty: &Type, json: &Json) -> Option<f64> {
+    let parse = |text: &str| {
+        // By way of an `f64`, it would be rounded twice.
+        let float = match ty {
+            Type::F32 => text.parse::<f32>().ok()?.into(),
+            _ => text.parse::<f64>().ok()?,
+        };
+        let is_numeral = text.contains(|it: char| it.is_ascii_digit());
+        (float.is_finite() || !is_numeral).then_some(float)
+    };
+    match json {
+        Json::Number(number) if *ty == Type::F32 => parse(&number.to_string()),
+        Json::Number(number) => number.as_f64(),
+        _ => parse(json.as_str()?),
+    }
+}
+
 /// Packs a reducer's arguments, given by name.
 pub fn pack_arguments(reducer: &Reducer, arguments: &Json) -> Result<Bytes, Error> {
     let ty = Type::Struct(reducer.parameters.clone());
@@ -117,9 +135,7 @@ fn read(ty: &Type, json: &Json, room: &mut usize) -> Result<Value, String> {
 fn to_scalar(ty: &Type, json: &Json) -> Option<Value> {
     let value = match ty {
         Type::Bool => Value::Bool(json.as_bool()?),
-        Type::F32 | Type::F64 => {
-            Value::Float(json.as_f64().or_else(|| json.as_str()?.parse().ok())?)
-        }
+        Type::F32 | Type::F64 => Value::Float(to_float(ty, json)?),
         Type::String => Value::String(json.as_str()?.to_owned()),
         Type::Bytes => Value::Bytes(hex::decode(json.as_str()?).ok()?),
         Type::Identity => Value::Identity(Identity::parse(json.as_str()?)?),

@@ -167,6 +167,12 @@ impl Table {
         Some(place as u16)
     }
 
+    /// The columns of the primary key. Events have none.
+    pub fn key_columns(&self) -> impl Iterator<Item = &Field> {
+        let places = self.indexes.iter().take(1).flat_map(|it| &it.columns);
+        places.map(|&place| &self.columns[usize::from(place)])
+    }
+
     /// Finds the index that holds the same entries as one of a later version of this table.
     pub fn index_like(&self, later: &Self, index: IndexId) -> Option<IndexId> {
         let wanted = &later.indexes[usize::from(index.0)];

@@ -22,7 +22,10 @@ impl World {
         let verdict = match attach.claim {
             Claim::Open { nonce } => match self.sessions.opened_with(attach.identity, nonce) {
                 Some(id) => self.resume(id, attach, out)?,
-                None => self.open(SessionId(self.clock.position.0), nonce, attach, out)?,
+                None => {
+                    let id = self.clock.new_session();
+                    self.open(id, nonce, attach, out)?
+                }
             },
             Claim::Resume(id) => self.resume(id, attach, out)?,
         };

@@ -1,4 +1,4 @@
-//! The start of a history. A client holds only a position and a session's id, which is a position too. So
+//! The start of a history. A client holds only a position and a session's id, which is made from one. So
 //! no position is used twice under one name: not by a later world, and not after an accepted loss.
 
 use reprise_sandbox::HostFault;

@@ -29,7 +29,7 @@ impl World {
         let carry = move |receipts| Restoration::Carry {
             counters: counters.clone(),
             state,
-            position: self.position(),
+            position: self.clock.high_mark(),
             time: self.time(),
             receipts,
         };

@@ -4,6 +4,7 @@ use reprise_types::input::{Beginning, Input};
 use reprise_types::{ErrorCode, Position, Revision};
 use reprise_world::{NoticeBody, World};
 
+use crate::recorder;
 use crate::stage::*;
 
 fn begin(era: u64, predecessors: Option<Position>) -> Input {
@@ -57,4 +58,29 @@ fn an_era_begins_beyond_those_that_were_given_up_even_if_time_has_stood_still() 
     survivor.apply([begin(3, None)]);
 
     assert!(survivor.world.position() > lost.world.position());
+}
+
+#[test]
+fn worlds_that_count_the_same_positions_give_out_different_sessions() {
+    let [mut old, mut new] = [1, 2].map(|seed| {
+        let mut stage = Stage::unpublished();
+        stage.seed = [seed; 16];
+        stage.apply([begin(0, None)]);
+        value(stage.ask(publish(recorder::module(), None)));
+        stage
+    });
+    let (stale, first) = (old.join(2), new.join(2));
+    assert_eq!(old.world.position(), new.world.position());
+
+    let claim = resume(2, stale, 2);
+    assert_eq!(new.rejection(claim), ErrorCode::SessionExpired);
+
+    let mut new = Stage::over(World::restore(runtime(), new.world.freeze()).unwrap());
+    let second = new.join(3);
+    assert_eq!(
+        second.0,
+        first.0 + new.world.position().0 - old.world.position().0
+    );
+    new.apply([begin(1, None)]);
+    assert!(new.world.position().0 > second.0 && new.join(4) > second);
 }

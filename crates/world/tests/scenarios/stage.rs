@@ -23,6 +23,7 @@ pub(crate) fn runtime() -> Arc<Runtime> {
 pub(crate) struct Stage {
     pub(crate) world: World,
     pub(crate) now: Timestamp,
+    pub(crate) seed: [u8; 16],
     /// What the last batch did.
     pub(crate) out: Output,
     trail_seen: usize,
@@ -32,6 +33,7 @@ impl Stage {
     pub(crate) fn over(world: World) -> Self {
         Self {
             now: START.max(world.time()),
+            seed: [7; 16],
             world,
             out: Output::default(),
             trail_seen: 0,
@@ -52,7 +54,7 @@ impl Stage {
 
     /// Applies one batch, and returns its notices as tickets and bodies.
     pub(crate) fn apply(&mut self, inputs: impl Into<Vec<Input>>) -> Vec<(u64, NoticeBody)> {
-        let batch = Batch::new(self.now, [7; 16], inputs.into());
+        let batch = Batch::new(self.now, self.seed, inputs.into());
         self.out.clear();
         self.world.apply(&batch, &mut self.out).unwrap();
         let notices = self.out.notices.iter();

@@ -6,7 +6,7 @@ use reprise_types::protocol::ResultShape;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{IndexId, Malformed, QueryId, Schema, Table, TableId, row};
 
-use super::{Cache, CachedTable, Changes, Key, Row};
+use super::{Cache, CachedTable, Changes, Key, Outgrown, Row};
 
 pub(super) const NO_SUCH_ROW: Malformed =
     Malformed("a patch names a row that its query does not have");
@@ -30,23 +30,31 @@ impl Cache {
     }
 
     /// Moves to another schema, before a reload. Tables that keep their name and shape keep their
-    /// rows; the rest could no longer be read, so they go unannounced.
+    /// rows; the rest are set aside, until the reload has told what became of them.
     pub(crate) fn adopt(&mut self, schema: Arc<Schema>) {
         let carry_over = |table: &Table| {
             let id = self.schema.table_id(&table.name)?;
             let old = self.schema.table(id);
-            let primary_key = |table: &Table| table.indexes.first().map(|it| it.columns.clone());
-            let is_alike = old.columns == table.columns && primary_key(old) == primary_key(table);
+            let is_alike = old.columns == table.columns && have_one_key(old, table);
             is_alike.then(|| std::mem::take(&mut self.tables[usize::from(id.0)]))
         };
         let tables = schema.tables.iter().map(carry_over);
-        self.tables = tables.map(Option::unwrap_or_default).collect();
-        self.schema = schema;
+        let tables = tables.map(Option::unwrap_or_default).collect();
         self.forget_changes();
+
+        let left = std::mem::replace(&mut self.tables, tables);
+        let left = self.schema.tables.iter().zip(left);
+        for (old, cached) in left.filter(|(_, cached)| !cached.is_empty()) {
+            let heir = schema.table_id(&old.name);
+            let heir = heir.filter(|&id| have_one_key(old, schema.table(id)));
+            self.outgrowing.push(Outgrown::of(old, &cached, heir));
+        }
+        self.schema = schema;
     }
 
     pub(super) fn forget_changes(&mut self) {
         self.changes.clear();
+        self.outgrown = std::mem::take(&mut self.outgrowing);
         (self.results.values_mut()).for_each(|result| result.has_changed = false);
     }
 
@@ -104,6 +112,10 @@ impl Cache {
         }
         Ok(())
     }
+}
+
+fn have_one_key(old: &Table, new: &Table) -> bool {
+    old.key_columns().eq(new.key_columns())
 }
 
 /// Where one query's operations go.

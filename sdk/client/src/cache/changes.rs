@@ -29,10 +29,21 @@ impl RowChange<&[u8]> {
     pub fn unpack<T: Data>(self) -> Result<RowChange<T>, Malformed> {
         self.try_map(T::from_packed)
     }
+}
+
+impl<Row> RowChange<Row> {
+    /// The row as it is, or as it last was.
+    pub fn latest(&self) -> &Row {
+        let (Self::Insert(row)
+        | Self::Update { after: row, .. }
+        | Self::Delete(row)
+        | Self::Event(row)) = self;
+        row
+    }
 
     pub(crate) fn try_map<T, E>(
         self,
-        unpack: impl Fn(&[u8]) -> Result<T, E>,
+        mut unpack: impl FnMut(Row) -> Result<T, E>,
     ) -> Result<RowChange<T>, E> {
         Ok(match self {
             Self::Insert(row) => RowChange::Insert(unpack(row)?),

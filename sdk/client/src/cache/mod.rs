@@ -6,6 +6,7 @@
 
 mod apply;
 mod changes;
+mod outgrown;
 mod reshape;
 mod result;
 
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 
 use changes::Changes;
 pub use changes::RowChange;
+use outgrown::Outgrown;
 pub use result::LiveResult;
 
 /// Typical keys and rows are held inline, so that patching a row reads one place in memory.
@@ -34,6 +36,10 @@ pub struct Cache {
     sources: Vec<Option<TableId>>,
     results: BTreeMap<QueryId, LiveResult>,
     changes: Changes,
+    /// The rows that the latest update took from a shape which the schema no longer has.
+    outgrown: Vec<Outgrown>,
+    /// The same, for the reload that is about to come.
+    outgrowing: Vec<Outgrown>,
     scratch: Vec<u8>,
 }
 
@@ -106,6 +112,8 @@ impl Cache {
     }
 
     /// What the latest update did: each row's net change once, and every event in order.
+    ///
+    /// Rows that an upgrade has changed the shape of are only in [`all_changes`](Self::all_changes).
     pub fn changes(&self) -> impl Iterator<Item = (TableId, RowChange<&[u8]>)> {
         self.changes.iter()
     }

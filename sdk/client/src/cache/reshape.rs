@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_types::upgrade::{self, Source};
 use reprise_types::{Field, Malformed, Schema, row};
 
-use super::{Cache, CachedTable, Row};
+use super::{Cache, CachedTable, Outgrown, Row};
 
 impl Cache {
     /// Moves each table's rows to its new number and shape. `kept` is by new table.
@@ -28,6 +28,9 @@ impl Cache {
             let mut cached = std::mem::take(&mut self.tables[place]);
             if !cached.is_empty() {
                 let (new, place) = (schema.table(*source), usize::from(source.0));
+                if !kept[place].is_empty() || old.columns != new.columns {
+                    (self.outgrowing).push(Outgrown::of(old, &cached, Some(*source)));
+                }
                 cached.reshape(&old.columns, &kept[place], &new.columns, &mut self.scratch)?;
                 tables[place] = cached;
             }

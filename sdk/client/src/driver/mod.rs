@@ -3,15 +3,17 @@
 //! The task owns everything, and a handle sends it closures. So there are no locks, and a callback
 //! may use the client that called it.
 
+mod rows;
 mod socket;
 mod task;
 
+use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use reprise_tls::{Address, Trust};
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{Data, Error, ErrorCode, Field, Position, Schema, Type, json};
+use reprise_types::{Data, Error, ErrorCode, Position, Schema, json};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
@@ -141,6 +143,8 @@ impl Client {
 
     /// Calls back for each insert, update, delete and event of a table, once the whole update that
     /// brought it is in the cache. It is an error if `T` is not laid out as the table is.
+    ///
+    /// After an upgrade its columns are found by the names that they have now, as bindings find theirs.
     pub fn on_row<T: Data, Callback: FnMut(RowChange<T>, &Cache) + Send + 'static>(
         &self,
         table: &str,
@@ -148,15 +152,16 @@ impl Client {
     ) -> impl Future<Output = Result<(), Error>> + use<T, Callback> {
         let table = table.to_owned();
         let checked = self.ask(move |task, answer| {
-            let checked = check_layout(task.core.cache().schema(), &table, &T::ty());
-            if checked.is_ok() {
+            let known = rows::table_of(task.core.cache().schema(), &table, &T::ty());
+            drop(answer.send(known.map(|known| {
+                task.core.rely_on(&known);
                 task.listen(move |event, cache| {
                     if matches!(event, Event::Updated { .. }) {
-                        changes_to(cache, &table).for_each(|change| callback(change, cache));
+                        (rows::changes_to(cache, &known))
+                            .for_each(|change| call_back(|| callback(change, cache)));
                     }
                 });
-            }
-            drop(answer.send(checked));
+            })));
         });
         async { checked.await? }
     }
@@ -201,31 +206,8 @@ fn pack_json(
     Ok(Invocation { reducer, arguments })
 }
 
-fn changes_to<T: Data>(cache: &Cache, table: &str) -> impl Iterator<Item = RowChange<T>> {
-    let wanted = cache.schema().table_id(table);
-    let changes = cache.changes().filter(move |(id, _)| Some(*id) == wanted);
-    changes.filter_map(|(_, change)| change.unpack().ok())
-}
-
-fn check_layout(schema: &Schema, name: &str, ty: &Type) -> Result<(), Error> {
-    let unknown = || ErrorCode::BadQuery.because(format!("there is no table `{name}`"));
-    let table = schema.table(schema.table_id(name).ok_or_else(unknown)?);
-    let row = Type::Struct(table.columns.clone());
-    match is_packed_alike(&row, ty) {
-        true => Ok(()),
-        false => Err(ErrorCode::BadQuery.because(format!("`{name}` holds {row}, not {ty}"))),
-    }
-}
-
-fn is_packed_alike(left: &Type, right: &Type) -> bool {
-    let are_alike = |(left, right): (&Field, &Field)| is_packed_alike(&left.ty, &right.ty);
-    match (left, right) {
-        (Type::Option(left), Type::Option(right)) | (Type::List(left), Type::List(right)) => {
-            is_packed_alike(left, right)
-        }
-        (Type::Struct(left), Type::Struct(right)) | (Type::Enum(left), Type::Enum(right)) => {
-            left.len() == right.len() && left.iter().zip(right).all(are_alike)
-        }
-        _ => left == right,
-    }
+/// Runs the game's code. A panic has been reported by its hook, and stops neither the client nor the
+/// other callbacks.
+pub(crate) fn call_back(callback: impl FnOnce()) {
+    drop(panic::catch_unwind(AssertUnwindSafe(callback)));
 }

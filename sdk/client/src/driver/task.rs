@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use super::call_back;
 use super::socket::{News, Socket};
 use crate::{Cache, Config, Core, Event, LinkId, Output, Verdict, ViewChange};
 
@@ -152,7 +153,7 @@ impl Task {
 
     fn announce(&mut self, event: Event) {
         for listener in &mut self.listeners {
-            listener(&event, self.core.cache());
+            call_back(|| listener(&event, self.core.cache()));
         }
         match event {
             Event::Connected { .. } => answer(self.connected.take(), Ok(())),

@@ -1,9 +1,10 @@
 //! Holding each schema that a node sends against what the game's bindings expect of it.
 
-use reprise_types::Error;
 use reprise_types::protocol::ServerMessage;
+use reprise_types::{Error, Table};
 
 use super::Core;
+use crate::expected::places_of;
 
 impl Core {
     /// Fails if acting on this message would put rows in the view that the game cannot read.
@@ -16,7 +17,7 @@ impl Core {
             } => {
                 let tables = swap.tables.iter().map(|id| usize::from(id.0));
                 let mut tables = tables.filter_map(|place| self.schema.tables.get(place));
-                return tables.try_for_each(|table| expected.check_table(table));
+                return tables.try_for_each(|table| self.check_table(table));
             }
             ServerMessage::Upgraded(upgraded) => {
                 self.schema = upgraded.schema.clone();
@@ -35,7 +36,19 @@ impl Core {
         let cache = self.cache();
         let held = self.view().filter_map(|(query, _)| cache.source(query));
         let renewed = held.filter_map(|id| self.schema.table_id(&cache.schema().table(id).name));
-        (renewed.map(|id| self.schema.table(id)))
-            .try_for_each(|it| self.config.expected.check_table(it))
+        (renewed.map(|id| self.schema.table(id))).try_for_each(|it| self.check_table(it))
+    }
+
+    fn check_table(&self, live: &Table) -> Result<(), Error> {
+        self.config.expected.check_table(live)?;
+        let mut known = self.relied_on.iter().filter(|it| it.name == live.name);
+        known.try_for_each(|known| places_of(known, live).map(drop))
+    }
+
+    /// From now on, treats the table as if bindings had been built for it.
+    pub fn rely_on(&mut self, table: &Table) {
+        if !self.relied_on.contains(table) {
+            self.relied_on.push(table.clone());
+        }
     }
 }

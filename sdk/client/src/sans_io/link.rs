@@ -197,7 +197,7 @@ impl Core {
     fn welcomed(&mut self, welcome: Welcome, now: Moment) -> Result<(), Malformed> {
         let link = self.link.as_mut().filter(|it| it.phase == Phase::Greeted);
         let link = link.ok_or(Malformed("a welcome came out of turn"))?;
-        if welcome.position < self.view.position {
+        if welcome.position < self.view.floor() {
             return Err(Malformed("a welcome is behind what the client has seen"));
         }
         (welcome.schema.check()).map_err(|_| Malformed("the schema is not valid"))?;
@@ -249,6 +249,7 @@ impl Core {
             ErrorCode::SessionExpired => {
                 probe::reached("client: session expired");
                 self.claim = new_claim(&mut self.random);
+                self.view.session_expired();
                 self.calls.give_up_sent(&error, &mut self.outbox);
                 self.leave(error, false, now);
             }

@@ -18,6 +18,7 @@ use reprise_types::input::{Claim, Invocation};
 use reprise_types::protocol::{ClientMessage, Freshness};
 use reprise_types::{
     Bytes, Error, ErrorCode, Identity, Moment, Position, QueryId, RequestId, Schema, Sequence,
+    Table,
 };
 
 use crate::limits::REFUSAL_PAUSE;
@@ -50,6 +51,8 @@ pub struct Core {
     identity: Option<Identity>,
     /// The newest that a node has sent. The cache's follows it once the view is restored.
     schema: Arc<Schema>,
+    /// Tables that the game reads without bindings, as they were when it began to.
+    relied_on: Vec<Table>,
     /// Why the client has stopped for good, if it has.
     ended: Option<Error>,
 
@@ -72,6 +75,7 @@ impl Core {
             claim: new_claim(&mut random),
             identity: None,
             schema: Arc::default(),
+            relied_on: Vec::new(),
             ended: None,
             calls: Calls::default(),
             view: View::default(),
@@ -123,7 +127,7 @@ impl Core {
         &self.view.cache
     }
 
-    /// Where the view stands. It never goes down.
+    /// Where the view stands. It goes down only if the cluster has been founded again.
     pub fn position(&self) -> Position {
         self.view.position
     }

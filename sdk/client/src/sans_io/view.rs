@@ -43,8 +43,10 @@ pub(super) struct View {
     state: State,
     changes: VecDeque<(RequestId, ViewChange)>,
     in_flight: Option<Subscribe>,
-    /// Replies that came while the view was behind them.
-    held: Vec<(Sequence, Verdict)>,
+    /// Replies that came while the view was behind them, each with where the view must then be.
+    held: Vec<(Sequence, Verdict, Position)>,
+    /// The rows are from a session that has expired, and so perhaps from another world of this name.
+    is_stale: bool,
 }
 
 #[derive(Debug, Default)]
@@ -90,7 +92,7 @@ impl View {
     pub(super) fn welcomed(&mut self, schema: Arc<Schema>, position: Position, now: Moment) {
         if self.queries.is_empty() {
             self.cache.adopt(schema);
-            self.position = position;
+            (self.position, self.is_stale) = (position, false);
             self.state = State::Live;
         } else {
             self.state = State::Restoring {
@@ -123,6 +125,20 @@ impl View {
         Ok(())
     }
 
+    /// No position that the client has seen need mean anything to the next session.
+    pub(super) fn session_expired(&mut self) {
+        self.is_stale = true;
+        (self.held.iter_mut()).for_each(|(_, _, position)| *position = Position(0));
+    }
+
+    /// How much of the session's history the view is known to show.
+    pub(super) fn floor(&self) -> Position {
+        match self.is_stale {
+            true => Position(0),
+            false => self.position,
+        }
+    }
+
     pub(super) fn link_lost(&mut self) {
         self.state = State::Adrift;
         self.in_flight = None;
@@ -142,7 +158,8 @@ impl View {
                 request: RESTORATION,
                 add: self.queries.clone().into_iter().collect(),
                 remove: Vec::new(),
-                resume_from: (schema == self.cache.schema()).then_some(self.position),
+                resume_from: (!self.is_stale && schema == self.cache.schema())
+                    .then_some(self.position),
             }),
             _ => None,
         };
@@ -217,15 +234,20 @@ impl View {
 
     /// Delivers a verdict, unless the view does not yet show what the call did.
     pub(super) fn deliver(&mut self, call: Sequence, verdict: Verdict, outbox: &mut Outbox) {
-        let is_ahead = verdict.position() > Some(self.position);
+        let position = verdict.position().unwrap_or_default();
+        self.deliver_at(call, verdict, position, outbox);
+    }
+
+    fn deliver_at(&mut self, call: Sequence, verdict: Verdict, at: Position, outbox: &mut Outbox) {
+        let is_ahead = at > self.floor();
         let must_wait = !self.is_live() && (is_ahead || !self.held.is_empty());
         if must_wait && !probe::planted("reply-before-view") {
             probe::reached("client: reply held for the view");
-            return self.held.push((call, verdict));
+            return self.held.push((call, verdict, at));
         }
         // A node sends what a call changed before its reply, so the view had nothing to change.
         if self.is_live() {
-            self.position = self.position.max(verdict.position().unwrap_or_default());
+            self.position = self.position.max(at);
         }
         outbox.tell(Event::Settled { call, verdict });
     }
@@ -325,14 +347,14 @@ impl View {
     }
 
     pub(super) fn check_rising(&self, position: Position) -> Result<(), Malformed> {
-        match position < self.position {
+        match position < self.floor() {
             true => Err(Malformed("the view's position went down")),
             false => Ok(()),
         }
     }
 
     fn arrive(&mut self, position: Position, missed_events: bool, outbox: &mut Outbox) {
-        self.position = position;
+        (self.position, self.is_stale) = (position, false);
         outbox.tell(Event::Updated {
             position,
             missed_events,
@@ -340,8 +362,8 @@ impl View {
     }
 
     fn release_held(&mut self, outbox: &mut Outbox) {
-        for (call, verdict) in std::mem::take(&mut self.held) {
-            self.deliver(call, verdict, outbox);
+        for (call, verdict, position) in std::mem::take(&mut self.held) {
+            self.deliver_at(call, verdict, position, outbox);
         }
     }
 

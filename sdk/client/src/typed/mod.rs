@@ -16,6 +16,7 @@ use std::time::Duration;
 pub use reprise_macros::Data;
 use reprise_types::Error;
 
+use crate::driver::call_back;
 use crate::{Cache, Client, Config, Event, Expected, RowChange};
 pub use call::{Argument, Call, CallError, Caller};
 pub use query::{Column, Condition, Literal, Query};
@@ -104,7 +105,7 @@ impl<Tables: Bindings> World<Tables> {
             callbacks.append(&mut new.lock().unwrap_or_else(PoisonError::into_inner));
             let tables = tables.read().unwrap_or_else(PoisonError::into_inner);
             for change in update.finish() {
-                callbacks.iter_mut().for_each(|it| it(&*change, &tables));
+                (callbacks.iter_mut()).for_each(|it| call_back(|| it(&*change, &tables)));
             }
         }
     }

@@ -184,6 +184,11 @@ impl<R: Row> Query<R> {
         let is_first = self.join.is_none() && partners.join.is_none();
         assert!(is_first, "a query has one join at most");
         let (table, own, theirs) = (Other::SHAPE.table, own.name, theirs.name);
+        // A join has no place for a limit on the partners, and a subquery has.
+        if partners.limit.is_some() {
+            let values = format!("IN (SELECT a.\"{theirs}\" {})", Clauses(&partners));
+            return self.filter(Condition::of(Test::Column(own, values)));
+        }
         self.join = Some(format!(r#" JOIN "{table}" b ON a."{own}" = b."{theirs}""#));
         (self.tests).extend(partners.tests.into_iter().map(|(_, test)| ('b', test)));
         self
@@ -210,16 +215,26 @@ impl<R: Row> Query<R> {
 
 impl<R: Row> fmt::Display for Query<R> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (table, join) = (R::SHAPE.table, self.join.as_deref().unwrap_or_default());
-        write!(formatter, "SELECT a.* FROM \"{table}\" a{join}")?;
-        for (place, (alias, test)) in self.tests.iter().enumerate() {
+        write!(formatter, "SELECT a.* {}", Clauses(self))
+    }
+}
+
+/// All of a query's SQL that follows its columns.
+struct Clauses<'a, R>(&'a Query<R>);
+
+impl<R: Row> fmt::Display for Clauses<'_, R> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(query) = self;
+        let (table, join) = (R::SHAPE.table, query.join.as_deref().unwrap_or_default());
+        write!(formatter, "FROM \"{table}\" a{join}")?;
+        for (place, (alias, test)) in query.tests.iter().enumerate() {
             let word = if place == 0 { "WHERE" } else { "AND" };
             write!(formatter, " {word} {}", test.sql(*alias))?;
         }
-        if !self.order.is_empty() {
-            write!(formatter, " ORDER BY {}", self.order.join(", "))?;
+        if !query.order.is_empty() {
+            write!(formatter, " ORDER BY {}", query.order.join(", "))?;
         }
-        (self.limit).map_or(Ok(()), |rows| write!(formatter, " LIMIT {rows}"))
+        (query.limit).map_or(Ok(()), |rows| write!(formatter, " LIMIT {rows}"))
     }
 }
 

@@ -64,6 +64,7 @@ namespace Reprise
             source.Table = Schema.Tables[table];
             mirrors.TryGetValue(source.Table.Name, out source.Mirror);
             source.Layout = source.Mirror?.Shape.Within(source.Table.Columns);
+            source.Mirror?.Shape.CheckKey(source.Table);
         }
 
         public void Drop(int query)

@@ -87,7 +87,9 @@ namespace Reprise
         public RowIndex(Func<Writer, TRow, Writer> writeKey) { this.writeKey = writeKey; }
 
         public IReadOnlyList<TRow> Get(Writer key) =>
-            groups.TryGetValue(new Slice(key.ToArray()), out var group) ? group.ToArray() : new TRow[0];
+            !key.HasBrokenText && groups.TryGetValue(new Slice(key.ToArray()), out var group)
+                ? group.ToArray()
+                : new TRow[0];
 
         public void Replace(TRow before, TRow after)
         {

@@ -12,6 +12,7 @@ namespace Reprise
     public sealed class Shape
     {
         private readonly List<KeyValuePair<string, string>> columns = new List<KeyValuePair<string, string>>();
+        private string[] key;
 
         public Shape(string table) { Table = table; }
 
@@ -21,6 +22,22 @@ namespace Reprise
         {
             columns.Add(new KeyValuePair<string, string>(name, type));
             return this;
+        }
+
+        /// <summary>The columns of the primary key.</summary>
+        public Shape Key(params string[] names)
+        {
+            key = names;
+            return this;
+        }
+
+        /// <summary>Throws unless the bindings' key is the one that tells the table's rows apart.</summary>
+        internal void CheckKey(TableSchema live)
+        {
+            var found = (live.Key ?? new int[0]).Select(place => live.Columns[place].Name);
+            if (key == null || key.SequenceEqual(found)) return;
+            Func<IEnumerable<string>, string> words = names => $"keyed by ({string.Join(", ", names)})";
+            throw RepriseException.Outdated(Table, words(key), words(found));
         }
 
         /// <summary>Throws unless rows with these columns have all that the bindings promise.</summary>

@@ -22,11 +22,20 @@ namespace Reprise
 
         public void Run()
         {
-            while (due.Count > 0)
-            {
-                try { due.Dequeue()(); }
-                catch (Exception error) { thrown.Add(error); }
-            }
+            while (due.Count > 0) Try(due.Dequeue());
+        }
+
+        /// <summary>Calls each of an event's handlers, whatever those before it throw.</summary>
+        public void Raise<T>(T handlers, Action<T> call) where T : class
+        {
+            if (handlers == null) return;
+            foreach (var handler in (handlers as Delegate).GetInvocationList()) Try(() => call(handler as T));
+        }
+
+        private void Try(Action callback)
+        {
+            try { callback(); }
+            catch (Exception error) { thrown.Add(error); }
         }
 
         /// <summary>Throws what the game's code has thrown since this was last called.</summary>

@@ -26,6 +26,10 @@ namespace Reprise
         /// <summary>A frame that is too large would cost the link, and then the next one.</summary>
         public static RepriseException Refusal(IEnumerable<string> queries, int waiting)
         {
+            if (queries.Any(Writer.IsBroken))
+            {
+                return new RepriseException(ErrorCode.BadQuery, "a query has half of a surrogate pair");
+            }
             if (queries.Any(sql => Encoding.UTF8.GetByteCount(sql) > Limits.MaxSqlBytes))
             {
                 return new RepriseException(ErrorCode.TooLarge, $"a query may be {Limits.MaxSqlBytes} bytes at most");

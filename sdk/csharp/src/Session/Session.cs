@@ -195,6 +195,7 @@ namespace Reprise
             {
                 nonce = NewNonce();
                 number = null;
+                View.SessionExpired();
                 Calls.GiveUp(call => call.Stage != Stage.Unsent, error);
             }
             else if (error.Code == ErrorCode.UnknownWorld)

@@ -40,6 +40,8 @@ namespace Reprise
         /// <summary>Replies that came while the view was behind them.</summary>
         private readonly Queue<Action> held = new Queue<Action>();
         private long newestHeld;
+        /// <summary>The rows are from a session that has expired, and so perhaps from another world of this name.</summary>
+        private bool isStale;
         private Restoration restoration;
         private Subscribe inFlight;
         private long requests;
@@ -51,6 +53,9 @@ namespace Reprise
 
         /// <summary>Whether the node owes an answer.</summary>
         public bool IsWaiting => inFlight != null;
+
+        /// <summary>How much of the session's history the view is known to show.</summary>
+        private long Floor => isStale ? 0 : Position;
 
         public void Change(ViewChange change)
         {
@@ -66,7 +71,7 @@ namespace Reprise
             restoration = new Restoration { Schema = schema, WelcomedAt = position, AskAt = now };
             if (queries.Count > 0) return;
             GoLive();
-            Position = position;
+            MoveTo(position);
             ReleaseHeld();
         }
 
@@ -91,6 +96,13 @@ namespace Reprise
             }
         }
 
+        /// <summary>No position that the client has seen need mean anything to the next session.</summary>
+        public void SessionExpired()
+        {
+            isStale = true;
+            newestHeld = 0;
+        }
+
         public void LinkLost()
         {
             IsLive = false;
@@ -109,7 +121,8 @@ namespace Reprise
             {
                 inFlight = new Subscribe { Request = ++requests };
                 inFlight.Add.AddRange(queries);
-                if (restoration.Schema.Encoded.Equals(cache.Schema.Encoded)) inFlight.ResumeFrom = Position;
+                var mayResume = !isStale && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
+                if (mayResume) inFlight.ResumeFrom = Position;
             }
             if (inFlight != null) socket.Send(Encode.Subscribe(inFlight));
         }
@@ -156,8 +169,9 @@ namespace Reprise
         public void Deliver(Invocation call, Verdict<byte[]> verdict)
         {
             newestHeld = Math.Max(newestHeld, verdict.Position);
+            var mustWait = newestHeld > Floor || held.Count > 0;
             held.Enqueue(() => call.Settle(verdict));
-            if (IsLive || newestHeld <= Position) ReleaseHeld();
+            if (IsLive || !mustWait) ReleaseHeld();
         }
 
         /// <summary>A node sends what a call changed before its reply, so a live view has it all.</summary>
@@ -229,12 +243,18 @@ namespace Reprise
 
         private void CheckRising(long position)
         {
-            if (position < Position) throw RepriseException.Malformed("the view's position went down");
+            if (position < Floor) throw RepriseException.Malformed("the view's position went down");
+        }
+
+        private void MoveTo(long position)
+        {
+            Position = position;
+            isStale = false;
         }
 
         private void Arrive(long position, bool missedEvents)
         {
-            Position = position;
+            MoveTo(position);
             cache.Show();
             Updated(missedEvents);
         }

@@ -23,12 +23,17 @@ namespace Reprise
         public Writer I64(long value) => U64(unchecked((ulong)(value ^ long.MinValue)));
         public Writer F32(float value) => U32(BitConverter.ToUInt32(BitConverter.GetBytes(value), 0));
         public Writer F64(double value) => U64(unchecked((ulong)BitConverter.DoubleToInt64Bits(value)));
-        public Writer String(string value) => Bytes(Encoding.UTF8.GetBytes(value));
         public Writer Bytes(byte[] value) => Uint(value.Length).Raw(new Slice(value));
         public Writer Identity(Identity value) => U64(value.High).U64(value.Low);
         public Writer Timestamp(Timestamp value) => I64(value.Microseconds);
         public Writer Duration(Duration value) => U64(value.Microseconds);
         public Writer Unit(Unit value) => this;
+
+        public Writer String(string value)
+        {
+            HasBrokenText |= IsBroken(value);
+            return Bytes(Encoding.UTF8.GetBytes(value));
+        }
 
         public Writer Option<T>(T value, Func<Writer, T, Writer> write) where T : class =>
             value == null ? Bool(false) : write(Bool(true), value);
@@ -41,6 +46,20 @@ namespace Reprise
             Uint(items.Count);
             foreach (var item in items) write(this, item);
             return this;
+        }
+
+        /// <summary>Whether some text could not be written as it was given.</summary>
+        internal bool HasBrokenText { get; private set; }
+
+        /// <summary>Whether it has half of a surrogate pair, which UTF-8 cannot hold.</summary>
+        internal static bool IsBroken(string text)
+        {
+            for (var place = 0; place < text.Length; place++)
+            {
+                if (char.IsSurrogatePair(text, place)) place++;
+                else if (char.IsSurrogate(text[place])) return true;
+            }
+            return false;
         }
 
         internal Writer Uint(long value)

@@ -2,7 +2,7 @@
 
 import { RepriseError } from "../errors.js";
 import { MAX_QUERIES_IN_FLIGHT, MAX_QUEUED_REQUESTS, MAX_SQL_BYTES } from "../limits.js";
-import { utf8 } from "../wire/bytes.js";
+import { isBroken, utf8 } from "../wire/bytes.js";
 import { encode, type Freshness, type Rows } from "../wire/messages.js";
 
 interface Asked {
@@ -20,7 +20,7 @@ export class Queries {
 
   add(sql: string, freshness: Freshness): Promise<Rows> {
     return new Promise((resolve, reject) => {
-      checkLength(sql);
+      checkSql(sql);
       if (this.#unanswered.size >= MAX_QUEUED_REQUESTS) {
         throw new RepriseError("overloaded", "this client has too many queries waiting");
       }
@@ -59,7 +59,8 @@ export class Queries {
 }
 
 /** A frame that is too large would cost the link, and then the next one. */
-export function checkLength(sql: string): void {
+export function checkSql(sql: string): void {
+  if (isBroken(sql)) throw new RepriseError("bad_query", "a query has half of a surrogate pair");
   if (utf8(sql).length > MAX_SQL_BYTES) {
     throw new RepriseError("too_large", `a query may be ${MAX_SQL_BYTES} bytes at most`);
   }

@@ -227,6 +227,7 @@ export class Session {
     this.#leave(error);
     if (error.code === "session_expired") {
       this.#claim = newClaim();
+      this.view.sessionExpired();
       this.calls.giveUpSent(error);
     } else if (error.code === "unknown_world") {
       // One node may not have heard of a world that the others serve.
@@ -254,9 +255,15 @@ export class Session {
   }
 }
 
+/** Two clients of a player that drew one nonce would share a session, and a game may seed `Math.random`. */
 function newClaim(): Claim {
-  const half = () => BigInt(Math.floor(Math.random() * 2 ** 32));
-  return { nonce: (half() << 32n) | half() };
+  const [drawn] = globalThis.crypto?.getRandomValues(new BigUint64Array(1)) ?? [];
+  if (drawn !== undefined) return { nonce: drawn };
+
+  // Node 18 has no global `crypto`. Whatever the seed, the nanoseconds tell two draws apart.
+  const [started, since] = [performance.timeOrigin * 1e3, performance.now() * 1e6];
+  const time = BigInt(Math.round(started)) * 1000n + BigInt(Math.round(since));
+  return { nonce: BigInt.asUintN(64, time + BigInt(Math.floor(Math.random() * 2 ** 53))) };
 }
 
 function unavailable(message: string): RepriseError {

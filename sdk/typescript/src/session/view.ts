@@ -12,7 +12,7 @@ import { encode, type Subscribe, type Swap, type Upgrade } from "../wire/message
 import type { Schema } from "../wire/schema.js";
 import { isSame } from "../wire/values.js";
 import type { Invocation } from "./calls.js";
-import { checkLength } from "./queries.js";
+import { checkSql } from "./queries.js";
 
 /** A change to the set of live queries, made wholly or not at all. A query is known by its text. */
 interface Change {
@@ -47,8 +47,10 @@ export class View {
   #requests = 0;
   /** Times that the node has dropped the view, and is waiting to hear that the client knows. */
   #notesOwed = 0;
-  /** Replies that came while the view was behind them. */
-  #held: [Invocation, Verdict<Uint8Array>][] = [];
+  /** Replies that came while the view was behind them, each with where the view must then be. */
+  #held: [Invocation, Verdict<Uint8Array>, position: number][] = [];
+  /** The rows are from a session that has expired, and so perhaps from another world of this name. */
+  #isStale = false;
 
   constructor(cache: Cache) {
     this.#cache = cache;
@@ -56,7 +58,7 @@ export class View {
 
   change(add: string[], keeps: Change["keeps"]): Promise<void> {
     return new Promise((resolve, reject) => {
-      add.forEach(checkLength);
+      add.forEach(checkSql);
       if (this.#changes.length >= MAX_QUEUED_REQUESTS) {
         throw new RepriseError("overloaded", "this client has too many changes of view waiting");
       }
@@ -82,7 +84,7 @@ export class View {
     this.#state = { name: "restoring", schema, welcomedAt: position, askAt: now };
     if (this.#queries.size === 0) {
       this.#goLive();
-      this.position = position;
+      this.#moveTo(position);
     }
   }
 
@@ -101,6 +103,12 @@ export class View {
     }
   }
 
+  /** No position that the client has seen need mean anything to the next session. */
+  sessionExpired(): void {
+    this.#isStale = true;
+    for (const held of this.#held) held[2] = 0;
+  }
+
   linkLost(): void {
     this.#notesOwed = 0;
     this.#state = { name: "adrift" };
@@ -113,7 +121,8 @@ export class View {
     const state = this.#state;
     if (state.name === "live") this.#inFlight = this.#nextChange();
     if (state.name === "restoring" && state.askAt <= now) {
-      const resumeFrom = isSame(state.schema, this.#cache.schema) ? this.position : undefined;
+      const mayResume = !this.#isStale && isSame(state.schema, this.#cache.schema);
+      const resumeFrom = mayResume ? this.position : undefined;
       const add = [...this.#queries];
       this.#inFlight = { request: ++this.#requests, add, remove: [], resumeFrom };
     }
@@ -160,12 +169,15 @@ export class View {
 
   /** Delivers a verdict, unless the view does not yet show what the call did. */
   deliver(call: Invocation, verdict: Verdict<Uint8Array>): void {
-    const position = "position" in verdict ? verdict.position : 0;
+    this.#deliverAt(call, verdict, "position" in verdict ? verdict.position : 0);
+  }
+
+  #deliverAt(call: Invocation, verdict: Verdict<Uint8Array>, position: number): void {
     if (this.isLive) {
       // A node sends what a call changed before its reply, so the view had nothing to change.
       this.position = Math.max(this.position, position);
-    } else if (position > this.position || this.#held.length > 0) {
-      this.#held.push([call, verdict]);
+    } else if (position > this.#floor || this.#held.length > 0) {
+      this.#held.push([call, verdict, position]);
       return;
     }
     call.settle(verdict);
@@ -219,18 +231,28 @@ export class View {
     for (const [query, sql] of added) this.#queries.set(query, sql);
   }
 
+  /** How much of the session's history the view is known to show. */
+  get #floor(): number {
+    return this.#isStale ? 0 : this.position;
+  }
+
+  #moveTo(position: number): void {
+    this.position = position;
+    this.#isStale = false;
+  }
+
   #checkRising(position: number): void {
-    if (position < this.position) throw malformed("the view's position went down");
+    if (position < this.#floor) throw malformed("the view's position went down");
   }
 
   #arrive(position: number, missedEvents: boolean): void {
-    this.position = position;
+    this.#moveTo(position);
     this.#cache.announce();
     this.updated.emit({ position, missedEvents });
   }
 
   #releaseHeld(): void {
-    for (const [call, verdict] of this.#held.splice(0)) this.deliver(call, verdict);
+    for (const held of this.#held.splice(0)) this.#deliverAt(...held);
   }
 
   /** Answers everything that is waiting, since the view will never move again. */

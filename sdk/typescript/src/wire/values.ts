@@ -4,7 +4,7 @@
 // and an empty option is `null`. A variant is its name, or `{ tag, value }` if its enum has payloads.
 
 import { RepriseError } from "../errors.js";
-import { hex, type Reader, utf8, Writer } from "./bytes.js";
+import { hex, isBroken, type Reader, utf8, Writer } from "./bytes.js";
 import { describe, type Field, isUnit, type Type } from "./schema.js";
 
 /** A row, a struct, or a call's arguments. */
@@ -101,11 +101,15 @@ function tryPack(writer: Writer, type: Type, value: unknown, path: string): bool
     case "f32":
     case "f64":
       if (typeof value !== "number") return false;
-      if (type.kind === "f32") writer.reserve(4).setFloat32(0, value);
-      else writer.reserve(8).setFloat64(0, value);
+      if (type.kind === "f64") writer.reserve(8).setFloat64(0, value);
+      else if (Number.isFinite(Math.fround(value)) !== Number.isFinite(value)) return false;
+      else writer.reserve(4).setFloat32(0, value);
       return true;
     case "string":
       if (typeof value !== "string") return false;
+      if (isBroken(value)) {
+        throw new RepriseError("bad_arguments", `\`${path}\` has half of a surrogate pair`);
+      }
       writer.string(value);
       return true;
     case "bytes":

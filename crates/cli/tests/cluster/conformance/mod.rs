@@ -11,6 +11,7 @@ mod routes;
 mod rust_player;
 mod scripted_node;
 mod storm;
+mod untyped;
 mod upgrades;
 mod values;
 mod views;

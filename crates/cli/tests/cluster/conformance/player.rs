@@ -31,7 +31,7 @@ impl Player {
     pub(super) fn all() -> Vec<Self> {
         let mut players = vec![
             Self::in_rust(),
-            Self::spawn("TypeScript", builds::typescript_player()),
+            Self::in_typescript(),
             Self::spawn("C#", builds::csharp_player()),
         ];
         if let Some(line) = env::var_os("CONFORMANCE_PLAYER") {
@@ -52,6 +52,10 @@ impl Player {
     pub(super) fn join(&mut self, stage: &Stage, urls: &str, queries: &str) {
         self.ask(&format!("connect {urls} {} - usual", stage.world()));
         self.ask(&format!("view {queries}"));
+    }
+
+    pub(super) fn in_typescript() -> Self {
+        Self::spawn("TypeScript", builds::typescript_player())
     }
 
     fn in_rust() -> Self {

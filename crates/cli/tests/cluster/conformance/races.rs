@@ -1,5 +1,6 @@
 //! What a real node says only in a race, said on purpose.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use reprise_types::input::Claim;
@@ -8,6 +9,7 @@ use reprise_types::protocol::delta::Operation::{self, Event, Put, Remove};
 use reprise_types::protocol::{ClientMessage, ServerMessage};
 use reprise_types::{Answer, Data, ErrorCode, KeyPart, Outcome, Position, Sequence};
 
+use super::player::Player;
 use super::scripted_node::{PLAYER, SESSION, ScriptedNode};
 
 pub(super) fn piece(tag: u32, zone: u32, worth: i64) -> Vec<u8> {
@@ -111,6 +113,74 @@ fn a_call_of_an_expired_session_is_unknown_and_is_never_sent_in_the_next() {
 
         assert!(matches!(node.welcome(20), Claim::Open { .. }));
         assert_eq!(node.hear_call().0, 2);
+    });
+}
+
+#[test]
+fn the_view_of_an_expired_session_is_loaded_again_wherever_the_next_one_stands() {
+    for position in [5, 50] {
+        ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
+            node.update(11, node.delta(&[(0, Put(&piece(1, 1, 10)))]));
+            player.ask("bump 1");
+            node.hear_call();
+            player.comes_to_hold("1/1/10");
+            // This reply waits for a view that its own world will never restore.
+            node.welcome(20);
+            node.hear_subscribe();
+            node.hear_call();
+            node.reply(1, ran(20, 1));
+            node.say(&ServerMessage::Closing(
+                ErrorCode::Unavailable.because("going"),
+            ));
+            player.wait_for(2, "disconnected");
+            node.greet();
+            node.say(&ServerMessage::Closing(
+                ErrorCode::SessionExpired.because("gone"),
+            ));
+            node.await_hang_up();
+
+            assert!(matches!(node.welcome(position), Claim::Open { .. }));
+            let asked = node.hear_subscribe();
+            assert_eq!(asked.resume_from, None);
+            node.swap(
+                &asked,
+                position,
+                false,
+                node.delta(&[(0, Put(&piece(3, 1, 30)))]),
+            );
+            player.wait_for(1, "reloaded");
+            assert_eq!(player.wait_for(1, "settled"), ["committed 1 0"]);
+
+            node.update(position + 1, node.delta(&[(0, Put(&piece(5, 1, 50)))]));
+            player.comes_to_hold("3/1/30 5/1/50");
+        });
+    }
+}
+
+#[test]
+fn no_two_clients_open_one_session_even_if_their_game_seeds_its_randomness() {
+    let players = Player::all().into_iter().chain(Player::all());
+    let nonces = players.map(|mut player| {
+        let mut node = ScriptedNode::listen();
+        player.ask("seed");
+        player.tell(&format!("connect {} gamut - patient", node.url()));
+        format!("{:?}", node.greet())
+    });
+    let nonces = Vec::from_iter(nonces);
+    assert_eq!(
+        BTreeSet::from_iter(&nonces).len(),
+        nonces.len(),
+        "{nonces:?}"
+    );
+}
+
+#[test]
+fn a_callback_that_throws_stops_neither_the_client_nor_the_other_callbacks() {
+    ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
+        player.ask("sulk");
+        node.update(11, node.delta(&[(0, Put(&piece(1, 1, 10)))]));
+        node.update(12, node.delta(&[(0, Put(&piece(3, 1, 30)))]));
+        assert_eq!(player.wait_for(2, "heard"), ["1/1/10", "3/1/30"]);
     });
 }
 

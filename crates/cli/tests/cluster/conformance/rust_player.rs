@@ -5,8 +5,9 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use reprise_client::typed::CallError;
-use reprise_client::{Cache, Config, Event, Patience, RowChange, ViewChange};
+use reprise_client::{Cache, Config, Event, Patience, RowChange, Verdict, ViewChange};
 use reprise_types::{Blob, Data, Error, Identity, Timestamp};
+use serde_json::json;
 
 use super::world::{
     Label, Piece, Sample, SampleFigure, SampleFigurePath, SampleMood, SamplePair, Tally, Tick,
@@ -49,6 +50,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     authority = Some(file.into());
                     Ok(Vec::new())
                 }
+                (&["seed"], _) => Ok(Vec::new()),
                 (&["connect", urls, name, token, patience], _) => {
                     let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
@@ -153,6 +155,21 @@ impl Player {
                 world.reducers.store(number(1) + 1, sample).await?;
             }
             "match" => return self.alike(self.sample(number(0))).await,
+            "garble" => {
+                let mut sample = super::values::invention();
+                sample["float"] = json!(1e39);
+                let call = world.call_json("store", json!({"id": 1, "sample": sample}));
+                return Ok(vec![match call.await {
+                    Verdict::Refused(error) => format!("refused {}", error.code.name()),
+                    other => other.to_string(),
+                }]);
+            }
+            "sulk" => {
+                let say = self.say.clone();
+                world.on::<Piece>(|_, _| panic!("a sulk"));
+                world
+                    .on::<Piece>(move |it, _| _ = say.send(format!("heard {}", show(it.latest()))));
+            }
             "richest" => {
                 let richest = Piece::all().order_by_descending(Piece::WORTH).limit(2);
                 return Ok(world.fetch(richest).await?.iter().map(show).collect());
@@ -222,6 +239,10 @@ fn query(word: &str) -> String {
         "zone" => zone.into(),
         "rich" => (Piece::all().filter(is_extreme.and(!Piece::ZONE.among([8, 9])))).into(),
         "labels" => Label::all().join(zone, Label::TAG, Piece::TAG).into(),
+        "champions" => {
+            let top = Piece::all().order_by_descending(Piece::WORTH);
+            (Label::all().join(top.limit(number.into()), Label::TAG, Piece::TAG)).into()
+        }
         "tally" => Tally::all().filter(Tally::OWNER.is_caller()).into(),
         "ticks" => Tick::all().into(),
         "samples" => Sample::all().into(),

@@ -128,6 +128,11 @@ impl ScriptedNode {
         claim
     }
 
+    /// Waits for the player to leave, which shows that it has read what it was told.
+    pub(super) fn await_hang_up(&mut self) {
+        while self.socket.as_mut().unwrap().read().is_ok() {}
+    }
+
     pub(super) fn say(&mut self, message: &ServerMessage) {
         let socket = self.socket.as_mut().unwrap();
         socket.send(wire::encode(message).into()).unwrap();

@@ -1,5 +1,7 @@
 //! Clients whose bindings are older than their world's module.
 
+use std::sync::Arc;
+
 use reprise_builder::bundled_module;
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
@@ -102,5 +104,20 @@ fn a_view_that_an_upgrade_drops_is_loaded_again_and_a_change_on_its_way_is_repea
         assert_eq!(repeated.remove, change.remove);
         node.swap(&repeated, 12, false, Vec::new());
         assert_eq!(player.answer(), "ok");
+    });
+}
+
+#[test]
+fn a_client_is_told_that_it_is_outdated_when_a_table_in_its_view_has_another_key() {
+    ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
+        let schema = Arc::make_mut(&mut node.schema);
+        let table = usize::from(schema.table_id("piece").unwrap().0);
+        schema.tables[table].indexes[0].columns.push(3);
+
+        node.welcome(12);
+        let asked = node.hear_subscribe();
+        node.swap(&asked, 12, false, Vec::new());
+
+        assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
     });
 }

@@ -1,11 +1,12 @@
 //! Every type of value, through calls, the cache and typed queries.
 
+use reprise_types::Data;
 use serde_json::{Value as Json, json};
 
 use super::player::Player;
-use crate::rig::{Stage, wait_until};
+use crate::rig::{Player as Backend, Stage, assert_says, find, finish, output, wait_until};
 
-fn invention() -> Json {
+pub(super) fn invention() -> Json {
     json!({
         "id": 1, "class": true, "byte": 200, "short": 60_000, "long": 18_000_000_000_000_000_001_u64,
         "tiny": -100, "small": -30_000, "int": -2_000_000_000, "large": -9_000_000_000_000_000_001_i64,
@@ -88,4 +89,83 @@ fn a_token_signs_in_as_the_same_player_and_a_wrong_one_is_told_so() {
         let (_, token) = first.split_once(' ').unwrap();
         assert_eq!(player.ask(&connect("gamut", token)), first);
     }
+}
+
+#[test]
+fn a_value_that_its_column_cannot_hold_is_refused() {
+    let stage = Stage::with("gamut");
+    for mut player in Player::all_at(&stage, 0, "samples") {
+        let answer = player.ask("garble");
+        let of_calls = answer.strip_suffix(" bad_query").unwrap_or(&answer);
+        assert_eq!(of_calls, "refused bad_arguments");
+    }
+    assert_eq!(stage.rows("SELECT id FROM sample"), json!([]));
+}
+
+#[test]
+fn a_number_beyond_every_float_is_never_taken_for_an_infinity() {
+    let stage = Stage::with("gamut");
+    let store = |column: &str, value: Json| {
+        let mut sample = invention();
+        sample[column] = value;
+        stage
+            .attempt("store", json!({"id": 1, "sample": sample}))
+            .success()
+    };
+    assert!(store("float", json!(1e39)).is_err());
+    assert!(store("float", json!("-1e39")).is_err());
+    assert!(store("double", json!("1e999")).is_err());
+    store("float", json!(f32::MAX)).unwrap();
+    store("float", json!("inf")).unwrap();
+
+    let finds =
+        |test| stage.rows(&format!("SELECT id FROM sample WHERE float {test}")) != json!([]);
+    assert_eq!(
+        ["= 'inf'", "> 1e39", "= 1e39"].map(finds),
+        [true, true, false]
+    );
+}
+
+#[test]
+fn floats_go_through_calls_queries_exports_and_imports_bit_for_bit() {
+    let stage = Stage::with("gamut");
+    // A hasty parser gets each wrong in its last bit.
+    let (double, float) = (967.9557019695433_f64, 7.038531e-26_f32);
+    let mut sample = invention();
+    (sample["double"], sample["float"]) = (json!(double), json!(7.038531e-26));
+    stage.run("store", json!({"id": 1, "sample": sample}));
+
+    let backend = Backend::starting_at(&stage, 0);
+    let bits = || {
+        let found = finish(backend.client.query("SELECT double, float FROM sample"));
+        found.ok().map(|it| it.rows)
+    };
+    assert_eq!(find("the row", bits), [(double, float).to_packed()]);
+
+    let exported = output(stage.command().args(["export", "sample", "--world=gamut"])).unwrap();
+    assert_says(&exported, &double.to_string());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, exported).unwrap();
+    stage.order(&format!(
+        "import sample {} --replace --world=gamut",
+        file.path().display()
+    ));
+    assert_eq!(find("the row", bits), [(double, float).to_packed()]);
+}
+
+/// The other clients filter only by indexed columns, which hold none of these.
+#[test]
+fn typescript_filters_by_the_whole_of_a_struct_a_variant_or_a_list() {
+    let stage = Stage::with("gamut");
+    let mut flat = invention();
+    flat["grid"] = json!([[null], [null, "Nothing", {"Circle": 3}]]);
+    flat["figure"]["Path"][0]["x"] = json!(2);
+    for (id, sample) in (1..).zip([invention(), extremes(), flat]) {
+        stage.run("store", json!({"id": id, "sample": sample}));
+    }
+
+    let mut player = Player::in_typescript();
+    player.join(&stage, &stage.urls[0], "samples");
+    player.expect("sift 1", "ok 1+3 1 1");
+    player.expect("sift 2", "ok 2 2 2");
 }

@@ -110,3 +110,19 @@ fn a_leaderboard_totals_and_named_columns_follow_the_world_across_an_upgrade_and
         player.expect("results", "ok");
     }
 }
+
+#[test]
+fn a_join_keeps_to_its_partners_order_and_limit() {
+    let stage = Stage::with("gamut");
+    for (tag, worth) in [(1, 10), (2, 30), (3, 20)] {
+        place(&stage, tag, 1, worth);
+        stage.run("label", json!({"tag": tag, "text": format!("no.{tag}")}));
+    }
+    let mut players = Player::all_at(&stage, 0, "champions:2");
+    (players.iter_mut()).for_each(|player| player.expect("labels", "ok no.2 no.3"));
+
+    place(&stage, 1, 1, 25);
+    for player in &mut players {
+        wait_until("a new champion", || player.ask("labels") == "no.1 no.2");
+    }
+}

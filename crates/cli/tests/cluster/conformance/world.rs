@@ -231,6 +231,7 @@ impl WorldTable {
 impl typed::Row for From {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "from",
+        key: &["id"],
         columns: &[
             ("row", "u8"),
         ],
@@ -252,6 +253,7 @@ impl From {
 impl typed::Row for Label {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "label",
+        key: &["tag"],
         columns: &[
             ("tag", "u32"),
             ("text", "string"),
@@ -275,6 +277,7 @@ impl Label {
 impl typed::Row for Piece {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "piece",
+        key: &["name", "slot"],
         columns: &[
             ("name", "string"),
             ("slot", "option<i16>"),
@@ -306,6 +309,7 @@ impl Piece {
 impl typed::Row for Sample {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "sample",
+        key: &["id"],
         columns: &[
             ("id", "u32"),
             ("class", "bool"),
@@ -367,6 +371,7 @@ impl Sample {
 impl typed::Row for Tables_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tables",
+        key: &["id"],
         columns: &[
             ("default", "u8"),
         ],
@@ -388,6 +393,7 @@ impl Tables_ {
 impl typed::Row for Tally {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tally",
+        key: &["owner"],
         columns: &[
             ("owner", "identity"),
             ("count", "u64"),
@@ -411,6 +417,7 @@ impl Tally {
 impl typed::Row for World_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "world",
+        key: &["id"],
         columns: &[
             ("world", "u32"),
             ("function", "u32"),
@@ -443,6 +450,7 @@ impl World_ {
 impl typed::Row for Packing {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "packing",
+        key: &["id"],
         columns: &[
             ("task", "option<{}>"),
         ],
@@ -462,6 +470,7 @@ impl Packing {
 impl typed::Row for Tick {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tick",
+        key: &[],
         columns: &[
             ("owner", "identity"),
             ("count", "u64"),

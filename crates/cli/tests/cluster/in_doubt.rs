@@ -1,0 +1,64 @@
+//! A command that does not know what came of its request says so.
+
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::process::Command;
+use std::thread;
+
+use crate::rig::{assert_says, output};
+
+const UNKNOWN: (u16, &str) = (
+    504,
+    r#"{"error":{"code":"unknown","message":"no outcome"}}"#,
+);
+const FORBIDDEN: (u16, &str) = (403, r#"{"error":{"code":"forbidden","message":"no"}}"#);
+const PROXY_GAVE_UP: (u16, &str) = (502, "<h1>Bad Gateway</h1>");
+
+/// The error of a command whose first request gets this answer, and whose later ones are forbidden.
+fn error_after(first: (u16, &'static str), arguments: &[&str]) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let mut first = Some(first);
+        for mut stream in listener.incoming().flatten() {
+            let mut method = [0; 3];
+            stream.read_exact(&mut method).unwrap();
+            let (status, body) = match &method {
+                b"GET" => (200, r#"{"nonce":"0000000000000001"}"#),
+                _ => first.take().unwrap_or(FORBIDDEN),
+            };
+            let length = body.len();
+            _ = write!(
+                stream,
+                "HTTP/1.1 {status} No\r\nContent-Length: {length}\r\n\r\n{body}"
+            );
+            _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    output(
+        command
+            .args(arguments)
+            .args(["--world=bank", "--url", &url]),
+    )
+    .unwrap_err()
+}
+
+#[test]
+fn an_import_says_that_nothing_went_in_only_if_it_knows() {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    writeln!(file, "{{}}\n{{}}").unwrap();
+    let import = ["import", "account", file.path().to_str().unwrap()];
+
+    assert_says(error_after(FORBIDDEN, &import), "nothing was imported");
+    for first in [UNKNOWN, PROXY_GAVE_UP] {
+        let error = error_after(first, &import);
+        assert_says(error, "the first 2 rows may or may not have been imported");
+    }
+}
+
+#[test]
+fn a_call_whose_outcome_is_unknown_shows_the_key_that_repeats_it() {
+    let error = error_after(UNKNOWN, &["call", "transfer"]);
+    assert_says(error, "may or may not have run; repeat it with --key ");
+}
