@@ -231,7 +231,7 @@ impl WorldTable {
 impl typed::Row for From {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "from",
-        key: &["id"],
+        key: &["row"],
         columns: &[
             ("row", "u8"),
         ],
@@ -371,7 +371,7 @@ impl Sample {
 impl typed::Row for Tables_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tables",
-        key: &["id"],
+        key: &["default"],
         columns: &[
             ("default", "u8"),
         ],
@@ -417,7 +417,7 @@ impl Tally {
 impl typed::Row for World_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "world",
-        key: &["id"],
+        key: &["world"],
         columns: &[
             ("world", "u32"),
             ("function", "u32"),
@@ -450,7 +450,7 @@ impl World_ {
 impl typed::Row for Packing {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "packing",
-        key: &["id"],
+        key: &[],
         columns: &[
             ("task", "option<{}>"),
         ],
