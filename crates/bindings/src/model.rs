@@ -25,6 +25,8 @@ struct Shape {
     parameters: Vec<Member>,
     /// Whether none of the members holds anything.
     is_plain: bool,
+    /// What a variant's class calls its payload, which in C# no variant may be called.
+    payload: String,
 }
 
 /// A field, a column, a variant or a parameter.
@@ -154,7 +156,18 @@ impl Speller<'_> {
             _ => unreachable!("only structs and enums have names"),
         };
         let members = self.members(parts, role, name);
+        let is_taken = |name: &str| members.iter().any(|it| it.identifier == name);
+        let mut payload = if is_taken("Value") {
+            "Payload"
+        } else {
+            "Value"
+        }
+        .to_owned();
+        while is_taken(&payload) {
+            payload.push('_');
+        }
         Shape {
+            payload,
             name: name.to_owned(),
             is_plain: members.iter().all(|member| member.is_unit),
             members,
@@ -184,13 +197,16 @@ impl Speller<'_> {
             }
         };
         let key = table.key_columns().map(|it| format!("\"{}\"", it.name));
+        let lookups = Vec::from_iter(table.indexes.iter().enumerate().map(lookup));
+        let methods = Vec::from_iter(lookups.iter().map(|it| &it.identifier));
+        let fields = Vec::from_iter(columns.iter().map(|it| &it.identifier));
         TableModel {
             name: table.name.clone(),
             key: Vec::from_iter(key).join(", "),
             identifier: self.method(&table.name),
-            lookups: table.indexes.iter().enumerate().map(lookup).collect(),
-            handle: self.names.scope.claim(format!("{title}Table")),
-            columns_type: self.names.scope.claim(format!("{title}Columns")),
+            handle: self.class(format!("{title}Table"), &methods),
+            columns_type: self.class(format!("{title}Columns"), &fields),
+            lookups,
             row,
             columns,
         }
@@ -205,6 +221,16 @@ impl Speller<'_> {
             parameters: self.members(&reducer.parameters, Role::Parameter, ""),
             returns: self.member(&returns, Role::Field, returns.name.clone()),
             signature: reducer.signature(),
+        }
+    }
+
+    /// A name for a class that neither another type nor one of its own members has.
+    fn class(&mut self, mut name: String, members: &[&String]) -> String {
+        loop {
+            name = self.names.scope.claim(name);
+            if !members.contains(&&name) {
+                return name;
+            }
         }
     }
 

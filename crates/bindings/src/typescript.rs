@@ -31,6 +31,8 @@ impl Dialect for TypeScript {
         match role {
             Role::Parameter if is_keyword => format!("{name}_"),
             Role::Parameter => lettered(name.to_owned(), "item"),
+            // Written plainly in an object, it would set the prototype.
+            _ if name == "__proto__" => format!("[{name:?}]"),
             _ if is_word => name.to_owned(),
             _ => format!("{name:?}"),
         }

@@ -9,7 +9,7 @@ import { RowSet } from "./rows.js";
 import { Reader } from "./wire/bytes.js";
 import type { ColumnSource } from "./wire/messages.js";
 import { readFields, type Schema, type TableSchema } from "./wire/schema.js";
-import { type Fields, isSame, packKey, unpack, unpackFields } from "./wire/values.js";
+import { type Fields, isSame, packKey, setField, unpack, unpackFields } from "./wire/values.js";
 
 /** One live query's rows, by key. */
 interface Source {
@@ -209,10 +209,11 @@ function convert(
   const converted: Fields = {};
   table.columns.forEach(({ name, type }, place) => {
     const source = sources[place] ?? -1;
-    converted[name] =
+    const value =
       typeof source === "number"
         ? row[old.columns[source]?.name ?? ""]
         : unpack(new Reader(source), type);
+    setField(converted, name, value);
   });
   return converted;
 }

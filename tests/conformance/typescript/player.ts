@@ -182,6 +182,9 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return garble();
     case "sift":
       return sift(first);
+    case "slot":
+      await world.subscribe(world.tables.slot);
+      return [JSON.stringify(world.tables.slot.get(first) ?? null)];
     case "seed":
       return void (Math.random = () => 0.5);
     case "sulk":

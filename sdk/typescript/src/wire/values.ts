@@ -61,8 +61,14 @@ export function unpack(reader: Reader, type: Type): unknown {
 
 export function unpackFields(reader: Reader, fields: Field[]): Fields {
   const values: Fields = {};
-  for (const { name, type } of fields) values[name] = unpack(reader, type);
+  for (const { name, type } of fields) setField(values, name, unpack(reader, type));
   return values;
+}
+
+/** Assigning to a field that is named `__proto__` would set the prototype instead. */
+export function setField(fields: Fields, name: string, value: unknown): void {
+  if (name !== "__proto__") fields[name] = value;
+  else Object.defineProperty(fields, name, { value, enumerable: true, writable: true });
 }
 
 function unpackInteger(reader: Reader, { bytes, bias }: Integer): number | bigint {

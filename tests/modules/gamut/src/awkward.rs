@@ -68,3 +68,18 @@ fn dig(_tx: &mut Tx) -> Result<Haul> {
 fn fish(_tx: &mut Tx) -> Result<Haul> {
     Ok(Haul::default())
 }
+
+/// Its variants have both names that C# gives to a payload.
+#[derive(Data)]
+enum Cargo {
+    Value(u32),
+    Payload(u32),
+}
+
+/// Its key means something else to JavaScript, and a column is named as its class of columns is in C#.
+#[table(public)]
+struct Slot {
+    #[key]
+    __proto__: u32,
+    slot_columns: Cargo,
+}

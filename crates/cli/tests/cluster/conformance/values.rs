@@ -169,3 +169,20 @@ fn typescript_filters_by_the_whole_of_a_struct_a_variant_or_a_list() {
     player.expect("sift 1", "ok 1+3 1 1");
     player.expect("sift 2", "ok 2 2 2");
 }
+
+#[test]
+fn typescript_takes_a_key_named_proto_for_a_column_like_any_other() {
+    let stage = Stage::with("gamut");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, r#"{"__proto__": 1, "slot_columns": {"Payload": 7}}"#).unwrap();
+    stage.order(&format!(
+        "import slot {} --world=gamut",
+        file.path().display()
+    ));
+
+    let mut player = Player::in_typescript();
+    player.join(&stage, &stage.urls[0], "tally");
+    let row = r#"ok {"__proto__":1,"slot_columns":{"tag":"Payload","value":7}}"#;
+    wait_until("the row", || player.attempt("slot 1") == row);
+    player.expect("slot 2", "ok null");
+}

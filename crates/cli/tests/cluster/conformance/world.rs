@@ -14,6 +14,7 @@ pub struct Tables {
     pub label: LabelTable,
     pub piece: PieceTable,
     pub sample: SampleTable,
+    pub slot: SlotTable,
     pub tables: TablesTable,
     pub tally: TallyTable,
     pub world: WorldTable,
@@ -28,6 +29,7 @@ impl typed::Bindings for Tables {
             <Label as typed::Row>::SHAPE,
             <Piece as typed::Row>::SHAPE,
             <Sample as typed::Row>::SHAPE,
+            <Slot as typed::Row>::SHAPE,
             <Tables_ as typed::Row>::SHAPE,
             <Tally as typed::Row>::SHAPE,
             <World_ as typed::Row>::SHAPE,
@@ -50,6 +52,7 @@ impl typed::Bindings for Tables {
         update.write_to(&mut self.label.0);
         update.write_to(&mut self.piece.0);
         update.write_to(&mut self.sample.0);
+        update.write_to(&mut self.slot.0);
         update.write_to(&mut self.tables.0);
         update.write_to(&mut self.tally.0);
         update.write_to(&mut self.world.0);
@@ -170,6 +173,23 @@ impl std::ops::Deref for SampleTable {
 impl SampleTable {
     pub fn get(&self, id: u32) -> Option<&Sample> {
         self.0.matching(0, typed::key(&[&id])).next()
+    }
+}
+
+#[derive(Default)]
+pub struct SlotTable(typed::Table<Slot>);
+
+impl std::ops::Deref for SlotTable {
+    type Target = typed::Table<Slot>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl SlotTable {
+    pub fn get(&self, proto: u32) -> Option<&Slot> {
+        self.0.matching(0, typed::key(&[&proto])).next()
     }
 }
 
@@ -368,6 +388,30 @@ impl Sample {
     }
 }
 
+impl typed::Row for Slot {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "slot",
+        key: &["__proto__"],
+        columns: &[
+            ("__proto__", "u32"),
+            ("slot_columns", "(Value: u32 | Payload: u32)"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.proto]),
+    ];
+}
+
+impl Slot {
+    pub const PROTO: typed::Column<Self, u32> = typed::Column::new("__proto__");
+    pub const SLOT_COLUMNS: typed::Column<Self, SlotSlotColumns> = typed::Column::new("slot_columns");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
 impl typed::Row for Tables_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tables",
@@ -548,6 +592,13 @@ pub struct Sample {
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
+pub struct Slot {
+    pub proto: u32,
+    pub slot_columns: SlotSlotColumns,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
 pub struct Tables_ {
     pub default: u8,
 }
@@ -645,6 +696,22 @@ impl typed::Literal for SampleFigure {
             Self::Nothing => "Nothing",
             Self::Circle(_) => "Circle",
             Self::Path(_) => "Path",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum SlotSlotColumns {
+    Value(u32),
+    Payload(u32),
+}
+
+impl typed::Literal for SlotSlotColumns {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::Value(_) => "Value",
+            Self::Payload(_) => "Payload",
         })
     }
 }
