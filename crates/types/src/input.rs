@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
 use crate::{
-BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position, Revision, Sequence, SessionId, Signature, TableId, Timestamp, seal, wire,
+    BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position,
+    Revision, Sequence, SessionId, Signature, TableId, Timestamp, seal, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.

@@ -54,6 +54,7 @@ pub struct Header {
 struct Additions {
     era: u64,
     is_carrying: bool,
+    session_offset: u64,
 }
 
 impl Header {
@@ -109,7 +110,11 @@ impl World {
             limits: self.game.limits.clone(),
             upgrades: self.game.upgrades.freeze(),
             checksums: None,
-            additions: Additions { era: self.era(), is_carrying: self.is_carrying },
+            additions: Additions {
+                era: self.era(),
+                is_carrying: self.is_carrying,
+                session_offset: self.clock.session_offset,
+            },
         };
         header.checksums = Some(Checksums::of(self, &header));
         header.sessions = self.sessions.freeze();
@@ -139,6 +144,7 @@ impl World {
         };
         world.game.limits = header.limits;
         world.clock.era = header.additions.era;
+        world.clock.session_offset = header.additions.session_offset;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

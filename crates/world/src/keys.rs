@@ -9,8 +9,7 @@ use std::sync::{Arc, LazyLock};
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
 use reprise_types::{
     Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Reader, Schema,
-    Signature, Table, TableId,
-    TableKind, Timestamp, Type, Visibility, probe, wire,
+    Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 

@@ -24,6 +24,7 @@ mod sessions;
 mod world;
 
 pub use audit::{Audit, Checksums};
+pub use clock::session_offset;
 pub use flips::Part;
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;

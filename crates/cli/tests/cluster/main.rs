@@ -3,8 +3,8 @@
 //! These must pass on a small or busy machine, where a node can lose its role or its clients at any
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
-mod archiving;
 mod accepted_losses;
+mod archiving;
 mod backups;
 mod bad_input;
 mod browser;
@@ -25,6 +25,7 @@ mod folders;
 mod forgetting;
 mod foundings;
 mod histories;
+mod in_doubt;
 mod lives;
 mod losses;
 mod monitoring;

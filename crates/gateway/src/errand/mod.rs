@@ -12,8 +12,8 @@ mod losses;
 mod naming;
 mod publish;
 mod quotas;
-mod shares;
 mod room;
+mod shares;
 mod steps;
 mod tokens;
 
@@ -34,8 +34,8 @@ use serde_json::Value as Json;
 
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
-pub(crate) use self::shares::Share;
 pub(super) use self::room::Room;
+pub(crate) use self::shares::Share;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};

@@ -13,13 +13,18 @@ use reprise_types::input::Restoration;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, WorldNonce, wire};
+use reprise_types::{
+    Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, WorldNonce, wire,
+};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::HttpRequest;
 use super::bodies::Collector;
-use crate::limits::{BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, MAX_RESTORE_PARTS, SMALL_BODY_BYTES};
+use crate::limits::{
+    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, MAX_RESTORE_PARTS,
+    SMALL_BODY_BYTES,
+};
 
 /// What anyone may ask for, with no token.
 pub(super) enum Open {

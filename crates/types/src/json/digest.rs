@@ -15,7 +15,9 @@ pub fn digest(text: &[u8]) -> Digest {
         text => text,
     };
     let mut values = serde_json::Deserializer::from_slice(text).into_iter();
-    let hash = values.try_fold(Hash::of(Kind::List, &[]), |all, next| Some(all.then(next.ok()?)));
+    let hash = values.try_fold(Hash::of(Kind::List, &[]), |all, next| {
+        Some(all.then(next.ok()?))
+    });
     Digest(hash.unwrap_or_else(|| Hash::of(Kind::NotJson, text)).0)
 }
 

@@ -1,5 +1,7 @@
 //! Clients whose bindings are older than their world's module.
 
+use std::sync::Arc;
+
 use reprise_builder::bundled_module;
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
@@ -143,5 +145,20 @@ fn a_result_that_cannot_be_read_still_settles_its_call() {
             player.wait_for(2, "settled"),
             ["unknown outdated_client"; 2]
         );
+    });
+}
+
+#[test]
+fn a_client_is_told_that_it_is_outdated_when_a_table_in_its_view_has_another_key() {
+    ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
+        let schema = Arc::make_mut(&mut node.schema);
+        let table = usize::from(schema.table_id("piece").unwrap().0);
+        schema.tables[table].indexes[0].columns.push(3);
+
+        node.welcome(12);
+        let asked = node.hear_subscribe();
+        node.swap(&asked, 12, false, Vec::new());
+
+        assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
     });
 }

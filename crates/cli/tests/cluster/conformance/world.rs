@@ -14,6 +14,7 @@ pub struct Tables {
     pub label: LabelTable,
     pub piece: PieceTable,
     pub sample: SampleTable,
+    pub slot: SlotTable,
     pub tables: TablesTable,
     pub tally: TallyTable,
     pub world: WorldTable,
@@ -28,6 +29,7 @@ impl typed::Bindings for Tables {
             <Label as typed::Row>::SHAPE,
             <Piece as typed::Row>::SHAPE,
             <Sample as typed::Row>::SHAPE,
+            <Slot as typed::Row>::SHAPE,
             <Tables_ as typed::Row>::SHAPE,
             <Tally as typed::Row>::SHAPE,
             <World_ as typed::Row>::SHAPE,
@@ -50,6 +52,7 @@ impl typed::Bindings for Tables {
         update.write_to(&mut self.label.0);
         update.write_to(&mut self.piece.0);
         update.write_to(&mut self.sample.0);
+        update.write_to(&mut self.slot.0);
         update.write_to(&mut self.tables.0);
         update.write_to(&mut self.tally.0);
         update.write_to(&mut self.world.0);
@@ -174,6 +177,23 @@ impl SampleTable {
 }
 
 #[derive(Default)]
+pub struct SlotTable(typed::Table<Slot>);
+
+impl std::ops::Deref for SlotTable {
+    type Target = typed::Table<Slot>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl SlotTable {
+    pub fn get(&self, proto: u32) -> Option<&Slot> {
+        self.0.matching(0, typed::key(&[&proto])).next()
+    }
+}
+
+#[derive(Default)]
 pub struct TablesTable(typed::Table<Tables_>);
 
 impl std::ops::Deref for TablesTable {
@@ -231,6 +251,7 @@ impl WorldTable {
 impl typed::Row for From {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "from",
+        key: &["row"],
         columns: &[
             ("row", "u8"),
         ],
@@ -252,6 +273,7 @@ impl From {
 impl typed::Row for Label {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "label",
+        key: &["tag"],
         columns: &[
             ("tag", "u32"),
             ("text", "string"),
@@ -275,6 +297,7 @@ impl Label {
 impl typed::Row for Piece {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "piece",
+        key: &["name", "slot"],
         columns: &[
             ("name", "string"),
             ("slot", "option<i16>"),
@@ -306,6 +329,7 @@ impl Piece {
 impl typed::Row for Sample {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "sample",
+        key: &["id"],
         columns: &[
             ("id", "u32"),
             ("class", "bool"),
@@ -364,9 +388,34 @@ impl Sample {
     }
 }
 
+impl typed::Row for Slot {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "slot",
+        key: &["__proto__"],
+        columns: &[
+            ("__proto__", "u32"),
+            ("slot_columns", "(Value: u32 | Payload: u32)"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.proto]),
+    ];
+}
+
+impl Slot {
+    pub const PROTO: typed::Column<Self, u32> = typed::Column::new("__proto__");
+    pub const SLOT_COLUMNS: typed::Column<Self, SlotSlotColumns> = typed::Column::new("slot_columns");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
 impl typed::Row for Tables_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tables",
+        key: &["default"],
         columns: &[
             ("default", "u8"),
         ],
@@ -388,6 +437,7 @@ impl Tables_ {
 impl typed::Row for Tally {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tally",
+        key: &["owner"],
         columns: &[
             ("owner", "identity"),
             ("count", "u64"),
@@ -411,6 +461,7 @@ impl Tally {
 impl typed::Row for World_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "world",
+        key: &["world"],
         columns: &[
             ("world", "u32"),
             ("function", "u32"),
@@ -443,6 +494,7 @@ impl World_ {
 impl typed::Row for Packing {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "packing",
+        key: &[],
         columns: &[
             ("task", "option<{}>"),
         ],
@@ -462,6 +514,7 @@ impl Packing {
 impl typed::Row for Tick {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tick",
+        key: &[],
         columns: &[
             ("owner", "identity"),
             ("count", "u64"),
@@ -535,6 +588,13 @@ pub struct Sample {
     pub figure: SampleFigure,
     pub pair: SamplePair,
     pub grid: Vec<Vec<Option<SampleFigure>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Slot {
+    pub proto: u32,
+    pub slot_columns: SlotSlotColumns,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
@@ -636,6 +696,22 @@ impl typed::Literal for SampleFigure {
             Self::Nothing => "Nothing",
             Self::Circle(_) => "Circle",
             Self::Path(_) => "Path",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum SlotSlotColumns {
+    Value(u32),
+    Payload(u32),
+}
+
+impl typed::Literal for SlotSlotColumns {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::Value(_) => "Value",
+            Self::Payload(_) => "Payload",
         })
     }
 }
