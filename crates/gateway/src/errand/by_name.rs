@@ -133,6 +133,8 @@ fn brief(mut error: Error) -> Error {
 
 /// A hash of what a caller sent, whatever its spacing and the order of its names.
 fn digest((verb, name): (&str, &str), text: &[u8]) -> u128 {
-    let hash = blake3::hash(format!("{verb} {name:?} {}", json::digest(text)).as_bytes());
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(format!("{verb} {name:?}").as_bytes());
+    let hash = hasher.update(&json::canonical(text)).finalize();
     u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
 }

@@ -128,6 +128,7 @@ impl Actor for Replicator {
             }
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
                 self.ask_for_end((world, ticket), is_order, now, effects);
+            }
             ReplicatorEvent::Local(world, ToReplicator::Survey(ticket)) => {
                 effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
             }

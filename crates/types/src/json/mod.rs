@@ -14,12 +14,10 @@ use crate::{
 };
 
 mod canonical;
-mod digest;
 mod read;
 mod text;
 
 pub use self::canonical::canonical;
-pub use self::digest::digest;
 pub use self::read::{pack_arguments_text, pack_rows_text};
 pub use self::text::{write_packed, write_result, write_rows};
 
