@@ -30,10 +30,13 @@ fn a_module_gives_its_schema_and_is_compiled_once() {
 #[test]
 fn unused_modules_are_weighed_with_their_schemas() {
     let runtime = Runtime::new(Compilation::Serial).unwrap();
-    let deep = (0..14).fold(Type::U8, |ty, _| Type::List(ty.into()));
-    let fields = (0..6000).map(|it| Field::new(&format!("f{it:x}"), deep.clone()));
+    let deep = (0..13).fold(Type::U8, |ty, _| Type::List(ty.into()));
+    let widen = |ty: Type| {
+        let field = |number| Field::new(&format!("f{number}"), ty.clone());
+        Type::Struct((0..78).map(field).collect())
+    };
     let mut wide = schema();
-    (wide.tables[0].columns).push(Field::new("wide", Type::Struct(fields.collect())));
+    (wide.tables[0].columns).push(Field::new("wide", widen(widen(deep))));
     let load = |salt: u32| {
         let wasm = module_for(
             &wire::encode(&wide),

@@ -85,9 +85,7 @@ async fn of_world(
 ) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
         ("PUT", []) => RequestKind::Fleet(FleetRequest::CreateWorld),
-        ("DELETE", []) => RequestKind::Fleet(FleetRequest::DeleteWorld {
-            is_forced: parameter(http, "force")?.unwrap_or(false),
-        }),
+        ("DELETE", []) => deletion(http)?,
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
         ("DELETE", &["copies", node]) => {
@@ -153,6 +151,11 @@ async fn of_world(
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),
     })
+}
+
+fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {
+    let is_forced = parameter(http, "force")?.unwrap_or(false);
+    Ok(RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced }))
 }
 
 fn steps(path: &str) -> Vec<&str> {

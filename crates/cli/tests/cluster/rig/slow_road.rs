@@ -15,18 +15,19 @@ pub(crate) fn held_request(command: &mut Command, url: &str, words: &str) -> Vec
     let road = format!("http://{}", listener.local_addr().unwrap());
     let command = command.env("REPRISE_URL", road).stdout(Stdio::null());
     let mut child = command.spawn().unwrap();
-    loop {
+    let held = loop {
         let (mut near, _) = find("the command's next request", || listener.accept().ok());
         near.set_nonblocking(false).unwrap();
         let (first_line, request) = read_request(&near);
         if first_line.contains(words) {
-            child.kill().unwrap();
-            child.wait().unwrap();
-            return request;
+            break (request, near);
         }
         let mut far = send_raw(url, &request);
         thread::spawn(move || io::copy(&mut far, &mut near));
-    }
+    };
+    child.kill().unwrap();
+    child.wait().unwrap();
+    held.0
 }
 
 pub(crate) fn send_raw(url: &str, request: &[u8]) -> TcpStream {
