@@ -37,12 +37,10 @@ fn unused_modules_are_weighed_with_their_schemas() {
     };
     let mut wide = schema();
     (wide.tables[0].columns).push(Field::new("wide", widen(widen(deep))));
-    let load = |salt: u32| {
-        let wasm = module_for(
-            &wire::encode(&wide),
-            "",
-            &format!("(drop (i32.const {salt}))"),
-        );
+    let wasm = module_for(&wire::encode(&wide), "", "");
+    let load = |salt: u8| {
+        // A custom section named `x` makes it another module.
+        let wasm = [&wasm[..], &[0, 3, 1, b'x', salt]].concat();
         Arc::downgrade(&runtime.load(&wasm, METERING_VERSION).unwrap())
     };
 
