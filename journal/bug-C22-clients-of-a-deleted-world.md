@@ -8,6 +8,6 @@
 and is as long as a session is kept.
 
 **Test.** `a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops`, for the Rust client. The other two read the
-real clock, and were checked by waiting.
+real clock, and were checked by hand with the wait shortened.
 
 **Cost.** A game must connect again by itself if its world is away for longer.

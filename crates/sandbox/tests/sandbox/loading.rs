@@ -30,13 +30,12 @@ fn a_module_gives_its_schema_and_is_compiled_once() {
 #[test]
 fn unused_modules_are_weighed_with_their_schemas() {
     let runtime = Runtime::new(Compilation::Serial).unwrap();
-    let deep = (0..13).fold(Type::U8, |ty, _| Type::List(ty.into()));
     let widen = |ty: Type| {
-        let field = |number| Field::new(&format!("f{number}"), ty.clone());
+        let field = |number| Field::new(&format!("field_{number:012}"), ty.clone());
         Type::Struct((0..78).map(field).collect())
     };
     let mut wide = schema();
-    (wide.tables[0].columns).push(Field::new("wide", widen(widen(deep))));
+    (wide.tables[0].columns).push(Field::new("wide", widen(widen(Type::U8))));
     let wasm = module_for(&wire::encode(&wide), "", "");
     let load = |salt: u8| {
         // A custom section named `x` makes it another module.
