@@ -30,16 +30,16 @@ fn a_module_gives_its_schema_and_is_compiled_once() {
 #[test]
 fn unused_modules_are_weighed_with_their_schemas() {
     let runtime = Runtime::new(Compilation::Serial).unwrap();
-    let deep = (0..14).fold(Type::U8, |ty, _| Type::List(ty.into()));
-    let fields = (0..6000).map(|it| Field::new(&format!("f{it:x}"), deep.clone()));
+    let widen = |ty: Type| {
+        let field = |number| Field::new(&format!("field_{number:012}"), ty.clone());
+        Type::Struct((0..78).map(field).collect())
+    };
     let mut wide = schema();
-    (wide.tables[0].columns).push(Field::new("wide", Type::Struct(fields.collect())));
-    let load = |salt: u32| {
-        let wasm = module_for(
-            &wire::encode(&wide),
-            "",
-            &format!("(drop (i32.const {salt}))"),
-        );
+    (wide.tables[0].columns).push(Field::new("wide", widen(widen(Type::U8))));
+    let wasm = module_for(&wire::encode(&wide), "", "");
+    let load = |salt: u8| {
+        // A custom section named `x` makes it another module.
+        let wasm = [&wasm[..], &[0, 3, 1, b'x', salt]].concat();
         Arc::downgrade(&runtime.load(&wasm, METERING_VERSION).unwrap())
     };
 
