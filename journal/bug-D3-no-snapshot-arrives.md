@@ -10,4 +10,5 @@ What it finds missing it sends again.
 
 **Test.** `archiving::a_snapshot_arrives_although_…` and `archiving::an_archive_that_loses_its_files_…`.
 
-**Cost.** The primary's disk may hold one more snapshot during an upload. A survey is three listings, once a minute on a primary by default, and none while the world is idle.
+**Cost.** The primary's disk may hold one more snapshot during an upload. A survey is three listings, once a minute on a primary by default, and one last when the world falls idle. Files that are removed after that are missed until it is played again.
+The planted `archive-ignores-failure` now also keeps a survey from sending anything again, since that would mend it.

@@ -1,7 +1,10 @@
 //! Which parts of its past an archive can bring back.
 
+use std::io::ErrorKind;
+
 use anyhow::Result;
-use reprise_archive::{Archive, Coverage, SegmentName};
+use reprise_archive::{Archive, ArchiveError, Coverage, SegmentName};
+use reprise_disk::Entry;
 use reprise_types::input::{Action, Input, Restoration};
 use reprise_types::{LogIndex, Timestamp};
 
@@ -61,7 +64,7 @@ pub fn last_time(archive: &Archive) -> Result<Option<Timestamp>> {
 pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
     let segments = archive.segments(LogIndex(0))?;
     for &name in segments.iter().rev().take(RECENT_SEGMENTS) {
-        for entry in archive.read(name)?.entries.iter().rev() {
+        for entry in entries(archive, name)?.iter().rev() {
             let inputs = batch_of(entry)?.map(|it| it.inputs).unwrap_or_default();
             for input in inputs.into_iter().rev() {
                 if let Input::Keyed(keyed) = input
@@ -81,11 +84,21 @@ fn last_stamp<'a>(
     segments: impl DoubleEndedIterator<Item = &'a SegmentName>,
 ) -> Result<Option<Timestamp>> {
     for &name in segments.rev() {
-        for entry in archive.read(name)?.entries.iter().rev() {
+        for entry in entries(archive, name)?.iter().rev() {
             if let Some(batch) = batch_of(entry)?.filter(|it| !it.inputs.is_empty()) {
                 return Ok(Some(batch.time));
             }
         }
     }
     Ok(None)
+}
+
+/// There are none if the segment has expired since it was listed.
+fn entries(archive: &Archive, name: SegmentName) -> Result<Vec<Entry>> {
+    match archive.read(name) {
+        Err(ArchiveError::Io { error, .. }) if error.kind() == ErrorKind::NotFound => {
+            Ok(Vec::new())
+        }
+        stretch => Ok(stretch?.entries),
+    }
 }

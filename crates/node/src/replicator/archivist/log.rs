@@ -33,6 +33,7 @@ pub(super) struct LogSender {
     /// Where the last round got to.
     position: Option<Position>,
     round: Round,
+    idle_since: Moment,
     /// Whether the next round is not to be hurried, since it would only find what the last did.
     is_resting: bool,
     /// The next segment so far, and its bytes.
@@ -163,7 +164,9 @@ impl LogSender {
         }
 
         if let Round::Idle = self.round
-            && (self.position < Some(self.cleared.1) || self.restorable() < self.cleared.0)
+            && (self.position < Some(self.cleared.1)
+                || self.restorable() < self.cleared.0
+                || self.is_last_survey_due(brief, turn))
         {
             self.round = Round::Waiting(turn.now(), self.cleared);
         }
@@ -186,6 +189,19 @@ impl LogSender {
         {
             self.pursue(goal, brief, turn);
         }
+    }
+
+    /// A primary whose world has fallen idle makes sure once more, since no later round will.
+    fn is_last_survey_due(&mut self, brief: &Brief<'_>, turn: &mut Turn<'_>) -> bool {
+        let wait = brief.settings.interval * ARCHIVE_ROUNDS_PER_SURVEY;
+        let is_due = brief.copy.is_primary
+            && self.is_checked()
+            && self.rounds_to_survey < ARCHIVE_ROUNDS_PER_SURVEY
+            && turn.has_come(self.idle_since + wait);
+        if is_due {
+            self.rounds_to_survey = 0;
+        }
+        is_due
     }
 
     fn must_survey(&self) -> bool {
@@ -264,7 +280,7 @@ impl LogSender {
             Some(_) if after >= goal => {
                 (self.round, self.errand.problem) = (Round::Idle, None);
                 self.is_resting = self.standing != Standing::Whole;
-                self.position = Some(position);
+                (self.position, self.idle_since) = (Some(position), turn.now());
                 turn.again();
             }
             Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, turn),

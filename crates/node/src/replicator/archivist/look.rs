@@ -6,6 +6,7 @@
 use reprise_archive::{Archive, Life, Survey, Tail};
 use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
+use reprise_types::probe::planted;
 
 use super::Holdings;
 use super::errand::Outcome;
@@ -47,6 +48,9 @@ impl Question {
                 .insert(archive.survey()?)
                 .reach
                 .clamp(self.floor, after);
+        }
+        if planted("archive-ignores-failure") {
+            after = self.settled;
         }
         Ok(Answer::Found(Finding {
             question: self,
