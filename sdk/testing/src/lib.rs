@@ -42,8 +42,8 @@ pub struct TestWorld {
     seed: u128,
     /// What the last call, connection or wait did.
     output: Output,
-    /// The latest session of each player who is connected.
-    sessions: BTreeMap<Identity, SessionId>,
+    /// The latest session of each player who is connected, and where its notices go.
+    sessions: BTreeMap<Identity, (SessionId, Origin)>,
 }
 
 impl TestWorld {
@@ -112,7 +112,7 @@ impl TestWorld {
             reducer: reducer.to_owned(),
             arguments: arguments.to_packed().into(),
         };
-        let Some(&session) = self.sessions.get(&caller) else {
+        let Some(&(session, _)) = self.sessions.get(&caller) else {
             return self.ask(caller, Action::Invoke(invocation));
         };
         let acknowledged = Sequence(self.world.position().0);
@@ -129,18 +129,20 @@ impl TestWorld {
     /// session. Without one, they are made as over HTTP.
     pub fn connect(&mut self, identity: Identity) -> Result<(), Error> {
         let nonce = self.world.position().0;
+        let origin = Origin {
+            ticket: nonce + 1,
+            ..ORIGIN
+        };
         let attach = Attach {
-            // The session will have the position of this input for its id.
-            origin: Origin {
-                ticket: nonce + 1,
-                ..ORIGIN
-            },
+            origin,
             identity,
             claim: Claim::Open { nonce },
             attachment: 1,
         };
         match self.request(Input::Attach(Box::new(attach))) {
-            NoticeBody::Attached { session, .. } => self.sessions.insert(identity, session),
+            NoticeBody::Attached { session, .. } => {
+                self.sessions.insert(identity, (session, origin))
+            }
             NoticeBody::Rejected(error) => return Err(error),
             notice => unreachable!("{notice:?} answers a connection"),
         };
@@ -156,7 +158,7 @@ impl TestWorld {
     pub fn disconnect(&mut self, identity: Identity) {
         let session = self.sessions.remove(&identity);
         self.request(Input::Detach {
-            session: session.expect("the player is connected"),
+            session: session.expect("the player is connected").0,
             attachment: 1,
             for_good: true,
         });
@@ -253,7 +255,7 @@ impl TestWorld {
         applied.expect("this machine can run the module");
         for notice in &self.output.notices {
             if matches!(notice.body, NoticeBody::Detached(_)) {
-                self.sessions.retain(|_, it| it.0 != notice.to.ticket);
+                self.sessions.retain(|_, it| it.1 != notice.to);
             }
         }
     }

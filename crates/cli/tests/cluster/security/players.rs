@@ -148,9 +148,10 @@ fn no_player_can_become_another_or_the_owner_by_editing_a_token() {
 fn no_player_can_take_over_anothers_session_or_receipts() {
     let stage = Stage::with("mischief");
     let [mallory, bob] = [0, 1].map(|node| Player::bound_to(&stage, node));
-    let now = bob.run::<(Identity, i64, u64)>("context", &()).2;
+    let (_socket, newest) = Socket::with_session(&stage, 2);
+    let newest_id = newest.session.0;
 
-    // A session is named by the position at which it was opened, so there are few to try.
+    // Ids rise as positions do, so whoever has one knows that there are few others to try.
     let claim = |session| {
         let mut socket = Socket::open(&stage, 2);
         socket.send(wire::encode(&ClientMessage::Hello {
@@ -161,7 +162,7 @@ fn no_player_can_take_over_anothers_session_or_receipts() {
         }));
         Some(socket.last_words().code).filter(|code| !code.is_transient())
     };
-    let codes: Vec<_> = (0..=now)
+    let codes: Vec<_> = (newest_id.saturating_sub(newest.position.0)..newest_id)
         .map(|it| find("a refusal", || claim(it)))
         .collect();
     let count = |code| codes.iter().filter(|it| **it == code).count();
