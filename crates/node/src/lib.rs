@@ -29,9 +29,8 @@ pub use reprise_actor::{
     Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, ENDED,
     Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Need, Now,
     OtherSecrets, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request,
-    RequestKind, Role, Severity, Shortfall, SignIn, Stopwatch, ToReplicator, TokenRequest, Tuning, Until,
-    ViewActorId,
-    ViewEvent, WaitingWrites, metrics, survey,
+    RequestKind, Role, Severity, Shortfall, SignIn, Stopwatch, ToReplicator, TokenRequest, Tuning,
+    Until, ViewActorId, ViewEvent, WaitingWrites, metrics, survey,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;

@@ -7,7 +7,7 @@ use reprise_archive::{Archive, Coverage, Stretch};
 use reprise_disk::snapshot::{self, Proof, Snapshot};
 use reprise_disk::{Entry, Folder, WorldLog};
 use reprise_types::input::Batch;
-use reprise_types::{LogIndex, Position, Timestamp, WorldId, wire};
+use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
 /// A place that a replay can begin: a snapshot, or the empty world before the first entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -81,7 +81,7 @@ impl Passage {
 impl Source {
     pub(crate) fn open(&self, world: &str, namesakes: Namesakes) -> Result<Past> {
         let recording: Box<dyn Recording> = match (&self.data, &self.archive) {
-            (Some(data), _) => Box::new(self.read_folder(data, world, self.nonce)?),
+            (Some(data), _) => Box::new(self.read_folder(data, world)?),
             (None, Some(place)) => {
                 let bucket = reprise_server::open_bucket(place)?;
                 let is_meant = |life: &Life| self.nonce.is_none_or(|it| it.0 == life.nonce);
@@ -105,14 +105,14 @@ impl Source {
     /// A node notes late what is committed. One that is running is given time to, for the entries that it had
     /// at first. Later ones were not acknowledged when the command began.
     fn read_folder(&self, data: &Path, world: &str) -> Result<KeptLog> {
-        let mut kept = reprise_server::read_kept_log(data, world)?;
+        let mut kept = reprise_server::read_kept_log(data, world, self.nonce)?;
         let (last, give_up_at) = (kept.last(), Instant::now() + CONFIRM_TIMEOUT);
         if self.unconfirmed {
             kept.log.commit = last;
         }
         while kept.unconfirmed() > 0 && Instant::now() < give_up_at && self.is_in_use()? {
             thread::sleep(CONFIRM_PAUSE);
-            kept = reprise_server::read_kept_log(data, world)?;
+            kept = reprise_server::read_kept_log(data, world, self.nonce)?;
             if kept.log.commit >= last {
                 let committed = kept.log.commit.0 - kept.log.base.0.0;
                 kept.log.entries.truncate(committed as usize);

@@ -7,7 +7,8 @@ use reprise_disk::snapshot::Proof;
 use reprise_types::input::Check;
 use reprise_types::membership::{EntryId, Life};
 use reprise_types::{
-    BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId, wire,
+    BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Position, Revision, Timestamp,
+    WorldId, wire,
 };
 use serde::{Deserialize, Serialize};
 

@@ -50,8 +50,8 @@ use reprise_types::{Moment, NodeId, WorldId};
 
 use self::address_file::AddressFile;
 use self::copy::WorldCopy;
-use self::founding::Founding;
 use self::ending::Deletions;
+use self::founding::Founding;
 use self::lifecycle::Lifecycle;
 use self::message::Health;
 pub use self::message::leadership_claimed;

@@ -283,6 +283,7 @@ impl Front {
             return Ok(());
         }
         let request = Request {
+            nonce: None,
             world: world.to_owned(),
             token: Some(token.to_owned()),
             address: None,

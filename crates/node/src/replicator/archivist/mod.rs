@@ -215,7 +215,7 @@ impl Archivist {
 
     /// Fails, and says why, unless the archive could do without this copy up to `last`.
     pub(super) fn holds(&self, last: LogIndex, turn: &Turn<'_>) -> Result<(), String> {
-        match &self.alarm {
+        match &self.alarm.reason {
             _ if turn.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
             None if self.archive.is_some() && self.log.settled() >= last => Ok(()),

@@ -307,12 +307,15 @@ impl WorldCopy {
             self.intake.clear();
         } else if self.beginner.advance(group, &self.delivery, turn) {
             (self.chores).propose(group, &self.delivery, &mut self.intake, turn);
-        if group.primary().is_some()
-            && let Some(doubt) =
-                (self.keeper.retraction).advance(self.service.is_serving(), &self.delivery, turn)
-        {
-            self.intake.add(vec![doubt.into()], Vec::new());
-        }
+            if group.primary().is_some()
+                && let Some(doubt) = (self.keeper.retraction).advance(
+                    self.service.is_serving(),
+                    &self.delivery,
+                    turn,
+                )
+            {
+                self.intake.add(vec![doubt.into()], Vec::new());
+            }
             self.intake.submit(group, &self.delivery, turn);
         }
         if self.service.is_serving() {
