@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 
 use reprise_types::membership::EntryId;
-use reprise_types::{LogIndex, NodeId, Position, WorldId};
+use reprise_types::{NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
@@ -49,7 +49,7 @@ pub struct Holding {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Gap {
     /// Its log begins after this entry.
-    pub through: LogIndex,
+    pub through: EntryId,
     /// Whether it has asked its peers in vain, and tried its own disk again.
     pub is_lasting: bool,
 }
@@ -174,11 +174,12 @@ impl Survey {
         copies.find(|it| it.1.condition == condition).map(|it| it.0)
     }
 
-    /// A copy whose gap no other can fill, since each either ends before it or has the same one.
+    /// A copy whose gap no other can fill, since each either ends before it or has the same one. A longer
+    /// log that ends in an earlier epoch has other entries there, which were never committed.
     fn stranded(&self, world: WorldId) -> Option<(NodeId, &Holding)> {
         let end = |copy: &Holding| copy.gap.map(|gap| gap.through);
         let is_hopeless = |through| {
-            (self.copies(world)).all(|(_, it)| it.last.index < through || end(it) == Some(through))
+            (self.copies(world)).all(|(_, it)| it.last < through || end(it) == Some(through))
         };
         self.copies(world)
             .find(|it| end(it.1).is_some_and(is_hopeless))
@@ -191,7 +192,7 @@ impl Survey {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::Epoch;
+    use reprise_types::{Epoch, LogIndex};
 
     use super::Condition::{Incomplete, Led, Loading, Waiting};
     use super::*;
@@ -267,7 +268,7 @@ mod tests {
     fn a_log_is_cut_back_only_if_no_other_copy_reaches_its_gap() {
         let judge = |other, is_lasting| {
             let mut survey = survey(2, &[(9, Led), (other, Led)]);
-            let through = LogIndex(6);
+            let through = entry(6);
             survey.0[0].copies[0].gap = Some(Gap {
                 through,
                 is_lasting,
@@ -277,6 +278,22 @@ mod tests {
         assert_eq!(judge(5, true), Verdict::CutBack(NodeId(1), entry(9)));
         assert_eq!(judge(5, false), Verdict::AwaitNode(NodeId(1)));
         assert_eq!(judge(6, true), Verdict::Serves);
+    }
+
+    #[test]
+    fn entries_that_a_deposed_primary_never_committed_fill_no_gap() {
+        let mut survey = survey(2, &[(9, Led), (8, Led)]);
+        let later = |index| EntryId {
+            epoch: Epoch(2),
+            ..entry(index)
+        };
+        let holed = &mut survey.0[0].copies[0];
+        holed.last = later(9);
+        holed.gap = Some(Gap {
+            through: later(6),
+            is_lasting: true,
+        });
+        assert_eq!(survey.judge(WORLD), Verdict::CutBack(NodeId(1), later(9)));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, WorldId};
 
 use crate::snapshot::{self, Snapshot};
-use crate::{File, Folder, Log, LogOptions, Owner, Record, RecordBody, WorldLog};
+use crate::{File, Folder, Log, LogOptions, Owner, Record, RecordBody, Run, WorldLog};
 
 /// About how much is written at once.
 const PIECE_BYTES: usize = 1 << 20;
@@ -70,8 +70,25 @@ impl Aside {
         self.folder.sync()
     }
 
-    /// Keeps a log alone.
-    pub fn take_log(&self, kept: WorldLog) -> io::Result<()> {
+    /// Keeps a log alone. What comes before each hole in it is kept as a history of its own.
+    pub fn take_log(&self, mut kept: WorldLog) -> io::Result<()> {
+        for Run { base, entries } in std::mem::take(&mut kept.earlier) {
+            let Some(epoch) = entries.last().map(|it| it.epoch) else {
+                continue;
+            };
+            let index = LogIndex(base.0.0 + entries.len() as u64);
+            let mut place = self.clone();
+            place.last = EntryId { epoch, index };
+            place.take_log(WorldLog {
+                base,
+                entries,
+                commit: index,
+                nonce: kept.nonce,
+                configuration: kept.configuration,
+                ..WorldLog::default()
+            })?;
+        }
+
         // An attempt that was cut short may have left part of one.
         for name in self.list()?.iter().filter(|it| it.starts_with("log-")) {
             self.remove(name)?;

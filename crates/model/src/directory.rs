@@ -1,9 +1,11 @@
 //! The world's row in the directory, and the copies that nodes create and drop because of it.
 
+use reprise_replication::rules;
+
 use crate::flaw::Flaw;
 use crate::log::{EPOCHS_PER_ERA, Log};
 use crate::names::{Host, Hosts};
-use crate::state::{FOUNDERS, Replica, Role, State, Variant};
+use crate::state::{Replica, Role, State, Variant};
 
 /// The world's placement, as the directory has it or as a node has read it.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -19,12 +21,13 @@ pub(crate) struct Listing {
 
 impl Listing {
     pub(crate) fn first(log: Log) -> Self {
+        let founders = Hosts::of_nodes(log.prefix(0).configuration().nodes());
         Self {
             reported: log.prefix(0),
             order: 0,
-            target: FOUNDERS,
-            previous_target: FOUNDERS,
-            involved: FOUNDERS,
+            target: founders,
+            previous_target: founders,
+            involved: founders,
         }
     }
 
@@ -76,15 +79,25 @@ impl State {
         Some(())
     }
 
+    /// A forced election may seat a copy that the directory has taken away.
+    fn has_unlisted_seat(&self, host: Host, listing: Listing) -> bool {
+        self[host].copy.is_some() && {
+            let own = self.configuration(host);
+            own.names(self[host].life.name.node())
+                && rules::is_void(listing.reported.last(), own.at.epoch)
+        }
+    }
+
     /// A node creates or drops its copy, as `listing` says.
     pub(crate) fn obey(&mut self, host: Host, listing: Listing) {
         let (setup, flaw) = (self.setup, self.setup.flaw);
+        let keeps_seat = self.has_unlisted_seat(host, listing);
         let machine = &mut self[host];
         machine.listing = None;
         if setup.slow_listings {
             machine.order_seen = listing.order;
         }
-        if !listing.involved.has(machine.life.name) {
+        if !listing.involved.has(machine.life.name) && !keeps_seat {
             machine.life.incarnation += u8::from(machine.copy.take().is_some());
             return;
         }

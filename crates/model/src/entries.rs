@@ -52,9 +52,9 @@ impl State {
         if committed.len() <= copy.commit || !is_own {
             return None;
         }
-        let mut replicas = copy.peers.iter().flatten();
-        let is_durable =
-            copy.flushed >= committed.len() && replicas.any(|it| it.agreed >= committed.len());
+        let replicas = copy.peers.iter().flatten();
+        let holders = 1 + replicas.filter(|it| it.agreed >= committed.len()).count();
+        let is_durable = copy.flushed >= committed.len() && holders >= self.setup.holders();
         self.history.has_hasty_commit |= !is_durable;
         self.copy_mut(host).commit = committed.len();
 

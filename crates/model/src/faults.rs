@@ -4,7 +4,7 @@ use reprise_types::membership::Life;
 
 use crate::flaw::Flaw;
 use crate::names::{Host, Hosts, LifeId};
-use crate::state::{FOUNDERS, Image, Replica, State, Stored};
+use crate::state::{Image, Replica, State, Stored};
 
 /// A way to lose data.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,7 +89,7 @@ impl State {
     }
 
     fn boot_from(&mut self, host: Host, image: Image, is_new_disk: bool) {
-        let is_founder = self.setup.is_directory && FOUNDERS.has(image.life.name);
+        let is_founder = self.setup.is_directory && self.setup.founders().has(image.life.name);
         let founding = is_founder.then(|| Replica::new(self.directory.reported.prefix(0)));
         let copy = image.copy.map(|stored| Replica {
             epoch: stored.epoch,

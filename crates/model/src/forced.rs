@@ -12,10 +12,18 @@ use crate::state::{Replica, Role, State};
 impl State {
     /// The operator's word reaches `host`. It has heard from all the voters in its listing, which may be
     /// the directory's last or its next, and from no other copy. So two may take their logs for the best.
+    ///
+    /// Lone seats share nothing, so there it is the survey that is relied on: every copy has answered, and none
+    /// leads or has been told to stand.
     pub(crate) fn accept_loss(&mut self, host: Host, listed: Hosts) -> Option<()> {
-        let is_needed = self.harmed().len() >= 2 || self.is_loss_accepted;
+        let is_needed = self.harmed().len() >= self.setup.holders() || self.is_loss_accepted;
         let (copy, life) = (*self.copy(host), self[host].life);
-        let is_other = |&it: &Host| it != host && listed.has(it);
+        let is_surveyed = self.setup.has_one_seat;
+        let is_led = |it| self.copy(it).role == Role::Primary || self.copy(it).forced.is_some();
+        if is_surveyed && self.copies().iter().any(is_led) {
+            return None;
+        }
+        let is_other = |&it: &Host| it != host && (is_surveyed || listed.has(it));
         let others = self.copies().iter().filter(is_other);
         let is_best = others
             .clone()

@@ -50,6 +50,7 @@ pub fn all() -> Vec<Scenario> {
         stale_copies(),
         losses(),
         acceptances(),
+        one_seat(),
         walks(),
     ]
     .concat()
@@ -164,6 +165,32 @@ fn acceptances() -> Vec<Scenario> {
             most_harmed: 2,
             checks_progress: true,
             ..new("two-harms-in-a-move", &[CREATED, RUNNING, ORDERED])
+        },
+    ]
+}
+
+/// A cluster of one founder, whose forced configuration may have one seat too.
+fn one_seat() -> Vec<Scenario> {
+    const ALONE: &[Action] = &[List(A), Settle(hosts("a")), TakeImage(A)];
+    const JOINER: &[Action] = &[Order(hosts("b")), List(B)];
+    let new = |name, opening| Scenario {
+        setup: Setup {
+            has_one_seat: true,
+            ..PLAIN
+        },
+        hosts: hosts("ab"),
+        harms: &[Wipe, LostCopy, Damage, NoticedRollback],
+        checks_progress: true,
+        ..Scenario::new(name, opening)
+    };
+    vec![
+        Scenario {
+            budget: NONE.elections(2).writes(2).harms(1).acceptances(2),
+            ..new("one-seat", &[ALONE])
+        },
+        Scenario {
+            budget: NONE.elections(1).changes(1).harms(1).acceptances(1),
+            ..new("one-seat-moves", &[ALONE, JOINER])
         },
     ]
 }

@@ -35,6 +35,8 @@ pub(crate) struct Setup {
     pub(crate) slow_listings: bool,
     /// Whether the world is the directory, whose founders are unknown and have no listing to go by.
     pub(crate) is_directory: bool,
+    /// Whether the cluster has one founder, and so the world one seat.
+    pub(crate) has_one_seat: bool,
 }
 
 impl Setup {
@@ -45,7 +47,17 @@ impl Setup {
         slow_apply: false,
         slow_listings: false,
         is_directory: false,
+        has_one_seat: false,
     };
+
+    pub(crate) fn founders(self) -> Hosts {
+        hosts(if self.has_one_seat { "a" } else { "abc" })
+    }
+
+    /// How many disks must have an entry, and so how many harms may lose it.
+    pub(crate) fn holders(self) -> usize {
+        self.founders().len() / 2 + 1
+    }
 }
 
 impl std::hash::Hash for Setup {
@@ -220,7 +232,7 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// A world that has just been placed on a, b and c, none of which has its copy yet.
+    /// A world that has just been placed on its founders, none of which has its copy yet.
     pub(crate) fn new(setup: Setup) -> Self {
         let machines = Host::ALL.map(|name| {
             let life = LifeId {
@@ -238,7 +250,7 @@ impl State {
             true => Life::unknown(host.node()),
             false => machines[host as usize].life.life(),
         };
-        let log = Log::founded(Configuration::founding(FOUNDERS.iter().map(seat)));
+        let log = Log::founded(Configuration::founding(setup.founders().iter().map(seat)));
         Self {
             setup,
             machines,
@@ -290,8 +302,6 @@ impl State {
         }
     }
 }
-
-pub(crate) const FOUNDERS: Hosts = hosts("abc");
 
 impl Index<Host> for State {
     type Output = Machine;

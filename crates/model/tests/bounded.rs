@@ -50,7 +50,10 @@ fn a_world_goes_on_without_a_lost_node_unless_another_is_harmed() {
 
 #[test]
 fn a_world_goes_on_from_one_log_once_a_loss_is_accepted() {
-    assert_hold(Variant::A, &["two-harms-in-a-move"]);
+    assert_hold(
+        Variant::A,
+        &["two-harms-in-a-move", "one-seat", "one-seat-moves"],
+    );
 }
 
 #[test]

@@ -105,10 +105,21 @@ impl Log {
         (count > 0).then(|| (after, entries.collect()))
     }
 
-    /// The committed entries that come before the first hole. There are none if there is no hole.
-    pub fn first_run(&self) -> Run {
-        let none = Self::default();
-        let Self { base, entries, .. } = self.earlier.first().unwrap_or(&none);
+    /// The committed entries that come before each hole, in order.
+    pub fn earlier(&self) -> &[Log] {
+        &self.earlier
+    }
+
+    /// Those of them that lead furthest from the state after an entry. There are none if there is no hole.
+    pub fn run_from(&self, state: LogIndex) -> Run {
+        let mut runs = self.earlier.iter();
+        let run = runs.rfind(|run| run.base.index <= state);
+        (run.or(self.earlier.first()).unwrap_or(&Self::default())).to_run()
+    }
+
+    /// A copy of the entries from the base on.
+    pub fn to_run(&self) -> Run {
+        let Self { base, entries, .. } = self;
         Run {
             base: (base.index, base.epoch),
             entries: entries.range(0..entries.len()).cloned().collect(),
@@ -185,4 +196,24 @@ fn fitting<'a>(
 
 fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
     entries.map(|entry| entry.data.len() as u64).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn a_hole_before_the_snapshot_costs_no_entry_after_it() {
+        let run = |base| Run {
+            base: (LogIndex(base), Epoch(1)),
+            entries: vec![Entry::sealed(Epoch(1), b"ore"); 5],
+        };
+        let log = Log::default().with_earlier(vec![run(2), run(10), run(20)]);
+
+        for (snapshot, base) in [(0, 2), (9, 2), (10, 10), (12, 10)] {
+            assert_eq!(log.run_from(LogIndex(snapshot)), run(base));
+        }
+    }
 }

@@ -70,7 +70,8 @@ fn tallies_set_aside(stage: &Stage, data: &Path, world: u64) -> String {
     }
     let mut command = stage.command();
     command.args(["sql", "SELECT * FROM tally", "--world", &world.to_string()]);
-    output(command.args(["--at=latest", "--data"]).arg(folder.path())).unwrap()
+    command.args(["--at=latest", "--unconfirmed", "--data"]);
+    output(command.arg(folder.path())).unwrap()
 }
 
 /// Everything moves from a, b and c to d, e and f while c is off. Then a and b get new disks.
@@ -209,13 +210,12 @@ fn a_survivor_whose_snapshot_is_damaged_lends_its_own_state() {
     acknowledged.assert_kept(&stage);
 }
 
-/// c is behind, a loses its disk, and damage takes entries that only a and b had.
-#[test]
-fn a_world_whose_best_log_has_a_hole_goes_on_from_before_it() {
+/// c is behind, a loses its disk, and damage takes entries that only a and b had: those that bump `damaged`.
+fn go_on_after_damage(names: &[&str], damaged: &[&str]) -> Stage {
     let mut stage = Stage::start("mischief", &[WORLD], &[]);
     stage.kill(C).unwrap();
     // b has flushed each before the next is made, since c is off.
-    for name in ["before", "damaged", "after"] {
+    for name in names {
         stage.run("bump", json!({"name": name}));
     }
     Crowd::gather(&stage).disperse();
@@ -223,8 +223,11 @@ fn a_world_whose_best_log_has_a_hole_goes_on_from_before_it() {
     stage.wipe(A).unwrap();
     for path in files(stage.data(B), "log-") {
         edit(&path, |bytes| {
-            let places = bytes.windows(7).position(|it| it == b"damaged");
-            places.into_iter().for_each(|place| bytes[place] ^= 1);
+            for name in damaged {
+                place_of(name, bytes)
+                    .into_iter()
+                    .for_each(|it| bytes[it] ^= 1);
+            }
         });
     }
     stage.restart_all(&NODES);
@@ -233,9 +236,28 @@ fn a_world_whose_best_log_has_a_hole_goes_on_from_before_it() {
     stage.settle();
     assert_eq!(
         stage.rows("SELECT name FROM tally WHERE name <> 'init'"),
-        json!([{"name": "before"}])
+        json!([{"name": names[0]}])
     );
     assert_says(stage.log(B).unwrap(), "set aside in the files aside-1-");
+    stage
+}
+
+fn place_of(name: &str, bytes: &[u8]) -> Option<usize> {
+    (bytes.windows(name.len())).position(|it| it == name.as_bytes())
+}
+
+#[test]
+fn a_world_whose_best_log_has_a_hole_goes_on_from_before_it() {
+    go_on_after_damage(&["before", "damaged", "after"], &["damaged"]);
+}
+
+#[test]
+fn entries_between_two_holes_are_set_aside_too() {
+    let names = ["before", "damaged", "next", "between", "broken", "after"];
+    let stage = go_on_after_damage(&names, &["damaged", "broken"]);
+
+    let mut kept = files(stage.data(B), "aside-1-").into_iter();
+    assert!(kept.any(|it| place_of("between", &fs::read(it).unwrap()).is_some()));
 }
 
 #[test]

@@ -47,7 +47,7 @@ pub(super) enum Transition {
     Create,
     /// Let go of what is in memory.
     Drop,
-    /// Begin again with what the log had before its first hole.
+    /// Begin again with the part of the log that can be run.
     CutBack,
 }
 
@@ -100,7 +100,7 @@ impl Lifecycle {
         }
     }
 
-    /// Sets aside only the end of the log, which cannot be run.
+    /// Sets aside only the log, whose end cannot be run.
     pub(super) fn cut_back(&mut self, now: Moment) {
         if matches!(self.step, Step::Held) {
             (self.step, self.keeps_start) = (Step::GivenUp(now), true);

@@ -26,8 +26,8 @@ const MAX_WORLDS: u32 = 2;
 pub(crate) struct Administrator {
     /// Those whose issue has been acknowledged.
     tokens: Vec<Token>,
-    /// A loss has been accepted in the directory, which ends every token.
-    pub(crate) is_revoking_all: bool,
+    /// How many requests had been made when a loss was last accepted in the directory, which ends every token.
+    asked_before_loss: usize,
     asked: Vec<Asked>,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
@@ -37,6 +37,8 @@ struct Token {
     name: String,
     text: String,
     standing: Standing,
+    /// The place of the request that issued it.
+    request: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +58,10 @@ enum Asked {
 }
 
 impl Administrator {
+    pub(crate) fn on_loss_in_directory(&mut self) {
+        self.asked_before_loss = self.asked.len();
+    }
+
     pub(crate) fn has_sent(&self, request: RequestId) -> bool {
         (FIRST_REQUEST..FIRST_REQUEST + self.asked.len() as u64).contains(&request.0)
     }
@@ -169,15 +175,17 @@ impl Simulation {
         let Administrator {
             tokens,
             asked,
-            is_revoking_all,
+            asked_before_loss,
             ..
         } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
-        match (asked[(id.0 - FIRST_REQUEST) as usize], answer) {
+        let request = (id.0 - FIRST_REQUEST) as usize;
+        match (asked[request], answer) {
             (Asked::Issue, Ok(answer)) => tokens.push(Token {
                 name: text(&answer["name"]),
                 text: text(&answer["token"]),
                 standing: Standing::Good,
+                request,
             }),
             (Asked::Revoke(place), Ok(_)) => {
                 tokens[place].standing = Standing::Revoked;
@@ -195,7 +203,7 @@ impl Simulation {
                 Promise::Revocation,
                 error.code != ErrorCode::Unauthenticated
                     || tokens[place].standing != Standing::Good
-                    || *is_revoking_all,
+                    || tokens[place].request < *asked_before_loss,
                 "{} is refused: {error}",
                 tokens[place].name
             ),

@@ -106,7 +106,7 @@ impl Simulation {
             self.cut_off_deleted_games();
         }
         if world == WorldId::DIRECTORY {
-            self.administrator.is_revoking_all = true;
+            self.administrator.on_loss_in_directory();
         }
         let text = format!("an operator accepts the loss in world {world}");
         self.trace.note(self.agenda.now(), &[], text);

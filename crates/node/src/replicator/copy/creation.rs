@@ -40,7 +40,7 @@ impl WorldCopy {
     /// harmed, and goes on only in a new era. All of this is one write.
     pub(super) fn start_before_holes(&mut self, turn: &mut Turn<'_>) {
         reached("node: a log is cut back to what can be run");
-        let Run { base, entries } = self.group.log().first_run();
+        let Run { base, entries } = self.group.log().run_from(self.keeper.own_state());
         let (configuration, nonce) = (*self.group.configuration(), self.nonce);
         let floor = self.group.log().base();
         self.vacate(turn);

@@ -2,9 +2,9 @@
 //! world goes on without it.
 
 use reprise_actor::survey::{Condition, Holding};
-use reprise_disk::{RecordBody, WorldLog};
-use reprise_replication::Group;
+use reprise_disk::{RecordBody, Run, WorldLog};
 use reprise_replication::rules::era;
+use reprise_replication::{Group, Log};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId};
@@ -123,14 +123,12 @@ fn listed_seating(turn: &Turn<'_>) -> Option<EntryId> {
 
 /// The log as it would be read from the disk.
 pub(in crate::replicator) fn image(group: &Group, nonce: Option<u64>) -> WorldLog {
-    let (log, base) = (group.log(), group.log().base());
+    let Run { base, entries } = group.log().to_run();
     WorldLog {
         nonce,
-        base: (base.index, base.epoch),
-        entries: log
-            .between(base.index, log.last().index, usize::MAX)
-            .cloned()
-            .collect(),
+        earlier: group.log().earlier().iter().map(Log::to_run).collect(),
+        base,
+        entries,
         commit: group.commit(),
         configuration: *group.configuration(),
         ..WorldLog::default()

@@ -298,8 +298,9 @@ impl WorldCopy {
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
         let is_deaf = turn.other_voters().any(|it| !turn.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
+        (self.group).keep_a_primary(is_willing && !is_in_the_way, turn);
+        self.begin_era(turn);
         let group = &mut self.group;
-        group.keep_a_primary(is_willing && !is_in_the_way, turn);
 
         let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
         self.chores.set_behind(is_behind, turn.now());
@@ -328,7 +329,6 @@ impl WorldCopy {
         }
         turn.configuration = *group.configuration();
         self.reads.on_answers(group, turn);
-        self.begin_era(turn);
     }
 
     fn keep_pace(&mut self, turn: &mut Turn<'_>) {

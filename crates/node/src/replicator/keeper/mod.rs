@@ -170,7 +170,12 @@ impl Keeper {
     }
 
     pub(super) fn gap(&self, log: &Log) -> Option<Gap> {
-        self.restore.as_ref()?.gap(log.base().index)
+        self.restore.as_ref()?.gap(log.base())
+    }
+
+    /// The latest entry whose state a copy with a gap can still load.
+    pub(super) fn own_state(&self) -> LogIndex {
+        (self.restore.as_ref()).map_or(LogIndex(0), |it| it.newest_proven)
     }
 
     /// A peer's log begins after `base`, and ours does not reach it.

@@ -32,6 +32,8 @@ pub(super) struct Restore {
     step: Step,
     /// Whether its peers have already been asked in vain for a state that the log goes on from.
     is_retry: bool,
+    /// Of our own, when they were last listed.
+    pub(super) newest_proven: LogIndex,
 }
 
 enum Step {
@@ -72,6 +74,7 @@ impl Restore {
             need,
             failed: BTreeSet::new(),
             is_retry: false,
+            newest_proven: LogIndex(0),
             step: Step::Waiting(Moment(i64::MIN)),
         }
     }
@@ -114,7 +117,7 @@ impl Restore {
         !matches!(self.step, Step::Fetching(_) | Step::Outdated(_))
     }
 
-    pub(super) fn gap(&self, through: LogIndex) -> Option<Gap> {
+    pub(super) fn gap(&self, through: EntryId) -> Option<Gap> {
         let is_lasting = self.is_retry;
         self.is_recalling().then_some(Gap {
             through,
@@ -254,6 +257,7 @@ impl Restore {
             .iter()
             .find(|it| it.proof() == Proof::Proven)
             .cloned();
+        self.newest_proven = proven.as_ref().map_or(LogIndex(0), |it| it.label().index);
 
         self.step = match others
             .into_iter()
