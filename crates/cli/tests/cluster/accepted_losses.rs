@@ -253,11 +253,18 @@ fn a_world_whose_best_log_has_a_hole_goes_on_from_before_it() {
 
 #[test]
 fn entries_between_two_holes_are_set_aside_too() {
-    let names = ["before", "damaged", "next", "between", "broken", "after"];
-    let stage = go_on_after_damage(&names, &["damaged", "broken"]);
+    let names = [
+        "before",
+        "damaged",
+        "next",
+        "amid-holes",
+        "damaged-too",
+        "after",
+    ];
+    let stage = go_on_after_damage(&names, &["damaged", "damaged-too"]);
 
     let mut kept = files(stage.data(B), "aside-1-").into_iter();
-    assert!(kept.any(|it| place_of("between", &fs::read(it).unwrap()).is_some()));
+    assert!(kept.any(|it| place_of("amid-holes", &fs::read(it).unwrap()).is_some()));
 }
 
 #[test]
