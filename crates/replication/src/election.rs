@@ -201,8 +201,11 @@ impl Group {
     /// Whether a message should reach Raft.
     pub(crate) fn heeds(&self, from: NodeId, message: &eraftpb::Message, host: &impl Host) -> bool {
         match message.msg_type {
+            // A stalled disk could not flush the vote itself, and the candidate would raise the epoch in vain.
             MessageType::MsgRequestPreVote => {
-                self.primary().is_none() && self.may_consider(from, message, host)
+                self.primary().is_none()
+                    && !host.is_disk_stalled()
+                    && self.may_consider(from, message, host)
             }
             MessageType::MsgRequestVote => self.may_consider(from, message, host),
             MessageType::MsgTimeoutNow => {

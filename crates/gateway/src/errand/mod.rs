@@ -60,6 +60,8 @@ pub(super) struct Errand {
     began_at: Moment,
     /// The last world that this node was brought up to date with for the errand's sake.
     synced: Option<WorldId>,
+    /// When the sync that it waits for was last asked for, and whether that was a repeat.
+    sync_asked: (Moment, bool),
     /// The module of a publish, once it is known to be fit.
     compiled: Option<Arc<Module>>,
     /// Whether the quota that must be recorded before its own input has been.
@@ -191,6 +193,7 @@ impl Gateway {
             kind,
             began_at: self.now,
             synced: None,
+            sync_asked: (self.now, false),
             compiled: None,
             has_kept_quota: false,
             offered: None,
@@ -209,7 +212,7 @@ impl Gateway {
     fn act_on(&mut self, ticket: Ticket, mut errand: Errand, stepped: Stepped) {
         match stepped {
             Ok(Step::Wait(wait)) => {
-                errand.wait = wait;
+                (errand.wait, errand.sync_asked) = (wait, (self.now, false));
                 if let Wait::Sync(world) = errand.wait
                     && let Some(refusal) = self.venues.get(world).cut_off()
                     && let Some(error) = errand.give_up(world, &refusal)
@@ -235,6 +238,13 @@ impl Gateway {
         match (done, &errand.wait) {
             (Done::Synced, &Wait::Sync(world)) => {
                 errand.synced = Some(world);
+                // A repeat's answer must not be taken for that of a later sync.
+                let (_, is_repeated) = errand.sync_asked;
+                let ticket = if is_repeated {
+                    self.issue_ticket(0)
+                } else {
+                    ticket
+                };
                 self.proceed(ticket, errand);
             }
             (Done::Compiled(Ok(module)), _) => {
@@ -431,8 +441,18 @@ impl Gateway {
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))
             }
-            Wait::Sync(world) if waited >= timeout / IMPATIENCE => {
-                self.venues.get(*world).refusal().map_or(Ok(()), Err)
+            &mut Wait::Sync(world) => {
+                let refusal = self.venues.get(world).refusal();
+                if let Some(refusal) = refusal.filter(|_| waited >= timeout / IMPATIENCE) {
+                    return Err(refusal);
+                }
+                // A copy that has yet to be made, or has no state, drops what it is asked.
+                let (asked_at, _) = errand.sync_asked;
+                if now >= asked_at + tuning.input_retry.max(asked_at.since(errand.began_at)) {
+                    errand.sync_asked = (now, true);
+                    self.sync(world, ticket);
+                }
+                Ok(())
             }
             Wait::Answer {
                 world,
@@ -453,7 +473,7 @@ impl Gateway {
                 self.proceed_with(ticket);
                 Ok(())
             }
-            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) | Wait::Planning => Ok(()),
+            Wait::Result | Wait::Upgrade(_) | Wait::Planning => Ok(()),
         }
     }
 

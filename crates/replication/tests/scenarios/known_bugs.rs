@@ -3,33 +3,6 @@
 
 use crate::cluster::{Cluster, node};
 
-/// K38. The waits are not drawn by chance, so `a` is always the quicker.
-/// Who is first to stand depends on when the links come back.
-#[test]
-#[should_panic(expected = "two sound voters can talk, and have no primary")]
-fn a_stalled_voter_does_not_help_a_stale_one_to_keep_the_best_log_from_standing() {
-    for steps in 0..12 {
-        let mut cluster = Cluster::founded_by("abc");
-        let a = &mut cluster['a'];
-        a.group.transfer(Some(node('c')), &mut a.node);
-        cluster.run();
-        assert_eq!(cluster.primary(), Some('c'));
-        cluster.split("a b c");
-        assert!(cluster['c'].group.propose(b"ore".to_vec()));
-        cluster.run();
-        (0..steps).for_each(|_| cluster.step());
-
-        cluster['b'].node.is_stalled = true;
-        cluster.split("abc");
-        (0..10).for_each(|_| cluster.run());
-        assert!(
-            cluster.primary().is_some(),
-            "two sound voters can talk, and have no primary by epoch {}",
-            cluster['a'].group.epoch()
-        );
-    }
-}
-
 /// R17. Progress is owed "when two copies that have kept their seats can talk, or all three".
 #[test]
 #[should_panic(expected = "left: Some(Absent(NodeId(4)))")]
