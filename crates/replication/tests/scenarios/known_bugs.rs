@@ -1,7 +1,7 @@
 //! Open bugs, each expected to fail: see `tests/known-bugs/bugs`. When one is fixed, its test loses
 //! `should_panic` and moves to its subject's file.
 
-use crate::cluster::{Cluster, node};
+use crate::cluster::Cluster;
 
 /// R17. Progress is owed "when two copies that have kept their seats can talk, or all three".
 #[test]
