@@ -254,11 +254,13 @@ impl LogSender {
             true => 0,
             false => ARCHIVE_ROUNDS_PER_SURVEY,
         };
-        self.flaw = (survey.reach < survey.end).then(|| {
+        let has_shrunk =
+            self.standing == Standing::Whole && survey.reach < finding.question.settled;
+        self.flaw = (has_shrunk || survey.reach < survey.end).then(|| {
             let reach = survey.reach;
-            format!("it has no snapshot that its log goes on from, after entry {reach}")
+            format!("it lacks a snapshot or some of the log, and can restore only to entry {reach}")
         });
-        if survey.reach < self.settled || survey.reach < survey.end {
+        if survey.reach < self.settled || self.flaw.is_some() {
             let is_gap = copy.is_primary && LogIndex(0) < survey.reach && survey.reach < self.base;
             let is_new_gap = is_gap && self.gap.replace(survey.reach) != Some(survey.reach);
             self.standing = Standing::Short(survey.reach);
