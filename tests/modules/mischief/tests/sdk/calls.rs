@@ -130,3 +130,14 @@ fn freed_memory_is_used_again_within_a_call() {
     // That is 500 MB in all, where a call may hold 32.
     world().call::<()>(ADA, "churn", 10_000u32);
 }
+
+#[test]
+fn a_player_whose_session_the_module_ends_is_no_longer_connected() {
+    let mut world = world();
+    world.connect(ADA).unwrap();
+    assert!(world.is_connected(ADA));
+
+    world.call::<()>(Identity::OWNER, "kick", (ADA, false));
+
+    assert!(!world.is_connected(ADA));
+}
