@@ -11,6 +11,7 @@ mod losses;
 mod naming;
 mod publish;
 mod quotas;
+mod responses;
 mod steps;
 mod tokens;
 
@@ -22,7 +23,7 @@ use reprise_actor::{
 };
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
-use reprise_types::protocol::{Freshness, Rows, ServerMessage};
+use reprise_types::protocol::Freshness;
 use reprise_types::{
     Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Outcome, Position, RequestId, Type,
     WorldId, WorldNonce,
@@ -426,34 +427,5 @@ impl Gateway {
             }
             Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) => Ok(()),
         }
-    }
-
-    fn fail(&mut self, asker: Asker, error: Error) {
-        self.respond_with_rows(asker, Err(error));
-    }
-
-    fn respond_with_rows(&mut self, asker: Asker, result: Result<Rows, Error>) {
-        let (ticket, request, result) = match (asker, result) {
-            (Asker::Http(id, ..), Ok(rows)) => return self.effects.push(Effect::Found(id, rows)),
-            (Asker::Http(..), Err(error)) => return self.respond(asker, Err(error)),
-            (Asker::Client(ticket, request), result) => (ticket, request, result),
-        };
-        if let Some(slot) = self.slot_of(ticket) {
-            if let Err(error) = &result {
-                self.count_refusal(self.connections[slot].world(), error);
-            }
-            self.connections[slot].player().queries_in_flight -= 1;
-            self.say(slot, &ServerMessage::Rows { request, result });
-        }
-    }
-
-    fn respond(&mut self, asker: Asker, result: Result<Json, Error>) {
-        let Asker::Http(id, world, _) = asker else {
-            unreachable!("a WebSocket's errands are all queries")
-        };
-        if let Err(error) = &result {
-            self.count_refusal(world, error);
-        }
-        self.effects.push(Effect::Respond(id, result));
     }
 }
