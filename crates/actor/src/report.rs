@@ -165,6 +165,13 @@ impl Report {
     }
 }
 
+const DECLARED_LOST: &str =
+    "this node has been declared lost; to come back, it needs an empty data folder";
+const RETIRED: &str = "this node has been retired; to join again, it needs an empty data folder";
+const CORRUPT_INPUT: &str =
+    "an input was dropped, since memory has corrupted it here or on the node that sent it";
+const DISPUTED: &str = "stopped: its copies have different hashes, and no two agree";
+
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let (_, Some(world)) = self.subject() {
@@ -183,10 +190,7 @@ impl fmt::Display for Report {
             },
             Self::Seated { .. } => write!(out, "caught up, and voting again"),
             Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
-            Self::DeclaredLost => write!(
-                out,
-                "this node has been declared lost; to come back, it needs an empty data folder"
-            ),
+            Self::DeclaredLost => out.write_str(DECLARED_LOST),
             Self::OtherFounding { peer, ours, theirs } => write!(
                 out,
                 "node {peer} is refused: its data folder is of another founding of this cluster \
@@ -203,10 +207,7 @@ impl fmt::Display for Report {
             Self::Rebuilding { reason, .. } => {
                 write!(out, "rebuilding: {reason}")
             }
-            Self::CorruptInput { .. } => write!(
-                out,
-                "an input was dropped, since memory has corrupted it here or on the node that sent it"
-            ),
+            Self::CorruptInput { .. } => out.write_str(CORRUPT_INPUT),
             Self::FirstDifference {
                 position, table, ..
             } => write!(
@@ -220,10 +221,7 @@ impl fmt::Display for Report {
             Self::Outdated { shortfall, .. } => {
                 write!(out, "stopped: {shortfall}")
             }
-            Self::Disputed { .. } => write!(
-                out,
-                "stopped: its copies have different hashes, and no two agree"
-            ),
+            Self::Disputed { .. } => out.write_str(DISPUTED),
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }
@@ -239,10 +237,7 @@ impl fmt::Display for Report {
                 out,
                 "a loss has been accepted, and what this node held is set aside in the files {prefix}*"
             ),
-            Self::Retired => write!(
-                out,
-                "this node has been retired; to join again, it needs an empty data folder"
-            ),
+            Self::Retired => out.write_str(RETIRED),
             Self::Drained => write!(out, "every world has been handed over"),
         }
     }

@@ -12,9 +12,9 @@ mod losses;
 mod naming;
 mod publish;
 mod quotas;
+mod responses;
 mod room;
 mod shares;
-mod responses;
 mod steps;
 mod tokens;
 

@@ -309,6 +309,33 @@ impl Game {
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
 
+        self.conclude((reducer, session), &finished, clock, out);
+        out.costs.extend(cost(reducer, caller, &finished));
+        if let Some(transcript) = &mut out.transcript {
+            transcript.push(Transaction {
+                position: clock.position,
+                schema: self.tables().schema().clone(),
+                reducer,
+                caller,
+                arguments: Bytes::copy_from_slice(arguments),
+                finished: finished.clone(),
+                changes: std::mem::take(&mut out.changes),
+                events: std::mem::take(&mut out.events),
+                logs: std::mem::take(&mut out.logs),
+            });
+        }
+        Ok(finished)
+    }
+
+    /// Commits a transaction or undoes it, and passes on what it emitted.
+    #[inline]
+    fn conclude(
+        &mut self,
+        (reducer, session): (ReducerId, Option<SessionId>),
+        finished: &Finished,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) {
         let written = self.store.pending().len() + self.emitted.events.len();
         if !self.emitted.logs.is_empty() {
             (self.emitted.logs.iter()).for_each(|line| out.weigh(line.message.len()));
@@ -339,21 +366,6 @@ impl Game {
             rows_read: self.emitted.rows_read,
             rows_written: finished.result.as_ref().map_or(0, |_| written as u32),
         });
-        out.costs.extend(cost(reducer, caller, &finished));
-        if let Some(transcript) = &mut out.transcript {
-            transcript.push(Transaction {
-                position: clock.position,
-                schema: self.tables().schema().clone(),
-                reducer,
-                caller,
-                arguments: Bytes::copy_from_slice(arguments),
-                finished: finished.clone(),
-                changes: std::mem::take(&mut out.changes),
-                events: std::mem::take(&mut out.events),
-                logs: std::mem::take(&mut out.logs),
-            });
-        }
-        Ok(finished)
     }
 
     #[inline]
