@@ -6,6 +6,7 @@
 
 **Fix.** They are ranked by the directory's row only if that is no older than the candidate's own configuration, and never by pings.
 
-**Test.** None of its own: those seeds now play differently. The simulator's check that found it is unchanged.
+**Test.** `forced::a_wiped_founder_that_claims_a_vote_takes_no_voters_seat`, in the replication scenarios. A listing that is behind has none of its own. The
+simulator's check that found both is unchanged.
 
 **Cost.** None.

@@ -11,4 +11,8 @@ snapshot takes its own state as proven.
 
 **Test.** `accepted_losses::a_world_whose_best_log_has_a_hole_goes_on_from_before_it` and `a_survivor_whose_snapshot_is_damaged_lends_its_own_state`.
 
+**Found in review.** A deposed primary's uncommitted entries were taken to reach the gap, so nothing was cut back; entries are now compared by epoch first
+(`entries_that_a_deposed_primary_never_committed_fill_no_gap`). Entries between two holes were erased, even if the snapshot led to them. Every part of a log is now
+set aside, and the copy keeps the part that its snapshot leads to (`entries_between_two_holes_are_set_aside_too`, `a_hole_before_the_snapshot_costs_no_entry_after_it`).
+
 **Cost.** That survivor's state is one copy's word. There is no other.

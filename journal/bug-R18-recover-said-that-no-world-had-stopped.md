@@ -9,4 +9,7 @@ learners, the operator must still supply a second copy, and is told how.
 
 **Test.** `accepted_losses::a_cluster_of_one_node_goes_on_from_an_old_disk` and `recover_says_what_a_world_lacks_and_its_advice_works`.
 
+**The model** has `one-seat` and `one-seat-moves`. Two lone seats share nothing, so they hold only because the survey asks every copy and waits while any leads, and
+because a copy keeps a seat that the directory has not heard of. `one-seat-moves` fails without either.
+
 **Cost.** None.

@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
+    /// Those that say in their pings that they vote, though they are not listed.
+    pub claimants: Vec<NodeId>,
     pub stalled_peers: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     pub lost_disks: Vec<DiskId>,
@@ -152,11 +154,11 @@ impl Host for Node {
     }
 
     fn listed_voters(&self, _: reprise_types::membership::EntryId) -> Vec<NodeId> {
-        self.likely_voters()
+        self.likely_voters.clone()
     }
 
     fn likely_voters(&self) -> Vec<NodeId> {
-        self.likely_voters.clone()
+        [&self.likely_voters[..], &self.claimants].concat()
     }
 
     fn lost_disks(&self) -> &[DiskId] {
