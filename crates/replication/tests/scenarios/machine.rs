@@ -35,8 +35,8 @@ pub(crate) struct Node {
     pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
-    /// Those that say in their pings that they vote, though they are not listed.
-    pub claimants: Vec<NodeId>,
+    /// Those that say in their pings that they vote, if they are not the listed ones.
+    pub claimants: Option<Vec<NodeId>>,
     pub stalled_peers: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     pub lost_disks: Vec<DiskId>,
@@ -158,7 +158,7 @@ impl Host for Node {
     }
 
     fn likely_voters(&self) -> Vec<NodeId> {
-        [&self.likely_voters[..], &self.claimants].concat()
+        (self.claimants.as_ref().unwrap_or(&self.likely_voters)).clone()
     }
 
     fn lost_disks(&self) -> &[DiskId] {
