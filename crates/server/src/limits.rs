@@ -208,3 +208,5 @@ pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 
 /// The worlds whose reach is kept apart. Any more share with others, which errs on the safe side.
 pub(crate) const REACH_SLOTS: usize = 1 << 14;
+/// The golden section of those, which keeps any number of eras about evenly apart.
+pub(crate) const REACH_SLOTS_BETWEEN_ERAS: u64 = 10_125;

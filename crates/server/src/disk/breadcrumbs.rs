@@ -16,9 +16,10 @@ use memmap2::{MmapMut, MmapOptions};
 use reprise_node::{Breadcrumbs, Reach};
 use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, Position, WorldId};
+use reprise_world::directory::IDS_PER_ERA;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::limits::REACH_SLOTS;
+use crate::limits::{REACH_SLOTS, REACH_SLOTS_BETWEEN_ERAS};
 
 const ABORTS_FILE: &str = "aborts";
 const FATAL_SIGNALS: [c_int; 5] = [
@@ -102,8 +103,14 @@ impl Breadcrumbs for CrumbFiles {
         let slots = self.reach.as_ptr().cast::<Reach>();
         // SAFETY: the mapping is writable, page-aligned, has that many slots and is used only here.
         // A slot is two atomic integers, so any bytes make one.
-        unsafe { &*slots.add(world.0 as usize % REACH_SLOTS) }
+        unsafe { &*slots.add(slot(world)) }
     }
+}
+
+/// Each era counts its ids from the start of a range of its own, so its slots begin far from the others'.
+fn slot(world: WorldId) -> usize {
+    let era = world.0 / IDS_PER_ERA;
+    world.0.wrapping_add(era * REACH_SLOTS_BETWEEN_ERAS) as usize % REACH_SLOTS
 }
 
 fn map_reach(mark: Option<&Path>) -> io::Result<MmapMut> {
@@ -175,5 +182,18 @@ extern "C" fn on_fatal_signal(signal: c_int, info: *mut siginfo_t, _context: *mu
             sigaction(signal, previous, ptr::null_mut());
             sender.inspect(|_| _ = libc::raise(signal));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_worlds_of_a_few_eras_share_no_slot() {
+        let ids = (0..8).flat_map(|era| (0..1000).map(move |it| era * IDS_PER_ERA + it));
+        assert_eq!(BTreeSet::from_iter(ids.map(WorldId).map(slot)).len(), 8000);
     }
 }

@@ -40,7 +40,7 @@ use crate::limits::PREDECESSOR_ROWS;
 pub const MAX_FOUNDERS: u64 = MAX_SEATS as u64;
 
 /// Each era gives out ids of worlds and nodes from a range of its own.
-const IDS_PER_ERA: u64 = 1 << 32;
+pub const IDS_PER_ERA: u64 = 1 << 32;
 
 /// The last era that an accepted loss has [begun](calls::begin_era), or 0.
 pub fn era(tables: &Tables) -> u64 {
