@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Request, Target};
 use crate::output::{Output, list, plain, rows_table, table};
+use crate::past::live::state_at;
 use crate::past::{Namesakes, Source, point, show};
 use reprise_past::Point;
 
@@ -106,7 +107,7 @@ impl Sql {
     fn select(&self, query: &str, output: Output) -> Result<()> {
         let answer = if let Some(point) = self.at {
             let past = (self.source).open(&self.target.world, Namesakes::TakeLatest)?;
-            reprise_types::json::from_rows(&past.state_at(point)?.query(query)?)?
+            reprise_types::json::from_rows(&state_at(&past, point, &self.target)?.query(query)?)?
         } else {
             let freshness = if self.local { "local" } else { "latest" };
             let request = Request::post(format!("sql?freshness={freshness}"), query);

@@ -13,7 +13,8 @@ use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
-use crate::output::{Output, list, plain};
+use crate::output::{Output, plain};
+use crate::past::live::{latest_position, state_at};
 use crate::past::{Namesakes, Source, point, show};
 
 /// Small enough that the worlds which share a log with the new one hardly notice each.
@@ -45,11 +46,11 @@ pub(crate) struct Restore {
 
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let Target { world, cluster, .. } = self.target;
+        let Target { world, cluster, .. } = self.target.clone();
         let name = self.name.unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
-        let state = output.during("replaying", || past.state_at(self.at))?;
+        let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
         deliver(&world, &state, new, output)
     }
 }
@@ -137,18 +138,6 @@ enum NotYet {
 fn may_pass(error: &anyhow::Error) -> bool {
     let is_incomplete = matches!(error.downcast_ref(), Some(ArchiveError::Incomplete(_)));
     is_incomplete || error.is::<Unrecorded>() || error.is::<NotYet>()
-}
-
-/// A position that is past every acknowledged write, which any query's is.
-fn latest_position(live: &Target) -> Result<Position> {
-    let schema = live.send(Request::get("schema"))?;
-    let position = list(&schema["tables"]).iter().find_map(|table| {
-        let sql = format!("SELECT * FROM \"{}\" LIMIT 0", plain(&table["name"]));
-        live.send(Request::post("sql", sql).repeatable()).ok()?["position"].as_u64()
-    });
-    position
-        .map(Position)
-        .context("the live world answers no query")
 }
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.

@@ -11,6 +11,7 @@ use serde_json::{Value as Json, json};
 
 use crate::api::{Refusal, Request, Target, path_step};
 use crate::output::{Output, list};
+use crate::past::live::state_at;
 use crate::past::{Namesakes, Source, point, show};
 
 /// A file that is no larger is one transaction.
@@ -24,7 +25,7 @@ pub(crate) struct Export {
     /// The table
     #[arg(value_parser = path_step)]
     table: String,
-    /// Read it as it was at this position or time, or at `latest`, without asking the cluster. A table
+    /// Read it as it was at this position or time, or at `latest`, from its recording. A table
     /// of more than 64 MiB needs this
     #[arg(long, value_name = "POINT", value_parser = point)]
     at: Option<Point>,
@@ -41,7 +42,7 @@ impl Export {
             let past = self
                 .source
                 .open(&self.target.world, Namesakes::TakeLatest)?;
-            let state = past.state_at(point)?;
+            let state = state_at(&past, point, &self.target)?;
             let tables = state.world.tables();
             let id = (tables.schema().table_id(name))
                 .with_context(|| format!("there is no table `{name}`"))?;

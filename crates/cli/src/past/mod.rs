@@ -3,6 +3,7 @@
 
 mod bisect;
 mod history;
+pub(crate) mod live;
 pub(crate) mod lives;
 mod replay;
 pub(crate) mod show;

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::backups::{backups, play_until_snapshots, with_folder};
 use crate::rig::files::files;
-use crate::rig::{Crowd, NODES, Operator, S3, Stage, output, wait_until};
+use crate::rig::{Crowd, NODES, Operator, S3, Stage, assert_says, output, wait_until};
 
 const VOTERS: [usize; 3] = [3, 4, 5];
 
@@ -257,4 +257,58 @@ fn the_gap_is_counted_if_their_machines_are_switched_off_too_soon() {
         let count = |node| stage.copy(node, "ember")["archive"]["forsaken"].as_u64();
         NODES.map(count).into_iter().max() > Some(Some(0))
     });
+}
+
+#[test]
+fn a_voter_that_was_replaced_while_it_was_down_drops_its_copy_when_it_returns() {
+    let folder = TempDir::new().unwrap();
+    let mut stage = fleet(folder.path());
+    let has_copy = |stage: &Stage| !files(stage.data(5), "snapshot-1-").is_empty();
+    wait_until("a snapshot", || {
+        let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
+        stage.insist(VOTERS, |node| {
+            stage.call(node, "ember", "post", &letter, None)
+        });
+        has_copy(&stage)
+    });
+    stage.kill(5).unwrap();
+    stage.order("node drain f");
+    stage.wait_until_empty(5);
+
+    stage.restart(5).unwrap();
+
+    wait_until("its copy to go", || !has_copy(&stage));
+}
+
+#[test]
+fn a_world_is_not_deleted_on_the_strength_of_files_that_the_archive_has_since_lost() {
+    let folder = TempDir::new().unwrap();
+    let place = format!("--archive={}", folder.path().display());
+    // No survey comes of itself so soon.
+    let stage = Stage::start(
+        "mischief",
+        &["mischief"],
+        &[&place, "--archive-interval=2s"],
+    );
+    stage.run("write", json!({"text": "kept"}));
+    stage.settle();
+    wait_until("every copy to be content", || {
+        let statuses = NODES.map(|node| stage.copy(node, "mischief"));
+        (statuses.iter()).all(|it| it["archive"]["position"] == it["position"])
+    });
+    let elsewhere = TempDir::new().unwrap();
+    fs::rename(folder.path().join("mischief"), elsewhere.path().join("it")).unwrap();
+
+    wait_until("the deletion", || {
+        output(
+            stage
+                .command()
+                .args(["world", "delete", "mischief", "--yes"]),
+        )
+        .is_ok()
+    });
+
+    let mut export = stage.command();
+    export.args(["export", "note", "--world=mischief", "--at=latest", &place]);
+    assert_says(output(&mut export).unwrap(), "kept");
 }

@@ -166,6 +166,28 @@ fn neither_a_position_of_an_earlier_life_nor_damage_to_the_latest_gives_another_
 }
 
 #[test]
+fn a_time_after_the_last_transaction_is_given_only_if_the_live_world_has_been_idle_since() {
+    let (folder, operator, stage) = with_folder("mischief");
+    let last = write(&stage, "kept", 1);
+    stage.settle();
+    stage.wait_for_archive();
+    let now = ["restore", "--dry-run", "--at=0s ago"];
+
+    assert_eq!(operator.gets(&now)["position"], last);
+    assert_says(operator.reads(&["export", "note", now[2]]).unwrap(), "kept");
+
+    let stale = tempfile::tempdir().unwrap();
+    let mut copy = Command::new("cp");
+    copy.arg("-r")
+        .arg(folder.path().join("mischief"))
+        .arg(stale.path());
+    wait_until("a copy of the archive", || output(&mut copy).is_ok());
+    write(&stage, "missing", 1);
+    let refusal = output(operator.command(&now).arg("--archive").arg(stale.path()));
+    assert_says(refusal.unwrap_err(), "ends before that time");
+}
+
+#[test]
 fn a_restore_that_was_cut_short_can_be_run_again() {
     let (_folder, operator, stage) = with_folder("mischief");
     write(&stage, "kept", 1);

@@ -118,8 +118,14 @@ impl LogSender {
         self.settled
     }
 
-    pub(super) fn cleared(&self) -> LogIndex {
-        self.cleared.0
+    /// The next round is to be thorough, and will come even if there is nothing to send.
+    pub(super) fn want_survey(&mut self) {
+        self.rounds_to_survey = 0;
+    }
+
+    /// Whether the world can be restored to `last`, and no survey is outstanding.
+    pub(super) fn has_just_found(&self, last: LogIndex) -> bool {
+        self.rounds_to_survey > 0 && self.restorable() >= last
     }
 
     pub(super) fn position(&self) -> Option<Position> {
@@ -171,6 +177,7 @@ impl LogSender {
         if let Round::Idle = self.round
             && (self.position < Some(self.cleared.1)
                 || self.restorable() < self.cleared.0
+                || brief.copy.is_urgent && self.rounds_to_survey == 0
                 || self.is_last_survey_due(brief, turn))
         {
             self.round = Round::Waiting(turn.now(), self.cleared);

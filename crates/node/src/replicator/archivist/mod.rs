@@ -35,6 +35,10 @@ use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
 pub(super) struct Archivist {
     /// Whether this copy is meant to archive.
     is_on_duty: bool,
+    /// Whether it has entries that the archive may lack, and can send them.
+    is_in_debt: bool,
+    /// Whether a deletion was waiting at the last turn.
+    is_urgent: bool,
     /// `None` until the directory has said which world this is.
     archive: Option<Archive>,
     log: LogSender,
@@ -74,8 +78,7 @@ impl Archivist {
     pub(super) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
         let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
-        let is_in_debt = self.is_on_duty && self.log.settled() < self.log.owed();
-        if !is_wanted || !(turn.votes() || is_in_debt && self.is_current(copy)) {
+        if !is_wanted || !(turn.votes() || self.is_in_debt) {
             if self.is_on_duty {
                 *self = Self::default();
             }
@@ -91,6 +94,10 @@ impl Archivist {
         self.find_life(settings, copy, turn);
 
         self.log.note(copy, turn.votes());
+        // An idle world may not have looked for days, and after a deletion the archive is all that there is.
+        if !std::mem::replace(&mut self.is_urgent, copy.is_urgent) && copy.is_urgent {
+            self.log.want_survey();
+        }
         let pressure = self.weigh(settings, copy, turn);
         if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {
             let brief = Brief {
@@ -105,6 +112,7 @@ impl Archivist {
             self.take_news(archive.life(), turn);
         }
         self.review_alarm(settings, copy, turn);
+        self.is_in_debt = self.log.settled() < self.log.owed() && self.is_current(copy);
 
         match planted("trim-before-archiving") {
             true => copy.dispensable,
@@ -155,8 +163,8 @@ impl Archivist {
         self.life().is_some_and(|it| it.era >= era(copy.epoch))
     }
 
-    pub(super) fn is_on_duty(&self) -> bool {
-        self.is_on_duty
+    pub(super) fn is_in_debt(&self) -> bool {
+        self.is_in_debt
     }
 
     fn life(&self) -> Option<Life> {
@@ -210,7 +218,7 @@ impl Archivist {
 
     /// The latest entry that the archive is owed so far.
     pub(super) fn cleared(&self) -> LogIndex {
-        self.log.cleared()
+        self.log.owed()
     }
 
     /// Fails, and says why, unless the archive could do without this copy up to `last`.
@@ -218,7 +226,7 @@ impl Archivist {
         match &self.alarm.reason {
             _ if turn.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
-            None if self.archive.is_some() && self.log.settled() >= last => Ok(()),
+            None if self.log.has_just_found(last) => Ok(()),
             None => Err("its archive has yet to catch up".to_owned()),
         }
     }
