@@ -16,3 +16,5 @@ A copy that is merely behind, or deposed, can show neither. `fork` also compares
 **Cost.** A look reads the last segment or few, where it only listed them, so each replica reads one every four intervals. A new life takes a whole snapshot.
 Files keep their format, and a world that has never accepted a loss keeps its folder. Earlier releases do not see the folders of later eras. Two running clusters that were cloned from the same
 disks, and share an archive, keep leaving each other's lives, with an alarm each time.
+
+**Found later.** A copy that had objected as a replica did not log that it left the life once it was the primary, since its alarm was already ringing. Now it does.

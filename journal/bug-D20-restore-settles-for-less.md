@@ -9,4 +9,7 @@
 
 **Test.** `a_time_beyond_the_recording_is_refused_…` in the stories of `past`, and `lives::a_folder_gives_the_last_acknowledged_write_…`.
 
-**Cost.** A time after an idle world's last transaction is refused too, since the archive cannot tell that from being behind. `latest` still works.
+**Cost.** A time after an idle world's last transaction is refused if the live world cannot be asked, as when it has been deleted, since the archive cannot tell that from being behind. `latest` still works.
+
+**Found later.** At first `--at '20m ago'` failed on any world that had been idle for that long. The command now asks the live world, and gives the last state
+if that has the same position and hash (`cli/src/past/live.rs`; `lives::a_time_after_the_last_transaction_…`).

@@ -12,3 +12,6 @@ What it finds missing it sends again.
 
 **Cost.** The primary's disk may hold one more snapshot during an upload. A survey is three listings, once a minute on a primary by default, and one last when the world falls idle. Files that are removed after that are missed until it is played again.
 The planted `archive-ignores-failure` now also keeps a survey from sending anything again, since that would mend it.
+
+**Found later.** A deletion went by what had once been sent, so an idle world whose files had gone was deleted with no backup. It now waits for a survey
+of its own, and until the world could be restored (`archiving::a_world_is_not_deleted_on_the_strength_…`).

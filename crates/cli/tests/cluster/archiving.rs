@@ -274,6 +274,9 @@ fn a_voter_that_was_replaced_while_it_was_down_drops_its_copy_when_it_returns() 
     stage.kill(5).unwrap();
     stage.order("node drain f");
     stage.wait_until_empty(5);
+    // No primary is left that would tell it of the move.
+    stage.kill_together(&[0, 1, 2, 3, 4]);
+    stage.restart_all(&[0, 1, 2, 3, 4]);
 
     stage.restart(5).unwrap();
 

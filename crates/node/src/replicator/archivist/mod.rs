@@ -147,6 +147,8 @@ impl Archivist {
                 let next = Life { branch, ..life };
                 let flaw = format!("the world leaves life {life} for {next}, since {reason}");
                 self.move_to(next, LogSender::after(flaw));
+                // The operator must hear of it, even if the alarm is ringing already.
+                self.alarm.reason = None;
             }
         }
         turn.again();
