@@ -272,11 +272,12 @@ fn a_voter_that_was_replaced_while_it_was_down_drops_its_copy_when_it_returns() 
         has_copy(&stage)
     });
     stage.kill(5).unwrap();
-    stage.order("node drain f");
-    stage.wait_until_empty(5);
-    // No primary is left that would tell it of the move.
-    stage.kill_together(&[0, 1, 2, 3, 4]);
-    stage.restart_all(&[0, 1, 2, 3, 4]);
+    for (node, name) in [(5, "f"), (4, "e"), (3, "d")] {
+        stage.order(&format!("node drain {name}"));
+        stage.wait_until_empty(node);
+    }
+    // No voter that it knows is left to tell it.
+    stage.kill_together(&[3, 4]);
 
     stage.restart(5).unwrap();
 
