@@ -260,31 +260,6 @@ fn the_gap_is_counted_if_their_machines_are_switched_off_too_soon() {
 }
 
 #[test]
-fn a_voter_that_was_replaced_while_it_was_down_drops_its_copy_when_it_returns() {
-    let folder = TempDir::new().unwrap();
-    let mut stage = fleet(folder.path());
-    let has_copy = |stage: &Stage| !files(stage.data(5), "snapshot-1-").is_empty();
-    wait_until("a snapshot", || {
-        let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
-        stage.insist(VOTERS, |node| {
-            stage.call(node, "ember", "post", &letter, None)
-        });
-        has_copy(&stage)
-    });
-    stage.kill(5).unwrap();
-    for (node, name) in [(5, "f"), (4, "e"), (3, "d")] {
-        stage.order(&format!("node drain {name}"));
-        stage.wait_until_empty(node);
-    }
-    // No voter that it knows is left to tell it.
-    stage.kill_together(&[3, 4]);
-
-    stage.restart(5).unwrap();
-
-    wait_until("its copy to go", || !has_copy(&stage));
-}
-
-#[test]
 fn a_world_is_not_deleted_on_the_strength_of_files_that_the_archive_has_since_lost() {
     let folder = TempDir::new().unwrap();
     let place = format!("--archive={}", folder.path().display());

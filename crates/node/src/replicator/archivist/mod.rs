@@ -35,8 +35,6 @@ use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
 pub(super) struct Archivist {
     /// Whether this copy is meant to archive.
     is_on_duty: bool,
-    /// Whether it has entries that the archive may lack, and can send them.
-    is_in_debt: bool,
     /// Whether a deletion was waiting at the last turn.
     is_urgent: bool,
     /// `None` until the directory has said which world this is.
@@ -78,7 +76,8 @@ impl Archivist {
     pub(super) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
         let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
-        if !is_wanted || !(turn.votes() || self.is_in_debt) {
+        let is_in_debt = self.is_on_duty && self.log.settled() < self.log.owed();
+        if !is_wanted || !(turn.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
                 *self = Self::default();
             }
@@ -112,7 +111,6 @@ impl Archivist {
             self.take_news(archive.life(), turn);
         }
         self.review_alarm(settings, copy, turn);
-        self.is_in_debt = self.log.settled() < self.log.owed() && self.is_current(copy);
 
         match planted("trim-before-archiving") {
             true => copy.dispensable,
@@ -165,8 +163,8 @@ impl Archivist {
         self.life().is_some_and(|it| it.era >= era(copy.epoch))
     }
 
-    pub(super) fn is_in_debt(&self) -> bool {
-        self.is_in_debt
+    pub(super) fn is_on_duty(&self) -> bool {
+        self.is_on_duty
     }
 
     fn life(&self) -> Option<Life> {

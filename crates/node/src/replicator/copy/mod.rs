@@ -154,7 +154,7 @@ impl WorldCopy {
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
         // A leaver that has won a forced election must first hand its log to the voters, and any must
         // hand it to the archive.
-        if self.group.is_forced() && self.group.is_primary() || self.archivist.is_in_debt() {
+        if self.group.is_forced() && self.group.is_primary() || self.archivist.is_on_duty() {
             self.lifecycle.linger(turn);
         }
         match self.lifecycle.advance(&self.group, self.nonce, turn) {
