@@ -40,6 +40,8 @@ pub struct Archive {
     bucket: Arc<dyn Bucket>,
     world: String,
     life: Life,
+    /// Files under another name or life would be another world's, so a flipped bit must not go unnoticed.
+    twin: (String, Life),
 }
 
 impl Archive {
@@ -49,6 +51,7 @@ impl Archive {
             bucket,
             world: world.to_owned(),
             life,
+            twin: (world.to_owned(), life),
         }
     }
 
@@ -76,17 +79,26 @@ impl Archive {
 
     /// Another life of the same name. Touches no file.
     pub fn in_life(&self, life: Life) -> Self {
-        Self::new(self.bucket.clone(), &self.world, life)
+        Self::new(self.bucket.clone(), self.place().0, life)
     }
 
     /// Which world of that name it is.
     pub fn life(&self) -> Life {
-        self.life
+        self.place().1
+    }
+
+    fn place(&self) -> (&str, Life) {
+        assert!(
+            (&self.world, self.life) == (&self.twin.0, self.twin.1),
+            "this machine's memory is corrupted: an archive's name differs from its twin"
+        );
+        (&self.world, self.life)
     }
 
     /// Where something of this archive's is in the bucket.
     pub fn path(&self, inner: impl std::fmt::Display) -> String {
-        format!("{}/{}/{inner}", self.world, self.life)
+        let (world, life) = self.place();
+        format!("{world}/{life}/{inner}")
     }
 
     /// The files of one kind whose names sort after `after`, in order. Others' files are left alone.
@@ -115,5 +127,30 @@ impl Archive {
             Some(first) => self.bucket.remove(&paths).map_err(at(first)),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn archive() -> Archive {
+        Archive::new(Arc::new(MemoryBucket::default()), "w", Life::first(7))
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_flipped_bit_does_not_give_a_world_a_second_life() {
+        let mut archive = archive();
+        archive.life.nonce ^= 1;
+        archive.path("log");
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_flipped_bit_does_not_give_a_world_another_name() {
+        let mut archive = archive();
+        archive.world = "v".to_owned();
+        archive.in_life(Life::first(8));
     }
 }

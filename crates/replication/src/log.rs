@@ -1,11 +1,14 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
 //!
 //! Each entry is checked against its seal whenever it is taken out, be it to run, to send or to archive.
-//! One that fails ends the process, before another copy or the archive can be given the fault.
+//! One that fails ends the process, before another copy or the archive can be given the fault. Its epoch and
+//! its length are kept twice, since elections go by the one alone, and the other says whether there is a seal.
+
+use std::ops::Range;
 
 use reprise_disk::{CORRUPT_ENTRY, Entry, Run};
-use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
+use reprise_types::{Epoch, Guarded, LogIndex};
 
 use crate::block_queue::BlockQueue;
 
@@ -15,20 +18,38 @@ const ENTRIES_PER_BLOCK: usize = 1024;
 /// The entries that follow a base.
 #[derive(Default)]
 pub struct Log {
-    base: EntryId,
-    entries: BlockQueue<Entry, ENTRIES_PER_BLOCK>,
+    base: Guarded<EntryId>,
+    entries: BlockQueue<Held, ENTRIES_PER_BLOCK>,
     bytes: u64,
     /// What damage has left of the committed entries before the base. They are lent to peers, and put back
     /// once the hole after them has been filled.
     earlier: Vec<Log>,
 }
 
+struct Held {
+    entry: Entry,
+    twin: (Epoch, usize),
+}
+
+impl Held {
+    fn new(entry: Entry) -> Self {
+        let twin = (entry.epoch, entry.data.len());
+        Self { entry, twin }
+    }
+
+    fn get(&self) -> &Entry {
+        let Self { entry, twin } = self;
+        assert!((entry.epoch, entry.data.len()) == *twin, "{CORRUPT_ENTRY}");
+        entry
+    }
+}
+
 impl Log {
     pub(crate) fn new(base: EntryId, entries: Vec<Entry>) -> Self {
         Self {
-            base,
+            base: Guarded::new(base),
             bytes: bytes_of(entries.iter()),
-            entries: entries.into_iter().collect(),
+            entries: entries.into_iter().map(Held::new).collect(),
             earlier: Vec::new(),
         }
     }
@@ -44,7 +65,7 @@ impl Log {
 
     /// The entry before the first that is held.
     pub fn base(&self) -> EntryId {
-        self.base
+        self.base.get()
     }
 
     /// The last entry, or the base if there is none.
@@ -53,16 +74,16 @@ impl Log {
             epoch: self
                 .entries
                 .back()
-                .map_or(self.base.epoch, |last| last.epoch),
-            index: LogIndex(self.base.index.0 + self.entries.len() as u64),
+                .map_or(self.base().epoch, |last| last.get().epoch),
+            index: LogIndex(self.base().index.0 + self.entries.len() as u64),
         }
     }
 
     /// The entry at an index, from the base on.
     pub fn at(&self, index: LogIndex) -> Option<EntryId> {
         let epoch = match self.count_through(index)? {
-            0 => self.base.epoch,
-            count => self.entries[count - 1].epoch,
+            0 => self.base().epoch,
+            count => self.entries[count - 1].get().epoch,
         };
         Some(EntryId { epoch, index })
     }
@@ -74,7 +95,7 @@ impl Log {
 
     /// Whether it holds, or has trimmed, an entry that is known to be committed.
     pub fn reaches(&self, committed: EntryId) -> bool {
-        self.contains(committed) || self.base.index > committed.index
+        self.contains(committed) || self.base().index > committed.index
     }
 
     /// The entries in `(after, through]`, cut short once they pass `max_bytes`.
@@ -88,30 +109,30 @@ impl Log {
             self.count_through(index)
                 .expect("the range is within the log")
         };
-        fitting(self.entries.range(place(after)..place(through)), max_bytes)
+        fitting(self.range(place(after)..place(through)), max_bytes)
     }
 
     /// The last entries up to `through`, about `max_bytes` of them, and the one before those. They
     /// may come from before a hole.
     pub fn ending_at(&self, through: EntryId, max_bytes: usize) -> Option<(EntryId, Vec<Entry>)> {
-        if through.index <= self.base.index {
+        if through.index <= self.base().index {
             return (self.earlier.iter()).find_map(|run| run.ending_at(through, max_bytes));
         }
         self.contains(through).then_some(())?;
         let end = self.count_through(through.index)?;
-        let count = fitting(self.entries.range(0..end).rev(), max_bytes).count();
+        let count = fitting(self.range(0..end).rev(), max_bytes).count();
         let after = self.at(LogIndex(through.index.0 - count as u64))?;
-        let entries = self.entries.range(end - count..end).cloned();
+        let entries = self.range(end - count..end).cloned();
         (count > 0).then(|| (after, entries.collect()))
     }
 
     /// The committed entries that come before the first hole. There are none if there is no hole.
     pub fn first_run(&self) -> Run {
         let none = Self::default();
-        let Self { base, entries, .. } = self.earlier.first().unwrap_or(&none);
+        let run = self.earlier.first().unwrap_or(&none);
         Run {
-            base: (base.index, base.epoch),
-            entries: entries.range(0..entries.len()).cloned().collect(),
+            base: (run.base().index, run.base().epoch),
+            entries: run.range(0..run.entries.len()).cloned().collect(),
         }
     }
 
@@ -121,13 +142,13 @@ impl Log {
             epoch: last.epoch,
             index: LogIndex(after.index.0.saturating_add(entries.len() as u64)),
         });
-        if last != Some(self.base) || !entries.iter().all(Entry::is_intact) {
+        if last != Some(self.base()) || !entries.iter().all(Entry::is_intact) {
             return false;
         }
-        self.base = after;
-        self.earlier.retain(|run| run.base.index < after.index);
+        self.base = Guarded::new(after);
+        self.earlier.retain(|run| run.base().index < after.index);
         self.bytes += bytes_of(entries.iter());
-        (entries.iter().rev()).for_each(|entry| self.entries.push_front(entry.clone()));
+        (entries.iter().rev()).for_each(|entry| self.entries.push_front(Held::new(entry.clone())));
         true
     }
 
@@ -135,10 +156,10 @@ impl Log {
     pub(crate) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
-        let replaced = self.entries.range(kept..self.entries.len());
+        let replaced = self.range(kept..self.entries.len());
         self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
         self.entries.truncate(kept);
-        self.entries.extend(entries.iter().cloned());
+        self.entries.extend(entries.iter().cloned().map(Held::new));
     }
 
     /// Drops the entries up to `through`, which becomes the base.
@@ -146,11 +167,11 @@ impl Log {
         let count = self
             .count_through(through)
             .expect("only what is held is trimmed");
-        self.base = self.at(through).expect("it was just counted");
-        self.bytes -= bytes_of(self.entries.range(0..count));
+        self.base = Guarded::new(self.at(through).expect("it was just counted"));
+        self.bytes -= bytes_of(self.range(0..count));
         self.entries.drop_front(count);
         self.earlier.clear();
-        self.base
+        self.base()
     }
 
     /// The size of the entries' data.
@@ -160,11 +181,15 @@ impl Log {
 
     /// For a simulator that means to corrupt it: the entry that is so many before the last.
     pub(crate) fn recent_mut(&mut self, back: usize) -> Option<&mut Entry> {
-        self.entries.iter_mut().nth_back(back)
+        Some(&mut self.entries.iter_mut().nth_back(back)?.entry)
+    }
+
+    fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.range(places).map(Held::get)
     }
 
     fn count_through(&self, index: LogIndex) -> Option<usize> {
-        let count = usize::try_from(index.0.checked_sub(self.base.index.0)?).ok()?;
+        let count = usize::try_from(index.0.checked_sub(self.base().index.0)?).ok()?;
         (count <= self.entries.len()).then_some(count)
     }
 }

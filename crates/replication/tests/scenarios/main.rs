@@ -3,6 +3,7 @@
 mod cluster;
 mod commits;
 mod elections;
+mod flips;
 mod forced;
 mod hostile;
 mod known_bugs;

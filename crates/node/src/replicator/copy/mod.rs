@@ -303,16 +303,14 @@ impl WorldCopy {
 
         let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
         self.chores.set_behind(is_behind, turn.now());
+        (self.keeper.retraction).review(group.last_index(), &self.delivery, turn);
         if self.fence.has_ended() {
             self.intake.clear();
         } else if self.beginner.advance(group, &self.delivery, turn) {
             (self.chores).propose(group, &self.delivery, &mut self.intake, turn);
             if group.primary().is_some()
-                && let Some(doubt) = (self.keeper.retraction).advance(
-                    self.service.is_serving(),
-                    &self.delivery,
-                    turn,
-                )
+                && let Some(doubt) =
+                    (self.keeper.retraction).advance(self.service.is_serving(), group.epoch(), turn)
             {
                 self.intake.add(vec![doubt.into()], Vec::new());
             }

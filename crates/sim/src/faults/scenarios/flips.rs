@@ -50,11 +50,33 @@ impl Simulation {
         (self.flip_part(primary, world, Part::Module)).expect("it has a module");
         self.until("the audit", |it| !it.is_tainted(primary))?;
 
+        self.finish_with_a_doubt(world)
+    }
+
+    /// A copy catches itself while no one can hear it, and then loses its power.
+    pub(super) fn doubt_outlives_the_process(&mut self) -> Checked {
+        let world = self.play()?;
+        let [primary, odd, other] = self.cast(world);
+        self.sever(odd, &[primary, other]);
+        self.choose_stray(odd, world);
+        (self.flip_part(odd, world, Part::Module)).expect("it has a module");
+        self.until("the audit", |it| !it.is_tainted(odd))?;
+        self.run_for(ms(1000))?;
+
+        self.switch_off(odd);
+        self.mend(odd, &[primary, other]);
+        self.run_for(ms(100))?;
+        self.switch_on(odd)?;
+        self.until_settled()?;
+        self.finish_with_a_doubt(world)
+    }
+
+    fn finish_with_a_doubt(&mut self, world: WorldId) -> Checked {
         self.run_for(ms(5000))?;
         require!(
             Promise::SameHash,
             self.checker.history(world)?.has_logged(&Input::Doubt),
-            "the views that node {primary} served are not doubted"
+            "the views that the wrong copy served are not doubted"
         );
         self.finish()
     }

@@ -1,0 +1,47 @@
+//! A bit that flips beside an entry's bytes, where its seal is not looked at or is of no help.
+
+use reprise_disk::Entry;
+use reprise_replication::Log;
+use reprise_types::LogIndex;
+
+use crate::cluster::Cluster;
+
+/// Changes the primary's last entry, and then uses its log.
+fn flip_and(change: impl FnOnce(&mut Entry), read: impl FnOnce(&Log, LogIndex)) {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let group = &mut cluster['a'].group;
+    let last = group.last_index();
+    change(group.recent_entry_mut(0).unwrap());
+    read(group.log(), last);
+}
+
+fn send(log: &Log, last: LogIndex) {
+    assert_eq!(log.between(LogIndex(last.0 - 1), last, 0).count(), 1);
+}
+
+#[test]
+#[should_panic = "memory is corrupted"]
+fn an_entry_that_has_lost_its_length_does_not_pass_for_an_empty_one() {
+    flip_and(|entry| entry.data.clear(), send);
+}
+
+#[test]
+#[should_panic = "memory is corrupted"]
+fn one_that_has_lost_most_of_its_length_does_not_pass_for_one_without_a_seal() {
+    flip_and(|entry| entry.data.truncate(2), send);
+}
+
+/// It would take its log to be older than it is, and elect a copy that lacks what was committed.
+#[test]
+#[should_panic = "memory is corrupted"]
+fn a_copy_does_not_vote_by_an_epoch_in_which_a_bit_has_flipped() {
+    flip_and(|entry| entry.epoch.0 ^= 1, |log, _| _ = log.last());
+}
+
+/// The archivist would go on in a life of an era that never began.
+#[test]
+#[should_panic = "memory is corrupted"]
+fn an_entry_is_not_taken_for_one_of_another_era() {
+    flip_and(|entry| entry.epoch.0 ^= 1 << 60, |log, at| _ = log.at(at));
+}
