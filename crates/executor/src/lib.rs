@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Actor, Effect, ExecutorEvent, Fault, FromExecutor, Now, Process, ReplicatorEvent, Stopwatch,
-    ToExecutor, ToReplicator,
+    Actor, Effect, ExecutorEvent, Fault, FromExecutor, Incarnation, Now, Process, ReplicatorEvent,
+    Stopwatch, ToExecutor, ToReplicator,
 };
 use reprise_sandbox::Interrupt;
 use reprise_types::{Moment, WorldId, whereabouts};
@@ -103,6 +103,11 @@ impl Executor {
     /// This copy of the world, as of the last entry that it was given, if it has a state.
     pub fn world(&self) -> Option<&World> {
         self.running.as_ref().map(|running| &running.world)
+    }
+
+    /// Which of the copy's states that is.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.running.as_ref().map(|running| running.incarnation())
     }
 
     /// The world, for a simulator that means to corrupt it.

@@ -271,9 +271,17 @@ impl Simulation {
                 }
                 _ => false,
             };
+        let state = |it: &mut Self| match address {
+            Address::Executor(world) => it.process(node).executor(world)?.incarnation(),
+            _ => None,
+        };
+        let old_state = state(self);
         let run = || self.process(node).run(address, now, &mut effects);
         match (catch_if(is_tainted, run), address) {
-            (Ok(()), Address::Executor(world)) => self.watch_copy(node, world)?,
+            (Ok(()), Address::Executor(world)) => {
+                let is_replaced = old_state.is_some() && state(self) != old_state;
+                self.watch_copy(node, world, is_replaced)?
+            }
             (Ok(()), _) => {}
             (Err(reason), Address::Executor(world)) => {
                 probe::reached("sim: corrupt memory makes an executor panic");

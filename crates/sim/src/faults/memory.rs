@@ -233,8 +233,13 @@ impl Simulation {
         }
     }
 
-    /// Promise 4, after each of an executor's turns.
-    pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+    /// Promise 4, after each of an executor's turns. One turn may both end a state and begin the next.
+    pub(crate) fn watch_copy(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        is_replaced: bool,
+    ) -> Checked {
         if self.checker.ledger.is_forfeit(world) || self.is_imagined(node, world) {
             return Ok(());
         }
@@ -249,12 +254,14 @@ impl Simulation {
             return verdict.unwrap_or(Ok(()));
         };
 
+        let is_stray = node == stray.node;
+        let has_ended = is_replaced || verdict.is_none();
+        if has_ended && stray.tainted.remove(&node) && world == WorldId::DIRECTORY {
+            self.doubt_open_orders(node);
+        }
         match verdict {
-            None if stray.tainted.remove(&node) && world == WorldId::DIRECTORY => {
-                self.doubt_open_orders(node)
-            }
             None => {}
-            Some(Err(_)) if node == stray.node => self.taint(node),
+            Some(Err(_)) if is_stray => self.taint(node),
             Some(verdict) => return verdict,
         }
         Ok(())
