@@ -11,11 +11,13 @@ before and after the executor runs it, and in the finished frame before that is 
 entries have no seal and are taken on trust; four bytes of the mark would have to be spoiled for a new one to pass for such an entry. An
 epoch's empty first entry has no seal either.
 
-That left two ways round. An entry whose length fell to four bytes or fewer passed for one without a seal. And its epoch was read without the
-seal being looked at, by elections and by the archivist. So the log in memory keeps both twice, and its base too.
+That left three ways round. An entry whose length fell to four bytes or fewer passed for one without a seal. A flip in a pointer could lead to
+another entry, whose seal was sound: blind flips once had the archive given a wrong entry, most likely in this way. And an epoch was read without
+the seal being looked at, by elections and by the archivist. So the log in memory notes each entry's index, epoch, length and checksum beside it,
+and keeps its base twice.
 
 **Test.** The scenario `flipped_entry`, the simulator's fault `EntryFlip`, `disk/tests/log/seals.rs` and `replication/tests/scenarios/flips.rs`. The planted bug `trust-any-entry`
 takes the checks out.
 
-**Cost.** 16 bytes an entry, on disk, between nodes and in the archive, where older releases cannot read it, and 32 in memory. An entry is hashed about eight
+**Cost.** 16 bytes an entry, on disk, between nodes and in the archive, where older releases cannot read it, and 56 in memory. An entry is hashed about eight
 times on the primary and copied twice more, once on the disk's thread; this was not timed. One flipped entry restarts the whole node.

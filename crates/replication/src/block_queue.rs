@@ -4,7 +4,7 @@
 //! and no world on the node would be replicated meanwhile.
 
 use std::collections::VecDeque;
-use std::ops::{Index, Range};
+use std::ops::Index;
 
 /// Every block but the first and the last holds exactly `BLOCK` items, and none is empty.
 pub(crate) struct BlockQueue<T, const BLOCK: usize> {
@@ -24,14 +24,6 @@ impl<T, const BLOCK: usize> Default for BlockQueue<T, BLOCK> {
 impl<T, const BLOCK: usize> BlockQueue<T, BLOCK> {
     pub(crate) fn len(&self) -> usize {
         self.len
-    }
-
-    pub(crate) fn back(&self) -> Option<&T> {
-        self.blocks.back()?.back()
-    }
-
-    pub(crate) fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &T> {
-        places.map(|place| &self[place])
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut T> {
@@ -123,8 +115,7 @@ mod tests {
                     plain.truncate(plain.len() - some);
                 }
             }
-            assert!(queue.range(0..queue.len()).eq(&plain));
-            assert_eq!(queue.back(), plain.back());
+            assert!((0..queue.len()).map(|place| &queue[place]).eq(&plain));
         }
     }
 }

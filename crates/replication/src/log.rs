@@ -1,14 +1,17 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
 //!
 //! Each entry is checked against its seal whenever it is taken out, be it to run, to send or to archive.
-//! One that fails ends the process, before another copy or the archive can be given the fault. Its epoch and
-//! its length are kept twice, since elections go by the one alone, and the other says whether there is a seal.
+//! One that fails ends the process, before another copy or the archive can be given the fault.
+//!
+//! A seal does not show that an entry has been cut too short to have one, or that a pointer now leads to
+//! another. And elections go by its epoch alone. So the log also notes what it put in each place.
 
 use std::ops::Range;
 
 use reprise_disk::{CORRUPT_ENTRY, Entry, Run};
 use reprise_types::membership::EntryId;
-use reprise_types::{Epoch, Guarded, LogIndex};
+use reprise_types::probe::planted;
+use reprise_types::{Guarded, LogIndex, seal};
 
 use crate::block_queue::BlockQueue;
 
@@ -26,22 +29,39 @@ pub struct Log {
     earlier: Vec<Log>,
 }
 
+/// An entry, and what it was when it was put here.
 struct Held {
     entry: Entry,
-    twin: (Epoch, usize),
+    id: EntryId,
+    outline: Outline,
 }
 
+/// An entry's length, and the checksum in its seal.
+type Outline = (usize, Option<[u8; 8]>);
+
 impl Held {
-    fn new(entry: Entry) -> Self {
-        let twin = (entry.epoch, entry.data.len());
-        Self { entry, twin }
+    fn new(index: u64, entry: Entry) -> Self {
+        let (epoch, index) = (entry.epoch, LogIndex(index));
+        Self {
+            id: EntryId { epoch, index },
+            outline: outline(&entry),
+            entry,
+        }
     }
 
-    fn get(&self) -> &Entry {
-        let Self { entry, twin } = self;
-        assert!((entry.epoch, entry.data.len()) == *twin, "{CORRUPT_ENTRY}");
-        entry
+    fn intact(&self) -> &Entry {
+        let is_intact = outline(&self.entry) == self.outline && self.entry.is_intact();
+        assert!(is_intact || planted("trust-any-entry"), "{CORRUPT_ENTRY}");
+        &self.entry
     }
+}
+
+fn outline(entry: &Entry) -> Outline {
+    let checksum = entry
+        .data
+        .first_chunk::<{ seal::BYTES }>()
+        .and_then(|it| it.last_chunk());
+    (entry.data.len(), checksum.copied())
 }
 
 impl Log {
@@ -49,7 +69,10 @@ impl Log {
         Self {
             base: Guarded::new(base),
             bytes: bytes_of(entries.iter()),
-            entries: entries.into_iter().map(Held::new).collect(),
+            entries: (base.index.0 + 1..)
+                .zip(entries)
+                .map(|(index, entry)| Held::new(index, entry))
+                .collect(),
             earlier: Vec::new(),
         }
     }
@@ -70,22 +93,12 @@ impl Log {
 
     /// The last entry, or the base if there is none.
     pub fn last(&self) -> EntryId {
-        EntryId {
-            epoch: self
-                .entries
-                .back()
-                .map_or(self.base().epoch, |last| last.get().epoch),
-            index: LogIndex(self.base().index.0 + self.entries.len() as u64),
-        }
+        self.id_after(self.entries.len())
     }
 
     /// The entry at an index, from the base on.
     pub fn at(&self, index: LogIndex) -> Option<EntryId> {
-        let epoch = match self.count_through(index)? {
-            0 => self.base().epoch,
-            count => self.entries[count - 1].get().epoch,
-        };
-        Some(EntryId { epoch, index })
+        self.count_through(index).map(|count| self.id_after(count))
     }
 
     /// Whether it has that very entry, or has it as its base.
@@ -122,7 +135,7 @@ impl Log {
         let end = self.count_through(through.index)?;
         let count = fitting(self.range(0..end).rev(), max_bytes).count();
         let after = self.at(LogIndex(through.index.0 - count as u64))?;
-        let entries = self.range(end - count..end).cloned();
+        let entries = self.range(end - count..end).map(Held::intact).cloned();
         (count > 0).then(|| (after, entries.collect()))
     }
 
@@ -132,7 +145,11 @@ impl Log {
         let run = self.earlier.first().unwrap_or(&none);
         Run {
             base: (run.base().index, run.base().epoch),
-            entries: run.range(0..run.entries.len()).cloned().collect(),
+            entries: run
+                .range(0..run.entries.len())
+                .map(Held::intact)
+                .cloned()
+                .collect(),
         }
     }
 
@@ -148,7 +165,10 @@ impl Log {
         self.base = Guarded::new(after);
         self.earlier.retain(|run| run.base().index < after.index);
         self.bytes += bytes_of(entries.iter());
-        (entries.iter().rev()).for_each(|entry| self.entries.push_front(Held::new(entry.clone())));
+        for (place, entry) in entries.iter().enumerate().rev() {
+            let index = after.index.0 + 1 + place as u64;
+            self.entries.push_front(Held::new(index, entry.clone()));
+        }
         true
     }
 
@@ -156,10 +176,12 @@ impl Log {
     pub(crate) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
-        let replaced = self.range(kept..self.entries.len());
+        let replaced = self.range(kept..self.entries.len()).map(|it| &it.entry);
         self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
         self.entries.truncate(kept);
-        self.entries.extend(entries.iter().cloned().map(Held::new));
+        let held = (first.0..).zip(entries);
+        self.entries
+            .extend(held.map(|(index, entry)| Held::new(index, entry.clone())));
     }
 
     /// Drops the entries up to `through`, which becomes the base.
@@ -167,8 +189,8 @@ impl Log {
         let count = self
             .count_through(through)
             .expect("only what is held is trimmed");
-        self.base = Guarded::new(self.at(through).expect("it was just counted"));
-        self.bytes -= bytes_of(self.range(0..count));
+        self.bytes -= bytes_of(self.range(0..count).map(|it| &it.entry));
+        self.base = Guarded::new(self.id_after(count));
         self.entries.drop_front(count);
         self.earlier.clear();
         self.base()
@@ -184,8 +206,21 @@ impl Log {
         Some(&mut self.entries.iter_mut().nth_back(back)?.entry)
     }
 
-    fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &Entry> {
-        self.entries.range(places).map(Held::get)
+    fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &Held> {
+        places.map(|place| self.held(place))
+    }
+
+    /// The last of the first `count` entries, or the base.
+    fn id_after(&self, count: usize) -> EntryId {
+        (count.checked_sub(1)).map_or(self.base(), |place| self.held(place).id)
+    }
+
+    fn held(&self, place: usize) -> &Held {
+        let held = &self.entries[place];
+        let index = LogIndex(self.base().index.0 + 1 + place as u64);
+        let epoch = held.entry.epoch;
+        assert!(held.id == EntryId { epoch, index }, "{CORRUPT_ENTRY}");
+        held
     }
 
     fn count_through(&self, index: LogIndex) -> Option<usize> {
@@ -195,19 +230,35 @@ impl Log {
 }
 
 fn fitting<'a>(
-    entries: impl Iterator<Item = &'a Entry>,
+    entries: impl Iterator<Item = &'a Held>,
     max_bytes: usize,
 ) -> impl Iterator<Item = &'a Entry> {
     let mut bytes = 0;
     entries
-        .take_while(move |entry| {
+        .take_while(move |held| {
             let has_room = bytes <= max_bytes;
-            bytes += entry.data.len() + 1;
+            bytes += held.entry.data.len() + 1;
             has_room
         })
-        .inspect(|entry| assert!(entry.is_intact(), "{CORRUPT_ENTRY}"))
+        .map(Held::intact)
 }
 
 fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
     entries.map(|entry| entry.data.len() as u64).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Epoch;
+
+    use super::*;
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn an_entry_that_has_moved_is_not_given_out_for_another() {
+        let entries = [b"ore", b"gem"].map(|it| Entry::sealed(Epoch(1), it));
+        let mut log = Log::new(EntryId::default(), entries.into());
+        log.entries.drop_front(1);
+        log.between(LogIndex(0), LogIndex(1), 0).count();
+    }
 }

@@ -32,6 +32,13 @@ fn one_that_has_lost_most_of_its_length_does_not_pass_for_one_without_a_seal() {
     flip_and(|entry| entry.data.truncate(2), send);
 }
 
+/// Entries of one size lie side by side, so one bit of a pointer is enough.
+#[test]
+#[should_panic = "memory is corrupted"]
+fn another_sound_entry_does_not_pass_for_it() {
+    flip_and(|entry| *entry = Entry::sealed(entry.epoch, b"gem"), send);
+}
+
 /// It would take its log to be older than it is, and elect a copy that lacks what was committed.
 #[test]
 #[should_panic = "memory is corrupted"]
