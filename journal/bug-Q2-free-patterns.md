@@ -12,3 +12,7 @@ charge says nothing of a hidden row.
 `many_comparisons_cost_more_than_a_few` in `prying.rs`.
 
 **What it cost.** A pattern counts a row for each 512 bytes, where it counted one for 1,024. Conditions of over 32 comparisons, and joins of rows over 1 KiB, reach the budget sooner.
+
+**On a second reading.** A rule's own work was charged too, so looking up a long hidden row cost 1,248 rows where a missing one cost 1. That work is now free on a hidden row that a seek
+found, and a join does it once for each such row. `prying.rs` has `a_hidden_row_costs_what_a_missing_one_does_however_much_of_it_the_rule_reads` and
+`a_join_tries_the_rule_on_such_a_row_only_once`. What stays free is [N6](bug-N6-free-rules.md).

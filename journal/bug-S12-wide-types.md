@@ -11,3 +11,6 @@ would not have been enough, since each result's type is also written out for the
 `a_short_query_cannot_bring_in_a_huge_rule_or_many_copies_of_a_wide_type` in `prying.rs`.
 
 **What it cost.** A column whose type has over about 100,000 parts can be read only by a live `SELECT *`.
+
+**On a second reading.** All shared one room, so a token that kept slow queries waiting had another world's imports refused. A world's queries, its calls, and each token now take only while they
+hold less than is free, of 128 MiB, and the owner is not counted. The test is `one_worlds_queries_leave_room_for_its_calls_and_for_other_worlds` in `errand/room.rs`.

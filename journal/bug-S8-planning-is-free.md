@@ -12,3 +12,6 @@ still keep a view actor behind (S15).
 **The test.** `a_long_change_of_view_is_planned_in_turns_that_leave_time_for_others` and `a_view_is_bounded_by_the_size_of_its_plans_and_a_full_ordinary_one_fits` in `tenants/guests.rs`.
 
 **What it cost.** A change of view of over 32 KiB takes several turns. A view whose comparisons times values pass two million is refused.
+
+**On a second reading.** Serving the least first let 100 guests with short bad queries starve a view of three queries, in another world, until its socket closed. Every other turn now goes to whoever
+came first, and that view loads. The test is `no_flood_starves_a_request_of_another_size` in `planning.rs`.

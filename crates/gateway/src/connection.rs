@@ -374,6 +374,7 @@ impl Gateway {
         } = self.connections.remove(slot);
         self.slots.remove(&id);
         self.leases.end(ticket);
+        self.planning.forget(ticket);
 
         if let Stage::Greeting(greeting) = &mut stage
             && let Some((world, abandon)) = greeting.abandon()

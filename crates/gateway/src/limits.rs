@@ -21,7 +21,7 @@ pub(crate) const SHED_ONE_IN: usize = 4;
 /// A gateway's unanswered HTTP requests and queries.
 pub(crate) const MAX_ERRANDS: usize = 1 << 13;
 /// The memory of their plans, types and packed rows, beside the last one that was let in...
-pub(crate) const MAX_LARGE_ERRAND_BYTES: usize = 64 << 20;
+pub(crate) const MAX_LARGE_ERRAND_BYTES: usize = 128 << 20;
 /// ...for those that take more than this.
 pub(crate) const SMALL_ERRAND_BYTES: usize = 16 << 10;
 /// The memory of the plans of one connection's live queries.

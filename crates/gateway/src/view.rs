@@ -196,6 +196,7 @@ impl Gateway {
 
     pub(super) fn begin_view_change(&mut self, slot: usize) {
         let ticket = self.connections[slot].ticket;
+        self.planning.forget(ticket);
         let player = self.connections[slot].player();
         let Some(change) = player.view.changes.front() else {
             return;

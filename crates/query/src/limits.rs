@@ -39,8 +39,7 @@ pub(crate) const WORK_PER_ROW_CHARGE: usize = 512;
 pub(crate) const COMPARISON_WORK: usize = 16;
 /// ...and one for each this many bytes of the row, up to the column's end.
 pub(crate) const PASSED_BYTES_PER_WORK: usize = 4;
-/// The work that a visibility rule may do on a row for nothing, so that the cost does not show whether
-/// the row is there.
+/// The work that a visibility rule may do on any row for nothing.
 pub(crate) const RULE_WORK: usize = 4 * WORK_PER_ROW_CHARGE;
 /// Choosing indexes counts as a row for each this many comparisons times values.
 pub const INTRICACY_PER_ROW_CHARGE: usize = 16;

@@ -74,7 +74,8 @@ impl Gateway {
             reducer: name.clone(),
             arguments: json::pack_arguments_text(reducer, arguments)?,
         };
-        self.take_room(ticket, call.arguments.len() + reducer.returns.footprint())?;
+        let bytes = call.arguments.len() + reducer.returns.footprint();
+        self.take_room(world, ticket, errand, bytes)?;
         let call = call.signed(self.venues.get(world).signatures[usize::from(id.0)]);
         Ok((Packing::Call(call), reducer.returns.clone()))
     }

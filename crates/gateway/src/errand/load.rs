@@ -40,7 +40,7 @@ impl Gateway {
         let rows = json::pack_rows_text(&table.columns, rows, MAX_IMPORT_BYTES)?;
         let row_bytes = rows.iter().map(|row| size_of_val(row) + row.len());
         let column_bytes = table.columns.iter().map(Field::footprint);
-        self.take_room(ticket, row_bytes.chain(column_bytes).sum())?;
+        self.take_room(world, ticket, errand, row_bytes.chain(column_bytes).sum())?;
         let import = Import {
             table: name.to_owned(),
             columns: reprise_world::import_columns(&table.columns),

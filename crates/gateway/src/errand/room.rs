@@ -3,37 +3,102 @@
 
 use std::collections::BTreeMap;
 
-use reprise_actor::Ticket;
-use reprise_types::{Error, ErrorCode};
+use reprise_actor::{RequestKind, Ticket};
+use reprise_types::{Error, ErrorCode, Identity, WorldId};
 
+use super::Errand;
 use crate::Gateway;
 use crate::limits::{MAX_LARGE_ERRAND_BYTES, SMALL_ERRAND_BYTES};
 
 /// What the large errands have taken. Those that have ended are looked for when there is no room.
 #[derive(Default)]
 pub(crate) struct Room {
-    taken: BTreeMap<Ticket, usize>,
+    taken: BTreeMap<Ticket, (Party, usize)>,
+    held: BTreeMap<Party, usize>,
     total: usize,
+}
+
+/// Those who share a part of it. A guest can keep queries waiting at will, which must cost no one a call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Readers(WorldId),
+    Callers(WorldId),
+    Administrator(Identity),
+}
+
+impl Room {
+    /// A party may take more while it holds less than is free.
+    fn take(
+        &mut self,
+        (ticket, party): (Ticket, Party),
+        bytes: usize,
+        is_waiting: impl Fn(&Ticket) -> bool,
+    ) -> bool {
+        if self.taken.contains_key(&ticket) || !self.has_room_for(party) {
+            for (other, (party, bytes)) in std::mem::take(self).taken {
+                if other != ticket && is_waiting(&other) {
+                    self.add(other, party, bytes);
+                }
+            }
+        }
+        let has_room = self.has_room_for(party);
+        if has_room {
+            self.add(ticket, party, bytes);
+        }
+        has_room
+    }
+
+    fn has_room_for(&self, party: Party) -> bool {
+        self.total + self.held.get(&party).unwrap_or(&0) < MAX_LARGE_ERRAND_BYTES
+    }
+
+    fn add(&mut self, ticket: Ticket, party: Party, bytes: usize) {
+        self.taken.insert(ticket, (party, bytes));
+        *self.held.entry(party).or_default() += bytes;
+        self.total += bytes;
+    }
 }
 
 impl Gateway {
     /// Lets an errand hold this much until it ends, in place of what it held before.
-    pub(super) fn take_room(&mut self, ticket: Ticket, bytes: usize) -> Result<(), Error> {
-        if bytes <= SMALL_ERRAND_BYTES {
-            return Ok(());
-        }
-        let Room { taken, total } = &mut self.errand_room;
-        *total -= taken.remove(&ticket).unwrap_or(0);
-        if *total >= MAX_LARGE_ERRAND_BYTES {
-            taken.retain(|ticket, _| self.errands.contains_key(ticket));
-            *total = taken.values().sum();
-        }
-        if *total >= MAX_LARGE_ERRAND_BYTES {
+    pub(super) fn take_room(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        bytes: usize,
+    ) -> Result<(), Error> {
+        let party = match errand.kind {
+            _ if bytes <= SMALL_ERRAND_BYTES || errand.caller == Identity::OWNER => return Ok(()),
+            _ if errand.caller.is_owner() => Party::Administrator(errand.caller),
+            RequestKind::Sql { .. } => Party::Readers(world),
+            _ => Party::Callers(world),
+        };
+        let is_waiting = |ticket: &Ticket| self.errands.contains_key(ticket);
+        if !self.errand_room.take((ticket, party), bytes, is_waiting) {
             let error = ErrorCode::Overloaded.because("too many large requests are waiting");
             return Err(error.retry_after(self.process.config.tuning.input_retry));
         }
-        *total += bytes;
-        taken.insert(ticket, bytes);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_worlds_queries_leave_room_for_its_calls_and_for_other_worlds() {
+        let (mut room, mut tickets) = (Room::default(), (1..).map(Ticket));
+        let mut take = |party, is_waiting| {
+            room.take((tickets.next().unwrap(), party), 1 << 20, |_| is_waiting)
+        };
+        let flood = Party::Readers(WorldId(1));
+
+        assert_eq!((0..999).filter(|_| take(flood, true)).count(), 64);
+
+        assert!(take(Party::Callers(WorldId(1)), true));
+        assert!(take(Party::Readers(WorldId(2)), true));
+        assert!(take(flood, false));
     }
 }

@@ -250,7 +250,7 @@ impl Gateway {
             .query_with(sql, arguments, viewer);
         self.planning.end(query.as_ref().ok().map(Query::footprint));
         let query = Box::new(query?);
-        self.take_room(ticket, query.footprint())?;
+        self.take_room(world, ticket, errand, query.footprint())?;
         let edition = self.venues.get(world).edition;
         Ok(self.ask(
             world,

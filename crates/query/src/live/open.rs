@@ -178,10 +178,8 @@ impl OpenFeeds {
             Shortcut::None => {
                 let filter = &feed.query.side(side).filter;
                 let is_passed = filter.accepts(row);
-                // The viewer's own conditions are not tried on a hidden row, and so cost nothing.
-                if !is_passed && filter.rules().any(|rule| !rule.accepts(row)) {
-                    let work = |rule: &Filter| work_on(row, rule.comparisons(), rule.patterns());
-                    self.charge(id, filter.rules().map(work).sum());
+                if !is_passed && let Some(work) = work_if_hidden(filter, row) {
+                    self.charge(id, work);
                     return false;
                 }
                 is_passed
@@ -247,6 +245,13 @@ impl OpenFeeds {
     }
 }
 
-fn work_on(row: RowRef<'_>, comparisons: usize, patterns: usize) -> usize {
+/// The viewer's own conditions are not tried on a hidden row, and so cost nothing.
+pub(super) fn work_if_hidden(filter: &Filter, row: RowRef<'_>) -> Option<usize> {
+    let work = |rule: &Filter| work_on(row, rule.comparisons(), rule.patterns());
+    let is_hidden = filter.rules().any(|rule| !rule.accepts(row));
+    is_hidden.then(|| filter.rules().map(work).sum())
+}
+
+pub(super) fn work_on(row: RowRef<'_>, comparisons: usize, patterns: usize) -> usize {
     comparisons + patterns * row.bytes.len() / PATTERN_BYTES_PER_COMPARISON
 }

@@ -13,7 +13,7 @@ use super::anchor::{Anchors, Detail};
 use super::form::Form;
 use crate::limits::MAX_JOIN_BATCH_ROWS;
 use crate::plan::{
-    Access, Column, Datum, Filter, Resolver, RowRef, Scope, Selection, Source, Top, lookup,
+    Access, Column, Datum, Filter, Hidden, Resolver, RowRef, Scope, Selection, Source, Top, lookup,
     unknown_qualifier,
 };
 use crate::sql::{Item, Select, Term};
@@ -252,9 +252,10 @@ impl LiveQuery {
             let read = |value| link[OUTPUT].read(tables, value, budget, &mut visit_if_wanted);
             return values.iter().try_for_each(read);
         }
+        let mut hidden = Hidden::default();
         outputs.read(tables, budget, |row, budget| {
             match self.side(OUTPUT).filter.admits(row, budget)?
-                && self.has_partner(row, link, tables, budget)?
+                && self.has_partner(row, link, tables, &mut hidden, budget)?
             {
                 true => visit_if_wanted(row, budget),
                 false => Ok(()),
@@ -267,6 +268,7 @@ impl LiveQuery {
         row: RowRef<'_>,
         link: &Link,
         tables: &Tables,
+        hidden: &mut Hidden,
         budget: &mut Budget,
     ) -> Result<bool, Error> {
         let mut is_found = false;
@@ -275,7 +277,8 @@ impl LiveQuery {
             &row.datum(link[OUTPUT].column),
             budget,
             |partner, budget| {
-                is_found |= self.side(PARTNER).filter.admits(partner, budget)?;
+                let filter = &self.side(PARTNER).filter;
+                is_found |= filter.holds(&[partner; 2], PARTNER, hidden, budget)?;
                 Ok(())
             },
         )?;

@@ -12,9 +12,8 @@ use reprise_types::{Schema, TableId};
 use super::FeedId;
 use super::anchor::{Anchors, Detail};
 use super::matcher::Matcher;
-use super::open::OpenFeeds;
+use super::open::{OpenFeeds, work_if_hidden, work_on};
 use super::step::Step;
-use crate::limits::PATTERN_BYTES_PER_COMPARISON;
 use crate::plan::{ColumnCounts, Dependency, RowRef};
 
 /// Triggers are numbered as feeds are, apart from them, so that a [`Matcher`] can hold them.
@@ -118,11 +117,11 @@ impl Triggers {
                     let trigger = self.triggers[id.place()].as_ref().expect("it is set");
                     let Dependency { rows, columns } = &trigger.dependency;
                     let payer = *trigger.feeds.first().expect("a trigger has a feed");
-                    let read =
-                        rows.filter.patterns() * row.bytes.len() / PATTERN_BYTES_PER_COMPARISON;
-                    open.charge(payer, rows.filter.comparisons().max(1) + read);
-                    if rows.filter.accepts(row) && step.touches(table, *columns) && fired.insert(id)
-                    {
+                    let (filter, is_passed) = (&rows.filter, rows.filter.accepts(row));
+                    let whole = || work_on(row, filter.comparisons().max(1), filter.patterns());
+                    let work = (!is_passed).then(|| work_if_hidden(filter, row)).flatten();
+                    open.charge(payer, work.unwrap_or_else(whole));
+                    if is_passed && step.touches(table, *columns) && fired.insert(id) {
                         feeds.extend(&trigger.feeds);
                     }
                 });

@@ -66,7 +66,7 @@ impl Groups {
         // The sort is stable, so ties stay in the order of their keys, and pages do not overlap.
         let fields = &self.fields[..];
         rows.sort_by(|left, right| {
-            let [left, right] = [left, right].map(|bytes| [RowRef { fields, bytes }]);
+            let [left, right] = [left, right].map(|bytes| [RowRef::with_fields(fields, bytes)]);
             SortKey::compare(&self.order, &left, &right)
         });
         let shown = |mut row: Vec<u8>| {

@@ -6,7 +6,9 @@ use reprise_store::Tables;
 use reprise_types::{Error, IndexId, Schema, TableId, Type};
 
 use crate::limits::{BYTES_PER_ROW_CHARGE, MAX_JOINED_TABLES};
-use crate::plan::{Access, Column, Datum, Filter, Halt, Merit, RowRef, SortKey, Source, lookup};
+use crate::plan::{
+    Access, Column, Datum, Filter, Halt, Hidden, Merit, RowRef, SortKey, Source, lookup,
+};
 use crate::{Budget, bad_query};
 
 /// A row of each table, in the order of the scope.
@@ -129,6 +131,7 @@ impl JoinPlan {
             tables,
             first_side: self.first.side,
             rows: Joined::default(),
+            hidden: Hidden::default(),
             visit,
         };
         let ended = (self.access).read(tables, budget, |row, budget| {
@@ -206,6 +209,7 @@ struct Search<'v, 'a> {
     tables: &'a Tables,
     first_side: usize,
     rows: Joined<'a>,
+    hidden: Hidden,
     visit: &'v mut Visit<'v, 'a>,
 }
 
@@ -219,7 +223,10 @@ impl<'a> Search<'_, 'a> {
         budget: &mut Budget,
     ) -> Result<(), Halt> {
         self.rows[stage.side] = row;
-        if !stage.filter.holds(&self.rows, budget)? {
+        if !stage
+            .filter
+            .holds(&self.rows, stage.side, &mut self.hidden, budget)?
+        {
             return Ok(());
         }
         // Whatever comes next may read all of these rows again, however often they have been paid for.

@@ -252,10 +252,12 @@ fn pay_for<'a, E: From<Error>>(
 ) -> Result<(), E> {
     budget.spend_rows(1)?;
     for (place, row) in rows.enumerate() {
-        if place > 0 {
-            budget.spend_on_reading(row)?;
+        let mut row = RowRef::new(table, row);
+        row.is_sought = place == 0;
+        if !row.is_sought {
+            budget.spend_on_reading(row.bytes)?;
         }
-        visit(RowRef::new(table, row), budget)?;
+        visit(row, budget)?;
     }
     Ok(())
 }

@@ -23,12 +23,21 @@ pub(crate) enum Datum<'a> {
 pub(crate) struct RowRef<'a> {
     pub(crate) fields: &'a [Field],
     pub(crate) bytes: &'a [u8],
+    /// Whether it is the first that a seek found, which must cost nothing if it is hidden.
+    pub(super) is_sought: bool,
 }
 
 impl<'a> RowRef<'a> {
     pub(crate) fn new(table: &'a Table, bytes: &'a [u8]) -> Self {
-        let fields = &table.columns;
-        Self { fields, bytes }
+        Self::with_fields(&table.columns, bytes)
+    }
+
+    pub(crate) fn with_fields(fields: &'a [Field], bytes: &'a [u8]) -> Self {
+        Self {
+            fields,
+            bytes,
+            is_sought: false,
+        }
     }
 
     pub(crate) fn packed(self, place: u16) -> &'a [u8] {

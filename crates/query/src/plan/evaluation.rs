@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 
 use reprise_types::Error;
+use rustc_hash::FxHashSet;
 
 use super::{Column, Datum, Filter, RowRef};
 use crate::Budget;
@@ -19,8 +20,9 @@ trait Meter {
 
     fn spend(&mut self, work: usize) -> Result<(), Self::Error>;
 
-    /// A rule begins or ends.
-    fn switch(&mut self) {}
+    fn begin_rule(&mut self) {}
+
+    fn end_rule(&mut self, _is_visible: bool) {}
 }
 
 /// For those who keep their own count.
@@ -30,9 +32,16 @@ struct Metered<'a> {
     budget: &'a mut Budget,
     /// The work that is paid for and not yet done.
     credit: usize,
-    /// The same for the rules while they are not being tried, and for the rest while they are.
-    other_credit: usize,
+    /// The rules' work is paid for afterwards, once it is known whether the row is hidden.
+    rule_work: usize,
+    is_in_rule: bool,
+    is_hidden: bool,
 }
+
+/// The addresses of the hidden rows on which a read has done costly work for nothing. A join may look
+/// one up any number of times, and does that work once.
+#[derive(Default)]
+pub(crate) struct Hidden(FxHashSet<usize>);
 
 impl Meter for Unmetered {
     type Error = Infallible;
@@ -48,7 +57,22 @@ impl<'a> Metered<'a> {
         Self {
             budget,
             credit: WORK_PER_ROW_CHARGE,
-            other_credit: RULE_WORK,
+            rule_work: 0,
+            is_in_rule: false,
+            is_hidden: false,
+        }
+    }
+
+    /// Pays for the rules, unless that would show that a seek found a hidden row. Returns whether a
+    /// charge was waived.
+    fn settle(self, row: RowRef<'_>) -> Result<bool, Error> {
+        let rows = self
+            .rule_work
+            .saturating_sub(RULE_WORK)
+            .div_ceil(WORK_PER_ROW_CHARGE);
+        match self.is_hidden && row.is_sought {
+            true => Ok(rows > 0),
+            false => self.budget.spend_rows(rows).map(|()| false),
         }
     }
 }
@@ -58,6 +82,10 @@ impl Meter for Metered<'_> {
 
     #[inline]
     fn spend(&mut self, work: usize) -> Result<(), Error> {
+        if self.is_in_rule {
+            self.rule_work += work;
+            return Ok(());
+        }
         if work > self.credit {
             let rows = (work - self.credit).div_ceil(WORK_PER_ROW_CHARGE);
             self.budget.spend_rows(rows)?;
@@ -67,20 +95,41 @@ impl Meter for Metered<'_> {
         Ok(())
     }
 
-    fn switch(&mut self) {
-        std::mem::swap(&mut self.credit, &mut self.other_credit);
+    fn begin_rule(&mut self) {
+        self.is_in_rule = true;
+    }
+
+    fn end_rule(&mut self, is_visible: bool) {
+        (self.is_in_rule, self.is_hidden) = (false, !is_visible);
     }
 }
 
 impl Filter {
-    /// Tests a row of each table.
-    pub(crate) fn holds(&self, rows: &[RowRef<'_>], budget: &mut Budget) -> Result<bool, Error> {
-        self.evaluate(&|side| rows[side], &mut Metered::new(budget))
+    /// Tests a row of each table, when its rules are all about the one on `side`.
+    pub(crate) fn holds(
+        &self,
+        rows: &[RowRef<'_>],
+        side: usize,
+        hidden: &mut Hidden,
+        budget: &mut Budget,
+    ) -> Result<bool, Error> {
+        let address = rows[side].bytes.as_ptr().addr();
+        if hidden.0.contains(&address) {
+            return Ok(false);
+        }
+        let mut meter = Metered::new(budget);
+        let is_accepted = self.evaluate(&|side| rows[side], &mut meter)?;
+        if meter.settle(rows[side])? {
+            hidden.0.insert(address);
+        }
+        Ok(is_accepted)
     }
 
     /// Tests a row, when all of the filter's columns are in one table.
     pub(crate) fn admits(&self, row: RowRef<'_>, budget: &mut Budget) -> Result<bool, Error> {
-        self.evaluate(&|_| row, &mut Metered::new(budget))
+        let mut meter = Metered::new(budget);
+        let is_accepted = self.evaluate(&|_| row, &mut meter)?;
+        meter.settle(row).map(|_| is_accepted)
     }
 
     /// The same for a change, whose cost is rationed in another way.
@@ -102,9 +151,9 @@ impl Filter {
         };
         Ok(match self {
             Self::Rule(rule) => {
-                meter.switch();
+                meter.begin_rule();
                 let is_visible = rule.evaluate(row, meter)?;
-                meter.switch();
+                meter.end_rule(is_visible);
                 is_visible
             }
             Self::In(column, values) => values.contains(&read(column, meter)?),

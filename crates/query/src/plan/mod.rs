@@ -26,6 +26,7 @@ mod values;
 pub(crate) use access::{Access, Halt, Merit, lookup, narrowness};
 pub(crate) use columns::{Column, ColumnCounts, ColumnSet};
 pub(crate) use datum::{Datum, RowRef, is_comparable, without_option};
+pub(crate) use evaluation::Hidden;
 pub(crate) use filter::Filter;
 pub(crate) use order::{SortKey, Top, check_order};
 pub(crate) use pattern::Pattern;

@@ -192,3 +192,83 @@ fn a_short_query_cannot_bring_in_a_huge_rule_or_many_copies_of_a_wide_type() {
         Some(ErrorCode::QueryTooCostly)
     );
 }
+
+/// Note 1 is long and is hidden, note 2 is long and is not, and there is no note 3. The rule reads all of
+/// a note. There are `pins` pins to each of the three.
+fn notice_board(pins: u32) -> Game {
+    let note = [("id", Type::U32), ("text", Type::String)];
+    let pin = [("id", Type::U32), ("board", Type::U32), ("note", Type::U32)];
+    let rule = Visibility::Rule("text NOT LIKE '%secret'".to_owned());
+    let tables = vec![
+        table("note", rule, &note, &[&[0]]),
+        table("pin", Visibility::Public, &pin, &[&[0], &[1], &[2]]),
+    ];
+    let reducers = Vec::new();
+    let mut game = Game::with_schema(Schema { tables, reducers });
+    game.put("note", json!([1, "a".repeat(5 * TEXT_BYTES) + "secret"]));
+    game.put("note", json!([2, "a".repeat(5 * TEXT_BYTES)]));
+    (0..3 * pins).for_each(|id| game.put("pin", json!([id, 1 + id % 3, 1 + id % 3])));
+    game
+}
+
+#[test]
+fn a_hidden_row_costs_what_a_missing_one_does_however_much_of_it_the_rule_reads() {
+    let game = notice_board(1);
+    for sql in [
+        "SELECT * FROM note WHERE id = ?",
+        "SELECT * FROM note WHERE id IN (0, ?) OR id = 9 AND text = ''",
+        "SELECT p.* FROM pin p JOIN note n ON n.id = p.note WHERE p.board = ?",
+        "SELECT * FROM pin WHERE id = 0 AND note IN (SELECT id FROM note WHERE id = ?)",
+    ] {
+        let [hidden, visible, missing] =
+            ["1", "2", "3"].map(|id| costs(&game, &sql.replace('?', id)));
+        assert_eq!(hidden, missing, "{sql}");
+        assert!(visible.iter().all(|&it| it > TEXT_BYTES / 128), "{sql}");
+    }
+}
+
+/// It would take hours if the rule were tried for each pin.
+#[test]
+fn a_join_tries_the_rule_on_such_a_row_only_once() {
+    let game = notice_board(50_000);
+    let sql =
+        |id| format!("SELECT p.* FROM pin p JOIN note n ON n.id = p.note WHERE p.board = {id}");
+    assert_eq!(costs(&game, &sql(1)), costs(&game, &sql(3)));
+}
+
+/// Whether any of Ann's views is closed while an unseen unit, which is at 477, changes.
+fn is_closed_by_hidden_changes(views: impl IntoIterator<Item = String>, bytes: usize) -> bool {
+    let unit = [
+        ("id", Type::U32),
+        ("x", Type::U32),
+        ("cloak", Type::U32),
+        ("text", Type::String),
+    ];
+    let rule = Visibility::Rule("cloak <> 1".to_owned());
+    let tables = vec![table("unit", rule, &unit, &[&[0]])];
+    let reducers = Vec::new();
+    let mut game = Game::with_schema(Schema { tables, reducers });
+    views.into_iter().for_each(|sql| _ = game.watch(ANN, &sql));
+
+    (0..1000).any(|round| {
+        game.put("unit", json!([1, 477, 1, "a".repeat(bytes + round % 2)]));
+        !game.advance().overrun().is_empty()
+    })
+}
+
+#[test]
+fn changes_to_a_hidden_row_are_not_charged_to_the_patterns_of_a_subquery() {
+    let guess = format!("SELECT id FROM unit b WHERE x = 477 AND {}", patterns());
+    let view = format!("SELECT * FROM unit WHERE id IN ({guess})");
+    assert!(!is_closed_by_hidden_changes([view], TEXT_BYTES));
+}
+
+#[test]
+#[should_panic(expected = "only the right guess")]
+fn many_views_cannot_tell_a_value_of_a_hidden_row_that_keeps_changing() {
+    let [right, wrong] = [477, 478].map(|x| {
+        let view = |id| format!("SELECT * FROM unit WHERE x = {x} AND id <> {id}");
+        is_closed_by_hidden_changes((2..3000).map(view), 0)
+    });
+    assert!(right == wrong, "only the right guess was closed");
+}

@@ -162,7 +162,7 @@ fn arguments_are_never_built_into_a_tree() {
         }
     });
 
-    let growth = peak_megabytes(&stage, 0) - before;
+    let growth = peak_megabytes(&stage, 0).saturating_sub(before);
     assert!(growth < 200, "16 MB of bodies took {growth} MB");
 }
 
@@ -186,7 +186,7 @@ fn only_a_few_large_answers_are_written_at_once() {
         .for_each(|it| _ = it.write_all(request.as_bytes()));
     streams.iter_mut().for_each(|it| _ = it.read(&mut [0]));
 
-    let growth = peak_megabytes(&stage, 0) - before;
+    let growth = peak_megabytes(&stage, 0).saturating_sub(before);
     assert!(growth < 1000, "150 answers of 16 MB took {growth} MB");
 }
 
