@@ -51,9 +51,9 @@ fn two_worlds_that_differ_only_in_hidden_rows_give_a_player_the_same_answers_and
     let seen_in = |world: &str, node, path: &str, body: &str| {
         let (token, request) = (guest["token"].as_str().unwrap(), path.replace('W', world));
         let mut answer = ask(&stage, node, token, &request, body).body;
-        // That something has happened is no secret. Nor is how the node is doing.
+        // That something has happened is no secret. Nor is how the node is doing, or which world it is.
         let public = [
-            "position", "role", "epoch", "primary", "serving", "refusal", "refused",
+            "position", "role", "epoch", "primary", "serving", "refusal", "refused", "nonce",
         ];
         (answer.as_object_mut().unwrap()).retain(|field, _| !public.contains(&&**field));
         answer
