@@ -14,7 +14,7 @@
 - The Rust client, like the other two, now remembers what each call was packed for, with or without bindings.
 - A result that cannot be read settles its call as unknown, in all three.
 
-PostgreSQL's protocol calls no reducer. An older Rust client without bindings that made a call while offline still sends it as it is, and no node can tell.
+PostgreSQL's protocol calls no reducer. An older Rust client without bindings that made a call while offline still sends it as it is, and no node can tell: its bytes are just those of an honest call in the new form. That is in the known issues.
 
 **Test.** `signatures.rs` in the cluster tests (HTTP under load, and bare sockets), two stories in `conformance/upgrades.rs`, `payroll.rs` in the world's scenarios, and
 `calls.rs` in the client's. The simulator's orchard swaps the parameters of `graft` twice, and each run is checked against what its caller meant.

@@ -9,3 +9,6 @@
 **Test.** `an_overdue_timer_that_writes_its_own_row_back_lets_others_pass`, in the world's `payroll.rs`.
 
 **Cost.** The others still wait for the first second, until it counts as overdue.
+
+**Still open.** Timers in two tables that set each other for the same moment starve the rest as before. One firing does not tell that from an honest timer which sets a sequel in
+another table, and pausing those would hold a world that is behind to 200 of them a second. `two_overdue_timers_that_set_each_other_let_others_pass` shows it.

@@ -92,6 +92,7 @@ impl Gateway {
             (NoticeBody::Recalled(answer, returns), _) => {
                 self.on_errand_answered(world, ticket, answer, Some(returns))
             }
+            (NoticeBody::Concluded { end, .. }, _) => self.on_publish_concluded(world, ticket, end),
             (NoticeBody::Attached { session, .. }, Some(slot)) => {
                 self.welcome(slot, world, *session, position);
             }

@@ -4,6 +4,8 @@
 //! No key begins with another, so the whole still works as a bound in a module that was built before
 //! cursors had names.
 
+use crate::{Table, Type};
+
 const MARK: &[u8] = b"\xffjob";
 
 /// Makes a cursor of a key.
@@ -17,4 +19,44 @@ pub fn name_table(key: &mut Vec<u8>, table: &str) {
 pub fn split(cursor: &[u8]) -> Option<(&[u8], &[u8])> {
     let (&length, rest) = cursor.strip_suffix(MARK)?.split_last()?;
     rest.split_at_checked(rest.len().checked_sub(length.into())?)
+}
+
+/// Whether the bytes have the shape of one of the table's keys, as a cursor without a name has.
+pub fn is_key(table: &Table, bytes: &[u8]) -> bool {
+    let rest = (table.key_columns()).try_fold(bytes, |rest, column| skip_part(&column.ty, rest));
+    rest.is_some_and(<[u8]>::is_empty)
+}
+
+/// What follows one column of a key.
+fn skip_part<'a>(ty: &Type, key: &'a [u8]) -> Option<&'a [u8]> {
+    match (ty, key) {
+        (Type::String | Type::Bytes, _) => {
+            key.get(key.windows(2).position(|it| it == [0, 0])? + 2..)
+        }
+        (Type::Option(inner), [1, value @ ..]) => skip_part(inner, value),
+        _ => key.get(ty.number_bytes().unwrap_or(1)..),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Data, row};
+
+    #[test]
+    fn each_kind_of_column_in_a_key_is_passed_whole() {
+        fn check<T: Data>(value: T) {
+            let mut key = Vec::new();
+            row::write_key_part(&mut key, &T::ty(), &value.to_packed());
+            assert_eq!(skip_part(&T::ty(), &key[..key.len() - 1]), None);
+            key.push(0);
+            assert_eq!(skip_part(&T::ty(), &key), Some(&[0][..]));
+        }
+
+        check("a\0\0".to_owned());
+        check(Some(String::new()));
+        check(None::<u32>);
+        check(Some(7_u64));
+        check(true);
+    }
 }

@@ -14,8 +14,8 @@ use reprise_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS,
-    PLAYER_RECEIPTS_ONE_IN,
+    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES,
+    MAX_TICK_EXPIRED_KEYS, PLAYER_RECEIPTS_ONE_IN,
 };
 
 const RECEIPTS: TableId = TableId(0);
@@ -84,6 +84,18 @@ impl KeyedReceipt {
             receipt.sent = Some(wire::decode(bytes)?);
         }
         Ok(receipt)
+    }
+
+    /// Refuses what no world would have kept, since a restore's receipts are its caller's word.
+    fn check(&self) -> Result<(), Malformed> {
+        let returns = self.sent.as_ref().and_then(|it| it.returns.as_ref());
+        match self.answer {
+            Answer::Refused(_) => Err(Malformed("it settles nothing")),
+            _ if returns.is_some_and(|it| it.len() > MAX_KEPT_TYPE_BYTES) => {
+                Err(Malformed("its type is too long"))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -190,7 +202,7 @@ impl Keys {
         let result = rows.iter().try_for_each(|row| {
             let malformed = |problem| format!("a receipt is malformed: {problem}");
             let (key, _, blob) = <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
-            KeyedReceipt::decode(&blob.0).map_err(malformed)?;
+            (KeyedReceipt::decode(&blob.0).and_then(|it| it.check())).map_err(malformed)?;
             if self.tables().get(RECEIPTS, &key.to_packed()).is_none() {
                 let row = (key, expires, blob).to_packed();
                 (self.store.insert(RECEIPTS, &row)).map_err(|it| it.to_string())?;

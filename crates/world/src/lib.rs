@@ -31,7 +31,7 @@ pub use game::Admission;
 pub use game::Candidate;
 pub use game::Room;
 pub use game::import_columns;
-pub use inputs::attempt_of;
+pub use inputs::{attempt_of, hash_of_action};
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};
 pub use reprise_sandbox::{Event, HostFault};
 pub use world::{Hashes, World};

@@ -101,6 +101,13 @@ pub enum NoticeBody {
     Answered(Answer),
     /// Answers a retry of a request in JSON, whose result has this type whatever module is live now.
     Recalled(Answer, Box<Type>),
+    /// Answers a retry of a publish, once a later upgrade has begun.
+    Concluded {
+        /// Where the world took it.
+        began: Position,
+        /// What came of it.
+        end: Answer,
+    },
     /// The connection has the session. If the connection is gone, its node must log a `Detach`.
     Attached {
         /// Which session.

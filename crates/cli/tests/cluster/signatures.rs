@@ -3,9 +3,14 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use reprise_builder::bundled_module;
-use reprise_types::input::Invocation;
+use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin, Restoration};
 use reprise_types::protocol::{ClientMessage, ServerMessage};
-use reprise_types::{Answer, ErrorCode, Position, Sequence, wire};
+use reprise_types::{
+    Answer, Blob, BootId, Bytes, Data, ErrorCode, Identity, NodeId, Outcome, Position, Sequence,
+    Signature, Timestamp, Type, wire,
+};
+use reprise_world::{Output, World};
 use serde_json::{Value as Json, json};
 
 use crate::rig::{NODES, Socket, Stage, find, wait_until};
@@ -18,6 +23,20 @@ fn upgrade(stage: &Stage, version: u8) {
 fn count(stage: &Stage, rows: &str) -> u64 {
     let found = stage.rows(&format!("SELECT COUNT(*) AS n FROM {rows}"));
     found[0]["n"].as_u64().unwrap()
+}
+
+/// The status and the body of a keyed request's answer.
+fn post(stage: &Stage, path: &str, key: &str, body: &[u8]) -> (u16, Json) {
+    find("an answer", || {
+        let request = ureq::post(format!("{}/v1/worlds/{path}", stage.urls[0]))
+            .header("Authorization", format!("Bearer {}", stage.token))
+            .header("Idempotency-Key", key);
+        let request = request.config().http_status_as_error(false).build();
+        let mut response = request.send(body).unwrap();
+        let text = response.body_mut().read_to_string().unwrap();
+        let answer = (response.status().as_u16(), text.parse().unwrap());
+        Some(answer).filter(|it| !matches!(it.0, 503 | 504))
+    })
 }
 
 fn pay(socket: &mut Socket, sequence: u64, arguments: [u8; 2]) {
@@ -111,6 +130,22 @@ fn a_sockets_call_of_a_changed_reducer_runs_only_once_its_client_has_read_of_the
     );
 }
 
+/// The known issue X1. The socket does as a Rust client of an earlier release does without bindings.
+#[test]
+#[should_panic(expected = "the payee has paid")]
+fn a_call_that_an_older_client_packed_while_it_was_away_is_not_misread() {
+    let stage = Stage::with("payroll-1");
+    let packed = [1, 2];
+    upgrade(&stage, 2);
+
+    let mut socket = Socket::welcomed(&stage, 0);
+    pay(&mut socket, 1, packed);
+    reply(&mut socket);
+
+    let misread = count(&stage, "payment WHERE payer = 2");
+    assert_eq!(misread, 0, "the payee has paid");
+}
+
 #[test]
 fn a_keyed_retry_gets_its_first_value_whatever_an_upgrade_has_made_of_its_reducer() {
     let stage = Stage::with("payroll-1");
@@ -196,4 +231,96 @@ fn a_new_ceiling_for_the_same_module_runs_no_upgrade_reducer() {
 
     published.success().unwrap();
     assert_eq!(count(&stage, "gift"), 0);
+}
+
+#[test]
+fn a_keyed_publish_gets_its_first_outcome_after_a_later_upgrade() {
+    let stage = Stage::with("orchard-1");
+    let revision = || stage.copy(0, stage.world())["revision"].as_u64();
+    wait_until("the world to be revised", || revision() > Some(1));
+    let publish = |name: &str| {
+        let destroy = "destroy=scrap,tree.height";
+        let path = format!("{}/publish?{destroy}", stage.world());
+        post(&stage, &path, name, &bundled_module(name).unwrap())
+    };
+    // The first changes nothing. None of them could follow the last.
+    let names = ["orchard-1", "orchard-2", "orchard-3", "orchard-4"];
+    let first = names.map(publish);
+    assert!(first.iter().all(|it| it.0 == 200), "{first:?}");
+
+    assert_eq!(names.map(publish), first);
+
+    let (path, unfit) = (format!("{}/publish", stage.world()), names[1]);
+    let refusal = post(&stage, &path, "anew", &bundled_module(unfit).unwrap());
+    assert_eq!(refusal.1["error"]["code"], "bad_module");
+}
+
+/// The steps of a restore of a new payroll.
+fn restoration() -> Vec<Restoration> {
+    let mut world = World::new(Runtime::new(Compilation::Serial).unwrap());
+    let publish = Input::Keyed(Box::new(Keyed {
+        origin: Origin {
+            node: NodeId(1),
+            boot: BootId(1),
+            ticket: 1,
+        },
+        caller: Identity::OWNER,
+        key: 1,
+        action: Action::Publish {
+            module: bundled_module("payroll-1").unwrap().into(),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+            destroy: Vec::new(),
+        },
+    }));
+    let batch = Batch::new(Timestamp(1), [0; 16], vec![publish]);
+    world.apply(&batch, &mut Output::default()).unwrap();
+    world.restoration(1 << 20).unwrap().collect()
+}
+
+/// A receipt for an import of one row into `purse`.
+fn forged(key: &str, answer: Answer, returns: Bytes) -> Bytes {
+    let hash = |text: &str| {
+        let hash = blake3::hash(text.as_bytes());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().unwrap())
+    };
+    let digest = Some(hash(r#"import "purse" {"gold":5,"id":1}"#));
+    let receipt = (0_u128, answer, digest, None::<Signature>, Some(returns));
+    let receipt = Blob(wire::encode(&receipt));
+    let row = (Identity::OWNER, Identity(hash(key)), Timestamp(0), receipt);
+    row.to_packed().into()
+}
+
+#[test]
+fn a_receipt_that_a_restore_has_forged_harms_no_node() {
+    let stage = Stage::with("payroll-1");
+    let byte = Bytes::from(wire::encode(&Type::U8));
+    let (position, result) = (Position(1), Ok(vec![7].into()));
+    let ran = Answer::Ran(Outcome { position, result });
+    let outdated = Answer::Refused(Signature::misfit("pay"));
+    let receipts = [
+        forged("outdated", outdated, byte.clone()),
+        forged("long", ran.clone(), vec![0; 2000].into()),
+        forged("typed", ran, byte),
+    ];
+
+    let mut statuses = Vec::new();
+    for (number, mut step) in restoration().into_iter().enumerate() {
+        let take = |key: String, step: &Restoration| {
+            post(&stage, "forged/restore", &key, &wire::encode(step)).0
+        };
+        assert_eq!(take(number.to_string(), &step), 200);
+        for (number, receipt) in receipts.iter().enumerate() {
+            if let Restoration::Carry { receipts, .. } = &mut step {
+                *receipts = vec![receipt.clone()];
+                statuses.push(take(format!("receipt {number}"), &step));
+            }
+        }
+    }
+    let import = |key| post(&stage, "forged/import/purse", key, br#"{"id":1,"gold":5}"#);
+
+    assert_eq!(import("outdated").0, 200);
+    // No limit would bound the tree of an import's value.
+    assert_eq!(import("typed").1, json!({"position": 1, "value": null}));
+    assert_eq!(statuses, [400, 400, 200]);
 }

@@ -3,7 +3,7 @@
 //! An attempt is packed by the schema that this gateway has. If an upgrade gets to the log first, the
 //! world passes the attempt over, and it is packed again.
 
-use reprise_actor::{RequestKind, Ticket};
+use reprise_actor::{Publication, RequestKind, Ticket};
 use reprise_types::input::{Action, Input, Invocation, Packing};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Type, WorldId, json};
@@ -114,7 +114,9 @@ impl Errand {
     pub(super) fn look_for_receipt(&self, world: WorldId, error: Error) -> Packed {
         let has_key = matches!(
             self.kind,
-            RequestKind::Call { key: Some(_), .. } | RequestKind::Import { key: Some(_), .. }
+            RequestKind::Call { key: Some(_), .. }
+                | RequestKind::Import { key: Some(_), .. }
+                | RequestKind::Publish(Publication { key: Some(_), .. })
         );
         let is_unfit = !matches!(error.code, ErrorCode::UnknownWorld | ErrorCode::Overloaded);
         match has_key && self.synced == Some(world) && is_unfit {

@@ -3,6 +3,7 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
+mod answers;
 mod by_name;
 mod cut_off;
 mod deletion;
@@ -27,8 +28,8 @@ use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Outcome, Position, RequestId, Type,
-    WorldId, WorldNonce,
+    Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
+    WorldNonce,
 };
 use serde_json::Value as Json;
 
@@ -265,86 +266,6 @@ impl Gateway {
             }
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, errand, ending, reach),
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
-        }
-    }
-
-    /// An answer from a receipt comes with the type of its result.
-    pub(super) fn on_errand_answered(
-        &mut self,
-        from: WorldId,
-        ticket: Ticket,
-        answer: &Answer,
-        recalled: Option<&Type>,
-    ) {
-        // An input that was logged twice is answered twice, perhaps after the errand has moved on.
-        let is_awaited =
-            |it: &Errand| matches!(it.wait, Wait::Answer { world, .. } if world == from);
-        if !self.errands.get(&ticket).is_some_and(is_awaited) {
-            return;
-        }
-        let mut errand = self.errands.remove(&ticket).expect("it was just seen");
-        if errand.is_keeping_quota() && matches!(answer, Answer::Ran(_)) {
-            // A repeat's answer must not be taken for that of the next input to the same world.
-            errand.has_kept_quota = true;
-            let ticket = self.issue_ticket(0);
-            return self.proceed(ticket, errand);
-        }
-        let Wait::Answer {
-            returns,
-            is_repeated,
-            proposed_at,
-            ..
-        } = &errand.wait
-        else {
-            return;
-        };
-        self.venues
-            .get(from)
-            .on_answer(self.now.since(*proposed_at));
-        let returns = recalled.unwrap_or(returns);
-        if matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient) {
-            return self.call_again(from, errand);
-        }
-        if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&errand.kind, answer)
-            && from != WorldId::DIRECTORY
-        {
-            let stepped = self.follow_publish(from, outcome.position, publication.until);
-            return self.act_on(ticket, errand, stepped);
-        }
-        if let (RequestKind::Call { .. }, Asker::Http(id, ..)) = (&errand.kind, errand.asker)
-            && let Answer::Ran(Outcome {
-                position,
-                result: Ok(value),
-            }) = answer
-            && from != WorldId::DIRECTORY
-        {
-            let returned =
-                Effect::Returned(id, *position, Box::new(returns.clone()), value.clone());
-            return self.effects.push(returned);
-        }
-        match (describe::answer(answer, returns), from) {
-            // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
-            (Err(error), _)
-                if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
-                    && *is_repeated =>
-            {
-                let message = format!("{}; retry with the same idempotency key", error.message);
-                let code = ErrorCode::Unknown;
-                self.fail(
-                    errand.asker,
-                    Error {
-                        code,
-                        message,
-                        ..error
-                    },
-                );
-            }
-            (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
-            (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
-                let refusal = self.explain_refusal(&errand, error.message);
-                self.fail(errand.asker, refusal);
-            }
-            (result, _) => self.respond(errand.asker, result),
         }
     }
 

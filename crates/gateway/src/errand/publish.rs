@@ -62,19 +62,27 @@ impl Gateway {
         if publication.until == Until::Planned {
             return errand.show_plan(live, self.nonce_of(world));
         }
-        // The world will check this too, but only once every copy has compiled the module.
-        let consent = errand.plan(live)?.check_consent(&publication.destroy);
-        consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
-
-        if let Some(step) = self.impose_quota(world, ticket, errand) {
-            return step;
-        }
         let publish = Action::Publish {
             module: publication.module.clone(),
             metering: METERING_VERSION,
             ceiling_us: publication.ceiling_us,
             destroy: publication.destroy.clone(),
         };
+        // The world will check this too, but only once every copy has compiled the module.
+        let consent = errand.plan(live).and_then(|plan| {
+            let consent = plan.check_consent(&publication.destroy);
+            consent.map_err(|problem| ErrorCode::BadModule.because(problem))
+        });
+        if let Err(error) = consent {
+            let (packing, returns) = errand.look_for_receipt(world, error)?;
+            let digest = Some(reprise_world::hash_of_action(&publish));
+            let inquiry = Action::Sent { digest, packing };
+            return self.propose(world, ticket, errand, inquiry, returns);
+        }
+
+        if let Some(step) = self.impose_quota(world, ticket, errand) {
+            return step;
+        }
         self.propose(world, ticket, errand, publish, Type::UNIT)
     }
 

@@ -387,6 +387,9 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
         NoticeBody::Answered(answer) | NoticeBody::Recalled(answer, _) => {
             Told::Answered(fate(answer))
         }
+        &NoticeBody::Concluded { began, .. } => {
+            Told::Answered(Fate::Ran(began, Ok(Default::default())))
+        }
         NoticeBody::Attached { session, .. } => Told::Attached(*session),
         NoticeBody::Rejected(error) => Told::Rejected(error.code),
         NoticeBody::Detached(_) => Told::Detached,

@@ -6,14 +6,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::input::{Action, Attempt, Input, Invocation, Keyed, Origin, Packing, Throttled};
+use reprise_types::input::{Input, Invocation, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
     Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Revision, Schema,
     Sequence, SessionId, Signature, Timestamp, Trigger, Type, Value,
 };
-use reprise_world::{Pause, attempt_of};
+use reprise_world::Pause;
 
+use super::keys::Receipt;
 use super::sessions::Session;
 use super::upgrades::Modules;
 use super::{State, Transaction, pack_all};
@@ -40,7 +41,7 @@ pub(crate) struct Model {
     pub(super) revision: Revision,
     pub(super) session_offset: u64,
     pub(super) era: u64,
-    receipts: BTreeMap<(Identity, u128), Receipt>,
+    pub(super) receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,
 }
 
@@ -108,12 +109,6 @@ pub(crate) enum Told {
     Attached(SessionId),
     Rejected(ErrorCode),
     Detached,
-}
-
-struct Receipt {
-    action: Action,
-    fate: Fate,
-    expires: Timestamp,
 }
 
 impl Model {
@@ -202,102 +197,7 @@ impl Model {
         Timestamp(end.next_multiple_of(1_000_000).cast_signed())
     }
 
-    fn keyed(&mut self, keyed: &Keyed, schema: Option<Arc<Schema>>) {
-        let fate = match self.receipts.get(&(keyed.caller, keyed.key)) {
-            Some(receipt) if is_retry(&receipt.action, &keyed.action) => receipt.fate.clone(),
-            Some(_) => Fate::NotRun(ErrorCode::KeyReused),
-            None => {
-                let fate = match &keyed.action {
-                    Action::Invoke(it)
-                    | Action::Sent {
-                        packing: Packing::Call(it),
-                        ..
-                    } => match self.admit_caller(keyed.caller) {
-                        Ok(()) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
-                        Err(code) => Fate::NotRun(code),
-                    },
-                    Action::Publish { module, .. } => self.publish(module, schema),
-                    &Action::SetQuota(bytes) => self.set_quota(bytes),
-                    Action::Sent {
-                        packing: Packing::Unfit(error),
-                        ..
-                    } => {
-                        let told = Told::Answered(Fate::NotRun(error.code));
-                        return self.step.told.push((keyed.origin, told));
-                    }
-                    Action::Sent {
-                        packing: Packing::NoLongerFit(error),
-                        ..
-                    } => Fate::NotRun(error.code),
-                    Action::Restore(_) | Action::Import(_) | Action::Sent { .. } => {
-                        unreachable!("no client asks for it")
-                    }
-                };
-                if fate == Fate::NotRun(ErrorCode::OutdatedClient) {
-                    return self.step.told.push((keyed.origin, Told::Answered(fate)));
-                }
-                let receipt = Receipt {
-                    action: keyed.action.clone(),
-                    fate: fate.clone(),
-                    expires: self.expiry(),
-                };
-                self.receipts.insert((keyed.caller, keyed.key), receipt);
-                fate
-            }
-        };
-        self.step.told.push((keyed.origin, Told::Answered(fate)));
-    }
-
-    /// What a retry with this key would be told, while there is a receipt.
-    pub(crate) fn receipt(&self, caller: Identity, key: u128) -> Option<&Fate> {
-        self.receipts.get(&(caller, key)).map(|it| &it.fate)
-    }
-
-    fn throttle(&mut self, throttled: &Throttled) {
-        let code = ErrorCode::Throttled;
-        match throttled.attempt {
-            Attempt::Call(ref call) => self.call(call, true),
-            Attempt::Request { origin, key, .. } => {
-                let caller = throttled.caller;
-                let fate = self
-                    .receipts
-                    .get(&(caller, key))
-                    .map_or(Fate::NotRun(code), |it| {
-                        let action = it.action.clone();
-                        let first = Keyed {
-                            origin,
-                            caller,
-                            key,
-                            action,
-                        };
-                        match attempt_of(&first) == throttled.attempt {
-                            true => it.fate.clone(),
-                            false => Fate::NotRun(ErrorCode::KeyReused),
-                        }
-                    });
-                self.step.told.push((origin, Told::Answered(fate)));
-            }
-            Attempt::Sent {
-                origin,
-                key,
-                hashes,
-            } => {
-                let fate = match self.receipts.get(&(throttled.caller, key)) {
-                    Some(Receipt {
-                        action: Action::Sent { digest, .. },
-                        fate,
-                        ..
-                    }) if *digest == hashes.digest => fate.clone(),
-                    Some(_) => Fate::NotRun(ErrorCode::KeyReused),
-                    None => Fate::NotRun(code),
-                };
-                self.step.told.push((origin, Told::Answered(fate)));
-            }
-            Attempt::Attach(to) => self.step.told.push((to, Told::Rejected(code))),
-        }
-    }
-
-    fn set_quota(&mut self, bytes: Option<u64>) -> Fate {
+    pub(super) fn set_quota(&mut self, bytes: Option<u64>) -> Fate {
         self.quota = bytes;
         Fate::Ran(self.position, Ok(Bytes::new()))
     }
@@ -338,7 +238,7 @@ impl Model {
         Fate::Ran(self.position, result)
     }
 
-    fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {
+    pub(super) fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {
         if caller.is_owner() {
             return Ok(());
         }
@@ -457,13 +357,5 @@ impl Model {
             events: transaction.events.into_iter().map(event).collect(),
         });
         result
-    }
-}
-
-/// No caller here spells one request in two ways.
-fn is_retry(first: &Action, later: &Action) -> bool {
-    match (first, later) {
-        (Action::Sent { digest, .. }, Action::Sent { digest: other, .. }) => digest == other,
-        _ => first == later,
     }
 }

@@ -12,6 +12,10 @@ use crate::{NoticeBody, Output, World};
 
 impl World {
     pub(super) fn keyed(&mut self, keyed: &Keyed, out: &mut Output) -> Result<(), HostFault> {
+        if let Some(body) = self.recall_publish(keyed) {
+            out.tell(keyed.origin, body);
+            return Ok(());
+        }
         if let Action::Sent { digest, packing } = &keyed.action {
             let body = self.answer_sent(keyed, (*digest, packing), out)?;
             out.tell(keyed.origin, body);
@@ -96,9 +100,13 @@ impl World {
                 ceiling_us,
                 ref destroy,
             } => {
+                let earlier = game.upgrades.standing().cloned();
                 let answer = game.publish(module, (metering, ceiling_us), destroy, clock, out);
                 if game.is_published() {
                     self.forget_carried_receipts();
+                }
+                if let Some(earlier) = earlier {
+                    self.conclude_if_followed(&earlier);
                 }
                 answer
             }
@@ -141,7 +149,7 @@ pub(super) fn hash_call(call: &Invocation) -> u128 {
 
 /// Tells a retry from a different request. The metering version is left out, because it is the
 /// choice of whichever node took the request.
-pub(super) fn hash(action: &Action) -> u128 {
+pub fn hash(action: &Action) -> u128 {
     match action {
         Action::Invoke(call) => hash_call(call),
         Action::Publish {

@@ -4,13 +4,14 @@ mod attach;
 mod begin;
 mod call;
 mod keyed;
+mod republish;
 mod restore;
 mod revise;
 mod sent;
 mod throttled;
 mod tick;
 
-pub use self::keyed::attempt_of;
+pub use self::keyed::{attempt_of, hash as hash_of_action};
 
 use reprise_sandbox::HostFault;
 use reprise_types::Trigger;

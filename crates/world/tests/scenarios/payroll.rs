@@ -6,7 +6,7 @@ use reprise_builder::bundled_module;
 use reprise_types::input::{Action, Input, Invocation, Packing};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::upgrade::Stage as Progress;
-use reprise_types::{Answer, Bytes, Data, ErrorCode, Identity, Signature, Timestamp, Type};
+use reprise_types::{Answer, Blob, Bytes, Data, ErrorCode, Identity, Signature, Timestamp, Type};
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_TIMER_CATCH_UP, MAX_WAIT_FOR_JOBS};
 use reprise_world::{NoticeBody, World};
 
@@ -128,6 +128,20 @@ fn an_upgrade_does_not_wait_for_a_job_for_ever() {
 }
 
 #[test]
+fn the_cursor_of_an_earlier_sdk_is_known_by_its_shape_whatever_its_column_is_called() {
+    let waits_for = |reached: Vec<u8>| {
+        let mut stage = payroll();
+        value(stage.ask(invoke("plan_census", (START + SECOND, Blob(reached)))));
+        stage.begin(version(2), None);
+        (0..20).for_each(|_| drop(stage.apply([stage.step(1000)])));
+        matches!(progress(&stage), Progress::Waiting { .. })
+    };
+
+    let bytes = [7_u32.to_packed(), vec![7; 3], vec![7; 5], Vec::new()];
+    assert_eq!(bytes.map(waits_for), [true, false, false, false]);
+}
+
+#[test]
 fn a_scan_gives_each_row_once_and_as_it_is_when_it_is_reached() {
     let outcome = |reducer| {
         let mut stage = payroll();
@@ -177,6 +191,21 @@ fn an_overdue_timer_that_writes_its_own_row_back_lets_others_pass() {
 
     assert_eq!(stage.out.pauses.len(), 1);
     assert_eq!(rows::<(u32, u32)>(&stage, "purse")[0], (0, 20));
+}
+
+/// The known issue X10.
+#[test]
+#[should_panic(expected = "no other timer has fired")]
+fn two_overdue_timers_that_set_each_other_let_others_pass() {
+    let mut stage = payroll();
+    value(stage.ask(invoke("plan_census", (START, Blob(Vec::new())))));
+    stage.now = stage.now + MAX_TIMER_CATCH_UP + SECOND;
+    value(stage.ask(invoke("begin_payday", ())));
+
+    (0..10).for_each(|_| drop(stage.apply([Input::Tick])));
+
+    let purses = rows::<(u32, u32)>(&stage, "purse");
+    assert_eq!(purses[0], (0, 20), "no other timer has fired");
 }
 
 #[test]

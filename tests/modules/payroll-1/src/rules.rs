@@ -41,6 +41,24 @@ pub struct Beat {
     pub gap: Duration,
 }
 
+/// A job as an earlier SDK left it, with a bare key for its cursor.
+#[table(public)]
+pub struct Census {
+    #[key]
+    pub id: u8,
+    #[due]
+    pub due: Timestamp,
+    pub reached: Blob,
+}
+
+#[table(public)]
+pub struct Recount {
+    #[key]
+    pub id: u8,
+    #[due]
+    pub due: Timestamp,
+}
+
 pub fn record(tx: &mut Tx, payer: u8) -> Result<u8> {
     Ok(tx.payment().insert(Payment { id: 0, payer })?.payer)
 }
@@ -100,4 +118,23 @@ pub fn begin_beat(tx: &mut Tx, gap: Duration) -> Result {
 pub fn beat(tx: &mut Tx, mut beat: Beat) -> Result {
     (beat.due, beat.count) = (beat.due + beat.gap, beat.count + 1);
     Ok(tx.beat().upsert(&beat)?)
+}
+
+#[reducer]
+pub fn plan_census(tx: &mut Tx, due: Timestamp, reached: Blob) -> Result {
+    let id = 0;
+    Ok(tx.census().upsert(&Census { id, due, reached })?)
+}
+
+/// One that has reached nothing sets a recount for the same moment, which sets it again.
+#[reducer(timer)]
+pub fn count(tx: &mut Tx, census: Census) -> Result {
+    let Census { id, due, reached } = census;
+    ensure!(reached.0.is_empty(), "it is over");
+    Ok(tx.recount().upsert(&Recount { id, due })?)
+}
+
+#[reducer(timer)]
+pub fn recount(tx: &mut Tx, recount: Recount) -> Result {
+    plan_census(tx, recount.due, Blob(Vec::new()))
 }

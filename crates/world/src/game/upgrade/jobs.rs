@@ -50,7 +50,7 @@ impl Game {
     fn job_in_the_way(&self, migration: &Migration) -> Option<&str> {
         let schema = self.tables().schema();
         let rekeyed = Vec::from_iter(migration.rekeyed());
-        let is_in_the_way = |column: &Field, packed: &[u8]| {
+        let is_in_the_way = |packed: &[u8]| {
             let Blob(bytes) = Blob::from_packed(packed).expect("the store checked the row");
             match cursor::split(&bytes) {
                 // The table may have been renamed since the job's last slice.
@@ -58,14 +58,14 @@ impl Game {
                     .and_then(|name| schema.table_id(name))
                     .is_none_or(|table| rekeyed.contains(&table)),
                 // An earlier SDK wrote the key alone.
-                None => column.name == "cursor" && !bytes.is_empty(),
+                None => (rekeyed.iter()).any(|&id| cursor::is_key(schema.table(id), &bytes)),
             }
         };
         let has_job = |&(id, table): &(TableId, &Table)| {
             let is_bytes = |column: &Field| column.ty == Type::Bytes;
             let is_job = |row| {
                 let mut columns = table.columns.iter().zip(row::columns(&table.columns, row));
-                columns.any(|(column, packed)| is_bytes(column) && is_in_the_way(column, packed))
+                columns.any(|(column, packed)| is_bytes(column) && is_in_the_way(packed))
             };
             !rekeyed.is_empty()
                 && matches!(table.kind, TableKind::Timers { .. })

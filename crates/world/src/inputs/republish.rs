@@ -1,0 +1,69 @@
+//! A publish that is retried. Its receipt says only where it began, and a world shows only its latest
+//! upgrade. So when another follows, the end of that one is kept as a receipt of the world's own.
+
+use reprise_types::input::{Action, Keyed, Packing};
+use reprise_types::upgrade::{Stage, Standing};
+use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Position, Revision, probe};
+
+use super::keyed::hash;
+use crate::keys::KeyedReceipt;
+use crate::{NoticeBody, World};
+
+impl World {
+    pub(super) fn conclude_if_followed(&mut self, earlier: &Standing) {
+        if !self.is_followed(earlier.began) {
+            return;
+        }
+        let answer = match &earlier.stage {
+            &Stage::Switched(position) => live_since(position),
+            Stage::Failed(problem) => Answer::NeverRuns(ErrorCode::BadModule.because(problem)),
+            _ => Answer::NeverRuns(
+                ErrorCode::Superseded.because("a later publish took the place of this one"),
+            ),
+        };
+        let receipt = KeyedReceipt {
+            action: 0,
+            answer,
+            sent: None,
+        };
+        let (key, expires) = (earlier.began.0.into(), self.clock.receipt_expiry());
+        self.keys.keep(Identity::WORLD, key, expires, &receipt);
+    }
+
+    /// What a request is told if it repeats a publish. One whose module cannot follow the live one is
+    /// logged without it.
+    pub(super) fn recall_publish(&self, keyed: &Keyed) -> Option<NoticeBody> {
+        let receipt = || self.keys.get(keyed.caller, keyed.key);
+        let first = match keyed.action {
+            Action::Publish { .. } => receipt().filter(|it| it.action == hash(&keyed.action)),
+            Action::Sent {
+                digest,
+                packing: Packing::Unfit(_),
+            } => receipt().filter(|it| Some(it.action) == digest),
+            _ => None,
+        };
+        let first = first?;
+        probe::reached("world: a keyed retry got its receipt");
+        Some(match first.answer {
+            Answer::Ran(Outcome { position, .. }) if self.is_followed(position) => {
+                // A first module, or the live one again, began no upgrade.
+                let end = self.keys.get(Identity::WORLD, position.0.into());
+                NoticeBody::Concluded {
+                    began: position,
+                    end: end.map_or_else(|| live_since(position), |it| it.answer),
+                }
+            }
+            answer => NoticeBody::Answered(answer),
+        })
+    }
+
+    fn is_followed(&self, began: Position) -> bool {
+        self.revision() >= Revision::CORRECTIONS
+            && self.upgrade().is_some_and(|latest| latest.began > began)
+    }
+}
+
+fn live_since(position: Position) -> Answer {
+    let result = Ok(Bytes::new());
+    Answer::Ran(Outcome { position, result })
+}
