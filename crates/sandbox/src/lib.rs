@@ -16,6 +16,7 @@ mod limits;
 mod machine;
 mod memories;
 mod module;
+mod native_frames;
 mod panel;
 mod price;
 mod rewrite;

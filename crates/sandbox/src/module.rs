@@ -11,7 +11,6 @@ use crate::host::Host;
 use crate::image::Image;
 use crate::limits::MAX_SPARE_INSTANCES;
 use crate::machine::Machine;
-use crate::rewrite::export;
 use crate::{HostFault, LoadError};
 
 /// A published module, shared by all the worlds that run it.
@@ -25,6 +24,13 @@ pub struct Module {
     fits_the_stack: bool,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
     spares: Mutex<Vec<(Machine, SparePlace)>>,
+}
+
+/// A module's machine code.
+pub(crate) struct Compiled {
+    pub(crate) code: wasmtime::Module,
+    /// Whether no frame takes more of the native stack than it is counted as.
+    pub(crate) has_true_weights: bool,
 }
 
 /// Each machine reserves gigabytes of addresses, so spares are counted over the whole process.
@@ -52,14 +58,14 @@ const MEMORY_PER_SCHEMA_BYTE: usize = 32;
 impl Module {
     pub(crate) fn build(
         linker: &Linker<Host>,
-        compiled: &wasmtime::Module,
+        compiled: &Compiled,
         hash: [u8; 32],
     ) -> Result<Self, LoadError> {
-        let linked = linker.instantiate_pre(compiled).map_err(HostFault::from)?;
+        let linked = (linker.instantiate_pre(&compiled.code)).map_err(HostFault::from)?;
 
         // A module that is in a log must load as it always has, so the stricter count only marks it.
         let strictly = prepare(&linked, Revision::CORRECTIONS);
-        let fits_the_stack = strictly.is_ok() && compiled.get_export(export::OVERWEIGHT).is_none();
+        let fits_the_stack = strictly.is_ok() && compiled.has_true_weights;
         let (image, description) = match strictly {
             Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST)?,
             prepared => prepared?,

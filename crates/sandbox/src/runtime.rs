@@ -7,8 +7,9 @@ use wasmtime::{Config, Engine, Linker};
 use crate::error::require;
 use crate::host::{self, Host};
 use crate::limits::{MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
-use crate::rewrite::rewrite;
-use crate::{HostFault, LoadError, METERING_VERSION, Module};
+use crate::module::Compiled;
+use crate::rewrite::{Rewritten, rewrite};
+use crate::{HostFault, LoadError, METERING_VERSION, Module, native_frames};
 
 /// Where modules are compiled. It makes no difference to what they do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +106,9 @@ impl Runtime {
     pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
         let compiled = compile_for(&self.linker, wasm)?;
         Module::build(&self.linker, &compiled, [0; 32])?;
-        Ok(compiled.serialize().map_err(HostFault::from)?)
+        let mut code = compiled.code.serialize().map_err(HostFault::from)?;
+        code.push(compiled.has_true_weights.into());
+        Ok(code)
     }
 
     /// Has running calls look at their [`Interrupt`](crate::Interrupt).
@@ -133,10 +136,15 @@ impl Runtime {
         let Some(compiler) = &self.compiler else {
             return Module::build(&self.linker, &compile_for(&self.linker, wasm)?, hash);
         };
-        let (linker, code) = (&self.linker, compiler.compile(wasm, source)?);
+        let (linker, mut code) = (&self.linker, compiler.compile(wasm, source)?);
+        let has_true_weights = code.pop() == Some(1);
         // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
         let loaded = unsafe { wasmtime::Module::deserialize(linker.engine(), code) };
-        Module::build(linker, &loaded.map_err(HostFault::from)?, hash)
+        let compiled = Compiled {
+            code: loaded.map_err(HostFault::from)?,
+            has_true_weights,
+        };
+        Module::build(linker, &compiled, hash)
     }
 
     fn slot(&self, hash: [u8; 32]) -> Arc<Slot> {
@@ -173,9 +181,13 @@ fn linker(compilation: Compilation) -> wasmtime::Result<Linker<Host>> {
     host::linker(&Engine::new(&config)?)
 }
 
-fn compile_for(linker: &Linker<Host>, wasm: &[u8]) -> Result<wasmtime::Module, LoadError> {
-    let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm)?);
-    Ok(compiled.map_err(HostFault::from)?)
+fn compile_for(linker: &Linker<Host>, wasm: &[u8]) -> Result<Compiled, LoadError> {
+    let Rewritten { wasm, weights } = rewrite(wasm)?;
+    let code = wasmtime::Module::new(linker.engine(), wasm).map_err(HostFault::from)?;
+    Ok(Compiled {
+        has_true_weights: weights.is_some_and(|it| native_frames::are_within(&code, &it)),
+        code,
+    })
 }
 
 fn drop_oldest_unused(slots: &mut Vec<Arc<Slot>>) {

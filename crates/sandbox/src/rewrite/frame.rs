@@ -1,4 +1,5 @@
-//! Weighs a function's frame, from its WebAssembly alone, at no less than any compiler will make it.
+//! Weighs a function's frame, from its WebAssembly alone, at more than a compiler usually makes it.
+//! A module that it makes [more of](crate::native_frames) is refused.
 //!
 //! Counting locals and operands is not enough. An optimiser that sees the same value computed twice
 //! may keep the first, so a function with no locals can still need a slot for every value in it. And
@@ -31,6 +32,8 @@ pub(super) struct Totals {
     tangle: u64,
     /// Whether the joins of one weigh more than its frame has room for.
     pub(super) is_overweight: bool,
+    /// Of each, with its joins.
+    pub(super) weights: Vec<u32>,
 }
 
 /// Leaves `validator` knowing the function's locals.
@@ -79,10 +82,9 @@ pub(super) fn weigh(
     let join_bytes = joins::weigh(body, &Vec::from_iter(slots))?;
     let room = u64::from(MAX_FRAME_BYTES) - weight;
     totals.is_overweight |= join_bytes > room;
-    Ok(Frame {
-        bytes: weight as u32,
-        join_bytes: join_bytes.min(room) as u32,
-    })
+    let (bytes, join_bytes) = (weight as u32, join_bytes.min(room) as u32);
+    totals.weights.push(bytes + join_bytes);
+    Ok(Frame { bytes, join_bytes })
 }
 
 fn branches_of(operator: &Operator<'_>) -> u64 {

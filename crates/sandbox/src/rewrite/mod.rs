@@ -36,8 +36,6 @@ pub(crate) mod export {
     pub(crate) const PANEL: &str = "panel";
     /// Starts the name of each of the module's own mutable globals.
     pub(crate) const GLOBAL: &str = "global ";
-    /// Is there only if a function's frame, with its joins, is heavier than a frame may be.
-    pub(crate) const OVERWEIGHT: &str = "overweight";
 }
 
 const OWN_MEMORY: u32 = 0;
@@ -51,8 +49,15 @@ struct Added {
     enter: u32,
 }
 
+pub(crate) struct Rewritten {
+    pub(crate) wasm: Vec<u8>,
+    /// Of each of the module's own functions, with its joins. There are none if one is heavier than
+    /// a frame may be.
+    pub(crate) weights: Option<Vec<u32>>,
+}
+
 /// Checks a module and rewrites it.
-pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
+pub(crate) fn rewrite(wasm: &[u8]) -> Result<Rewritten, LoadError> {
     let types = validate::validate(wasm)?;
     let mut survey = Survey::of(wasm, types.as_ref())?;
     let added = Added {
@@ -86,11 +91,14 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     copy(&mut module, SectionId::Table);
     module.section(&memories(&survey));
     copy(&mut module, SectionId::Global);
-    module.section(&exports(&survey, added, &totals));
+    module.section(&exports(&survey, added));
     copy(&mut module, SectionId::Element);
     module.section(&code);
     copy(&mut module, SectionId::Data);
-    Ok(module.finish())
+    Ok(Rewritten {
+        wasm: module.finish(),
+        weights: (!totals.is_overweight).then_some(totals.weights),
+    })
 }
 
 fn signatures(survey: &Survey<'_>) -> Result<(TypeSection, FunctionSection), LoadError> {
@@ -127,7 +135,7 @@ fn memories(survey: &Survey<'_>) -> MemorySection {
 }
 
 /// The module's other exports are dropped, so that none can clash with ours.
-fn exports(survey: &Survey<'_>, added: Added, totals: &Totals) -> ExportSection {
+fn exports(survey: &Survey<'_>, added: Added) -> ExportSection {
     let mut exports = ExportSection::new();
     for name in [abi::PREPARE, abi::DESCRIBE] {
         if let Some(&function) = survey.entries.get(name) {
@@ -138,9 +146,6 @@ fn exports(survey: &Survey<'_>, added: Added, totals: &Totals) -> ExportSection 
     exports.export(abi::CALL, ExportKind::Func, added.enter);
     exports.export(export::MEMORY, ExportKind::Memory, OWN_MEMORY);
     exports.export(export::PANEL, ExportKind::Memory, PANEL_MEMORY);
-    if totals.is_overweight {
-        exports.export(export::OVERWEIGHT, ExportKind::Memory, PANEL_MEMORY);
-    }
     for &(global, _) in &survey.mutable_globals {
         let name = format!("{}{global}", export::GLOBAL);
         exports.export(&name, ExportKind::Global, global);

@@ -70,7 +70,7 @@ fn run_plain(wasm: &[u8], argument: u32) -> (bool, Vec<u8>) {
 
 fn start(wasm: &[u8]) -> Machine {
     let linker = host::linker(&engine()).unwrap();
-    let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm).unwrap()).unwrap();
+    let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm).unwrap().wasm).unwrap();
     Machine::new(&linker.instantiate_pre(&compiled).unwrap()).unwrap()
 }
 
@@ -169,7 +169,7 @@ proptest! {
             let mut wasm = whole.clone();
             *place.get_mut(&mut wasm) = byte;
             match rewrite(&wasm) {
-                Ok(rewritten) => wasmtime::Module::validate(&engine, &rewritten).unwrap(),
+                Ok(rewritten) => wasmtime::Module::validate(&engine, &rewritten.wasm).unwrap(),
                 Err(error) => prop_assert!(matches!(error, LoadError::Invalid(_))),
             }
         }

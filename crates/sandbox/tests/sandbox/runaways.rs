@@ -185,6 +185,48 @@ fn a_module_that_the_count_cannot_hold_is_not_admitted_but_still_loads_from_a_lo
     }
 }
 
+/// `$f` sets 20 values, and then has `segment` 40 times over, in which `GET` reads them all.
+fn repeating_function(value: &str, segment: &str, results: usize) -> String {
+    let floats = |count| "f64 ".repeat(count);
+    let get = |first| String::from_iter((first..first + 20).map(|it| format!("(local.get {it})")));
+    let set = |it: u32| format!("(local.set {it} {})", value.replace('N', &it.to_string()));
+    format!(
+        "(func $none) (func $sink (param {few}))
+         (func $f (param {few} i32) (result {}) (local {few}) {} {} (call $sink {}) {})",
+        floats(results),
+        String::from_iter((21..41).map(set)),
+        segment.replace("GET", &get(21)).repeat(40),
+        get(0),
+        "(f64.const 0)".repeat(results),
+        few = floats(20),
+    )
+}
+
+/// The compiler computes a pure value again in each branch that wants it. And it makes a new value of
+/// a local at the start of a loop, even one that does not set it.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_module_whose_frames_come_out_larger_than_they_weigh_is_not_admitted_but_still_loads() {
+    let pure = "(f64.convert_i32_s (i32.add (local.get 20) (i32.const N)))";
+    let branch = "(if (i32.load (i32.const 0)) (then (call $sink GET) (call $sink GET)))";
+    let joined = "(if (result f64) (i32.load (i32.const N))
+        (then (call $none) (f64.load (i32.const N))) (else (f64.const 0)))";
+    let idle_loop = "GET (loop (if (i32.load (i32.const 0)) (then (call $none)))
+        (br_if 0 (i32.load (i32.const 4)))) GET (call $sink) (call $sink)";
+
+    for (value, segment, results) in [
+        (pure, branch, 0),
+        (pure, branch, 12),
+        (joined, idle_loop, 0),
+    ] {
+        let wasm = module(&repeating_function(value, segment, results), "");
+
+        let refusal = RUNTIME.admit(&wasm).map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("native stack"), "{refusal}");
+        assert!(load(&wasm).is_ok());
+    }
+}
+
 #[test]
 #[expect(clippy::disallowed_methods, reason = "the call must be under way")]
 fn a_call_is_interrupted_at_a_tick_or_at_an_import_whatever_its_module_declares() {

@@ -74,6 +74,22 @@ impl Body {
         Ok(bytes)
     }
 
+    /// Charges for what the body has been decoded to, which may be dozens of times its size. A
+    /// request that is its caller's only one always has room.
+    pub(super) fn grow(&self, bytes: usize) -> Result<(), Error> {
+        if bytes <= SMALL_BODY_BYTES {
+            return Ok(());
+        }
+        let mut book = self.bodies.book.lock();
+        let held = *book.by_caller.get(&self.caller).unwrap_or(&0);
+        if held > self.whole_bytes.load(Relaxed) && !book.make_room(self.caller, bytes) {
+            return Err(crowded());
+        }
+        book.charge(self.caller, bytes);
+        self.whole_bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+
     pub(super) fn caller(&self) -> Identity {
         self.caller
     }

@@ -24,7 +24,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Need, Request, RequestKind};
 use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode, Identity};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, wire};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
@@ -182,6 +182,9 @@ impl Front {
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
                 let (world, kind) = routes::read(&mut request, bearer.identity).await?;
+                if let RequestKind::Restore { step, .. } = &kind {
+                    body.grow(wire::Size::of(step).decoded_bytes())?;
+                }
                 (world, Some(token), kind, Some(body))
             }
         };

@@ -286,6 +286,27 @@ fn a_token_has_only_so_much_room_for_steps_of_many_small_rows_that_wait() {
     assert_says(alone.body, "that world is live");
 }
 
+/// A gateway has no share to take until it knows the world, and each of these names a new one.
+#[test]
+fn steps_of_many_small_rows_that_wait_for_their_worlds_do_not_fill_a_node() {
+    let stage = &Stage::start("mischief", &[], &[]);
+    let token = &tenant(stage, "studio", LONG_CALLS);
+    let (table, rows) = (TableId(0), vec![Default::default(); 250_000]);
+    let step = &wire::encode(&Restoration::Rows { table, rows });
+
+    for world in 0..3 {
+        let path = &format!("worlds/t-{world}/restore");
+        let send = move || stage.http(0, "POST", path, token, step);
+        thread::scope(|scope| (0..200).for_each(|_| _ = scope.spawn(send)));
+    }
+
+    assert_says(
+        ask(stage, token, "POST worlds/t-0/restore", step).body,
+        "no restore that has begun",
+    );
+    assert_nodes_stayed_small(stage);
+}
+
 #[test]
 fn empty_imports_into_a_table_of_a_wide_type_do_not_each_log_the_type() {
     let stage = &Stage::start("mischief", &[], &[]);
