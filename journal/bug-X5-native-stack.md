@@ -9,6 +9,12 @@ the WebAssembly alone, so every copy and every processor finds the same. A mask 
 already published too, and such a call is now `TooDeep`. A module that the count cannot hold, since one frame would be over 384 KiB or it is too deep
 while it is prepared, is refused when it is offered. Migration functions must always give the same answer, so a conversion begins again when the revision rises.
 
+That was not enough. The compiler also computes a pure value again in each branch that wants it, and makes new values of locals at the start of a loop
+that does not set them. Modules of 5 KB stopped a world in either way. No count can foresee a compiler, so `native_frames.rs` now reads each frame's real
+size from the stack check that begins its machine code, and an offered module is refused if any is over its weight. The bundled modules come to a third at most.
+
+**Left.** Only x86-64 code is read, and a module that is already in a log is not refused, since a frame's real size may decide no outcome.
+
 **Tests.** `cluster/tenants/modules.rs`; `sandbox/tests/sandbox/runaways.rs`, on the least stack that a thread may have; the conversion in `world/tests/scenarios/bulk.rs`.
 
 **Cost.** The frames of the bundled modules weigh 17% more in all, and the heaviest 31%, so they recurse less deeply. A function with joins has one more load as it begins.

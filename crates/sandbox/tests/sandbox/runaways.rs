@@ -185,19 +185,22 @@ fn a_module_that_the_count_cannot_hold_is_not_admitted_but_still_loads_from_a_lo
     }
 }
 
-/// `$f` sets 20 values, and then has `segment` 40 times over, in which `GET` reads them all.
+const PURE: &str = "(f64.convert_i32_s (i32.add (local.get 20) (i32.const N)))";
+const BRANCH: &str = "(if (i32.load (i32.const 0)) (then (call $sink GET) (call $sink GET)))";
+
+/// `$f` sets 20 values, has `segment` 40 times over, in which `GET` reads them all, and calls itself.
 fn repeating_function(value: &str, segment: &str, results: usize) -> String {
     let floats = |count| "f64 ".repeat(count);
     let get = |first| String::from_iter((first..first + 20).map(|it| format!("(local.get {it})")));
     let set = |it: u32| format!("(local.set {it} {})", value.replace('N', &it.to_string()));
     format!(
         "(func $none) (func $sink (param {few}))
-         (func $f (param {few} i32) (result {}) (local {few}) {} {} (call $sink {}) {})",
+         (func $f (param {few} i32) (result {}) (local {few}) {} {}
+            (call $f {kept} (local.get 20)) (call $sink {kept}))",
         floats(results),
         String::from_iter((21..41).map(set)),
         segment.replace("GET", &get(21)).repeat(40),
-        get(0),
-        "(f64.const 0)".repeat(results),
+        kept = get(0),
         few = floats(20),
     )
 }
@@ -207,16 +210,14 @@ fn repeating_function(value: &str, segment: &str, results: usize) -> String {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_module_whose_frames_come_out_larger_than_they_weigh_is_not_admitted_but_still_loads() {
-    let pure = "(f64.convert_i32_s (i32.add (local.get 20) (i32.const N)))";
-    let branch = "(if (i32.load (i32.const 0)) (then (call $sink GET) (call $sink GET)))";
     let joined = "(if (result f64) (i32.load (i32.const N))
         (then (call $none) (f64.load (i32.const N))) (else (f64.const 0)))";
     let idle_loop = "GET (loop (if (i32.load (i32.const 0)) (then (call $none)))
         (br_if 0 (i32.load (i32.const 4)))) GET (call $sink) (call $sink)";
 
     for (value, segment, results) in [
-        (pure, branch, 0),
-        (pure, branch, 12),
+        (PURE, BRANCH, 0),
+        (PURE, BRANCH, 12),
         (joined, idle_loop, 0),
     ] {
         let wasm = module(&repeating_function(value, segment, results), "");
@@ -225,6 +226,24 @@ fn a_module_whose_frames_come_out_larger_than_they_weigh_is_not_admitted_but_sti
         assert!(refusal.contains("native stack"), "{refusal}");
         assert!(load(&wasm).is_ok());
     }
+}
+
+/// What is left of X5.
+#[test]
+#[cfg(target_arch = "x86_64")]
+#[should_panic = "the native stack ran out"]
+fn such_a_module_that_is_already_in_a_log_is_stopped_by_our_count() {
+    let call = format!("(call $f {} (i32.const 0))", "(f64.const 0)".repeat(20));
+    let wasm = module(&repeating_function(PURE, BRANCH, 0), &call);
+    let mut game = Game::running(&load(&wasm).unwrap());
+    let context = CallContext {
+        budget_us: 10_000,
+        ..CONTEXT
+    };
+
+    let thread = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
+    let faults = thread.spawn(move || game.faults(context)).unwrap().join();
+    assert!(!faults.unwrap(), "the native stack ran out");
 }
 
 #[test]

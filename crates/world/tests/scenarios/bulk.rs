@@ -229,6 +229,16 @@ fn an_upgrade_of_an_earlier_revision_fails_only_at_its_next_step() {
     assert!(stage.finish().unwrap_err().contains("quota"));
 }
 
+/// What is left of S2.
+#[test]
+#[should_panic = "100 MB of converted rows"]
+fn an_upgrade_of_an_earlier_revision_does_not_keep_rows_far_beyond_its_quota() {
+    let mut stage = converting(BEFORE, 50_000, None);
+    value(stage.ask(invoke("fill_early", ())));
+    let is_given_up = stage.world.candidate().is_none();
+    assert!(is_given_up, "it holds 100 MB of converted rows");
+}
+
 #[test]
 fn a_conversion_begins_again_under_the_corrections_and_a_snapshot_agrees() {
     let mut stage = converting(BEFORE, 0, Some(1));

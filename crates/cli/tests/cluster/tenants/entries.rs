@@ -140,12 +140,15 @@ fn a_timer_with_a_large_row_does_not_fill_the_nodes() {
     publish(&mut stage, (timers, vec![reducer("set"), fire]), &row, &set);
 
     let position = |node| stage.copy(node, "t-1")["position"].as_u64();
-    let enough = position(0).map(|it| it + 1500);
+    let first = position(0).unwrap();
     stage.run("set", json!({}));
 
-    wait_until("the timers", || {
-        NODES.iter().all(|&it| position(it) > enough)
-    });
+    // Each firing waits for the disks, so on a busy machine they take minutes in all.
+    for fired in (100..=1500).step_by(100) {
+        wait_until("the timers", || {
+            NODES.iter().all(|&it| position(it) > Some(first + fired))
+        });
+    }
     assert_nodes_stayed_small(&stage);
 }
 
