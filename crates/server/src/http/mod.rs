@@ -182,9 +182,7 @@ impl Front {
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
                 let (world, kind) = routes::read(&mut request, bearer.identity).await?;
-                if let RequestKind::Restore { step, .. } = &kind {
-                    body.grow(wire::Size::of(step).decoded_bytes())?;
-                }
+                body.grow(decoded_bytes(&kind))?;
                 (world, Some(token), kind, Some(body))
             }
         };
@@ -324,6 +322,14 @@ impl Front {
     fn next_gateway(&self) -> &Mailbox<Mail> {
         let gateways = &self.threads.gateways;
         &gateways[self.requests.fetch_add(1, Ordering::Relaxed) % gateways.len()]
+    }
+}
+
+/// What a request holds beside its body. Only a step of a restore is decoded before a gateway has it.
+fn decoded_bytes(kind: &RequestKind) -> usize {
+    match kind {
+        RequestKind::Restore { step, .. } => wire::Size::of(step).decoded_bytes(),
+        _ => 0,
     }
 }
 

@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::modules::states_in;
 use super::{ask, assemble, module_with, peak_megabytes, spinning_module, tenant};
-use crate::rig::{NODES, Player, Stage, assert_says, finish, wait_until};
+use crate::rig::{NODES, Player, Stage, assert_says, find, finish, wait_until};
 
 const LONG_CALLS: &[&str] = &["--worlds=t-*", "--ceiling-us=10000000"];
 
@@ -139,16 +139,19 @@ fn a_timer_with_a_large_row_does_not_fill_the_nodes() {
     );
     publish(&mut stage, (timers, vec![reducer("set"), fire]), &row, &set);
 
-    let position = |node| stage.copy(node, "t-1")["position"].as_u64();
-    let first = position(0).unwrap();
+    let position = |node| stage.status(node, "t-1").ok()?["position"].as_u64();
+    let enough = find("a position", || position(0)) + 1500;
     stage.run("set", json!({}));
 
-    // Each firing waits for the disks, so on a busy machine they take minutes in all.
-    for fired in (100..=1500).step_by(100) {
-        wait_until("the timers", || {
-            NODES.iter().all(|&it| position(it) > Some(first + fired))
-        });
-    }
+    // On a busy machine one copy may fall ever further behind, until the timer is deleted.
+    wait_until("the timers", || {
+        NODES.iter().any(|&it| position(it) > Some(enough))
+    });
+    let path = "worlds/t-1/import/thing?replace=true";
+    let delete = |node| stage.http(node, "POST", path, &stage.token, b"");
+    stage.insist(NODES, delete).success().unwrap();
+
+    stage.settle();
     assert_nodes_stayed_small(&stage);
 }
 
