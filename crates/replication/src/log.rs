@@ -139,7 +139,6 @@ impl Log {
         (count > 0).then(|| (after, entries.collect()))
     }
 
-<<<<<<< HEAD
     /// The committed entries that come before each hole, in order.
     pub fn earlier(&self) -> &[Log] {
         &self.earlier
@@ -148,28 +147,16 @@ impl Log {
     /// Those of them that lead furthest from the state after an entry. There are none if there is no hole.
     pub fn run_from(&self, state: LogIndex) -> Run {
         let mut runs = self.earlier.iter();
-        let run = runs.rfind(|run| run.base.index <= state);
+        let run = runs.rfind(|run| run.base().index <= state);
         (run.or(self.earlier.first()).unwrap_or(&Self::default())).to_run()
     }
 
     /// A copy of the entries from the base on.
     pub fn to_run(&self) -> Run {
-        let Self { base, entries, .. } = self;
-||||||| e1ae690
-    /// The committed entries that come before the first hole. There are none if there is no hole.
-    pub fn first_run(&self) -> Run {
-        let none = Self::default();
-        let Self { base, entries, .. } = self.earlier.first().unwrap_or(&none);
-=======
-    /// The committed entries that come before the first hole. There are none if there is no hole.
-    pub fn first_run(&self) -> Run {
-        let none = Self::default();
-        let run = self.earlier.first().unwrap_or(&none);
->>>>>>> next
         Run {
-            base: (run.base().index, run.base().epoch),
-            entries: run
-                .range(0..run.entries.len())
+            base: (self.base().index, self.base().epoch),
+            entries: self
+                .range(0..self.entries.len())
                 .map(Held::intact)
                 .cloned()
                 .collect(),
@@ -269,7 +256,6 @@ fn fitting<'a>(
 fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
     entries.map(|entry| entry.data.len() as u64).sum()
 }
-<<<<<<< HEAD
 
 #[cfg(test)]
 mod tests {
@@ -289,15 +275,6 @@ mod tests {
             assert_eq!(log.run_from(LogIndex(snapshot)), run(base));
         }
     }
-}
-||||||| e1ae690
-=======
-
-#[cfg(test)]
-mod tests {
-    use reprise_types::Epoch;
-
-    use super::*;
 
     #[test]
     #[should_panic = "memory is corrupted"]
@@ -308,4 +285,3 @@ mod tests {
         log.between(LogIndex(0), LogIndex(1), 0).count();
     }
 }
->>>>>>> next
