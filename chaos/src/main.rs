@@ -21,7 +21,7 @@ use clap::{Args, Parser};
 use clients::{Load, Tools};
 use faults::{Links, Nemesis, Network, Nodes};
 use http::Target;
-use record::{FAULTS_FILE, Log, Recorder};
+use record::{FAULTS_FILE, Log, Recorder, now};
 
 /// So that the archive is being written whenever a fault strikes.
 const FREQUENT_ARCHIVING: [&str; 2] = [
@@ -185,7 +185,7 @@ fn run(mut run: Run) -> Result<bool> {
     let load = Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?;
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
     nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
-    load.finish()?;
+    load.finish(nemesis.mended)?;
     nemesis.finish()?;
 
     let has_held = judge(&folder)?;
@@ -202,7 +202,7 @@ fn record(target: &Target, archive: Option<String>, folder: &Path, work: &Work) 
     let load = Load::start(target, &work.module()?, tools, folder, work.rate, work.seed)?;
     println!("The load is on, in {}.", load.worlds.join(", "));
     std::thread::sleep(Duration::from_secs(work.seconds));
-    load.finish()
+    load.finish(now())
 }
 
 fn own_folder() -> Result<PathBuf> {

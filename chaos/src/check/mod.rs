@@ -15,9 +15,11 @@ mod tests;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::limits::RECOVERY;
 use crate::record::{FAULTS_FILE, Line, Log, Note, Time, world_folder};
 use client::World;
 use copies::Copies;
@@ -95,7 +97,9 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
         Note::Nonsense(_) => report.expect(Check::Protocol, false, story),
         Note::Ended { complaint, .. } => report.expect(Check::NoCrash, complaint.is_none(), story),
         Note::Awaited { since, came, .. } => {
-            report.expect(Check::Liveness, *came, story);
+            // What a client was blocked on may come in the end, and too late.
+            let is_in_time = Duration::from_micros(at - since) <= RECOVERY;
+            report.expect(Check::Liveness, *came && is_in_time, story);
             report.keep_longest("ms, the longest wait for progress or rest", at - since);
         }
         Note::TriedRevoked { was_accepted, .. } => {

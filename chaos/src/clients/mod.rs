@@ -16,8 +16,7 @@ mod socket;
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
@@ -58,7 +57,8 @@ pub(crate) struct Load {
 
 #[derive(Default)]
 struct Group {
-    stop: Arc<AtomicBool>,
+    /// From when its last waits are counted. A client that is stuck sees this late.
+    stop: Arc<OnceLock<Time>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -68,8 +68,7 @@ struct Seat {
     world: String,
     recorder: Recorder,
     random: ChaCha8Rng,
-    stop: Arc<AtomicBool>,
-    stopped_at: Option<Time>,
+    stop: Arc<OnceLock<Time>>,
     /// The last act's tag. Each client counts up from a start of its own.
     tag: u64,
     /// The mean time between acts.
@@ -136,7 +135,6 @@ impl Load {
                 recorder: Recorder::create(&folder.join(name))?,
                 random: ChaCha8Rng::from_rng(random),
                 stop: group.stop.clone(),
-                stopped_at: None,
                 tag: seats << 40 | random.random_range(0..1 << 32),
                 pause: if is_busy { busy_pause } else { QUIET_PAUSE },
                 next_act: 0,
@@ -193,12 +191,18 @@ impl Load {
     }
 
     /// Lets the last calls settle and the worlds come to rest, and closes the files.
-    pub(crate) fn finish(self) -> Result<()> {
-        for group in [self.players, self.scribes, self.inspectors] {
-            group.stop.store(true, Ordering::Relaxed);
-            for thread in group.threads {
-                thread.join().map_err(|_| anyhow!("a client panicked"))?;
-            }
+    pub(crate) fn finish(self, mended: Time) -> Result<()> {
+        self.players.finish(mended)?;
+        self.scribes.finish(now())?;
+        self.inspectors.finish(now())
+    }
+}
+
+impl Group {
+    fn finish(self, since: Time) -> Result<()> {
+        self.stop.get_or_init(|| since);
+        for thread in self.threads {
+            thread.join().map_err(|_| anyhow!("a client panicked"))?;
         }
         Ok(())
     }
@@ -250,22 +254,19 @@ impl Seat {
         self.recorder.note(note);
     }
 
-    fn is_stopping(&mut self) -> bool {
-        if self.stopped_at.is_none() && self.stop.load(Ordering::Relaxed) {
-            self.stopped_at = Some(now());
-        }
-        self.stopped_at.is_some()
+    fn is_stopping(&self) -> bool {
+        self.stop.get().is_some()
     }
 
     /// Whether it has been stopping for longer than any cluster should need.
-    fn is_out_of_time(&mut self) -> bool {
+    fn is_out_of_time(&self) -> bool {
         let since = |stopped| Duration::from_micros(now() - stopped);
-        self.is_stopping() && self.stopped_at.map(since) > Some(RECOVERY)
+        self.stop.get().map(since) > Some(RECOVERY)
     }
 
     /// Notes whether the last thing that this client waited for came.
     fn finish(mut self, what: &str, came: bool) {
-        let since = self.stopped_at.unwrap_or_else(now);
+        let since = self.stop.get().copied().unwrap_or_else(now);
         self.recorder.awaited(what, since, came);
     }
 
@@ -318,4 +319,44 @@ fn invocation(tag: u64) -> Invocation {
 
 fn sleep_ms(milliseconds: u64) {
     thread::sleep(Duration::from_millis(milliseconds));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Log;
+
+    #[test]
+    fn a_client_that_was_stuck_counts_its_wait_from_the_mending() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("stuck");
+        let mut group = Group::default();
+        let seat = Seat {
+            target: Target {
+                urls: Vec::new(),
+                token: String::new(),
+                is_fleet: false,
+                twin: None,
+            },
+            world: String::new(),
+            recorder: Recorder::create(&file).unwrap(),
+            random: ChaCha8Rng::seed_from_u64(0),
+            stop: group.stop.clone(),
+            tag: 0,
+            pause: 0,
+            next_act: 0,
+        };
+        group.threads.push(thread::spawn(move || {
+            while !seat.is_stopping() {
+                sleep_ms(1);
+            }
+            seat.finish("an answer", true);
+        }));
+
+        let mended = now();
+        sleep_ms(2);
+        group.finish(mended).unwrap();
+        let note = Log::read(&file).unwrap().lines().next().unwrap().note;
+        assert!(matches!(note, Note::Awaited { since, .. } if since == mended));
+    }
 }

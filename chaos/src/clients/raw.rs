@@ -103,7 +103,7 @@ impl Player {
             .count()
     }
 
-    fn is_done(&mut self) -> bool {
+    fn is_done(&self) -> bool {
         self.seat.is_stopping() && self.unsettled() == 0 || self.seat.is_out_of_time()
     }
 

@@ -25,7 +25,7 @@ use reprise_harness::wait_for;
 
 use crate::http::{Http, PATIENCE};
 use crate::limits::{PROGRESS, RECOVERY};
-use crate::record::{Note, Role, now};
+use crate::record::{Note, Role, Time, now};
 use episodes::EPISODES;
 use machines::MACHINES;
 pub(crate) use network::{Links, Network};
@@ -42,6 +42,8 @@ pub(crate) struct Nemesis<'a> {
     module: &'a [u8],
     random: ChaCha8Rng,
     episode: &'static str,
+    /// When the last fault was mended.
+    pub mended: Time,
 }
 
 impl<'a> Nemesis<'a> {
@@ -53,6 +55,7 @@ impl<'a> Nemesis<'a> {
             module,
             random: ChaCha8Rng::seed_from_u64(seed),
             episode: "",
+            mended: now(),
         }
     }
 
@@ -96,6 +99,7 @@ impl<'a> Nemesis<'a> {
     fn recover(&mut self) -> Result<bool> {
         self.nodes.network.heal()?;
         (0..self.nodes.count()).try_for_each(|node| self.nodes.revive(node))?;
+        self.mended = now();
         let directory = self.nodes.target.is_fleet.then(|| self.directory());
         let last = self.worlds.last().map(|it| it.name().to_owned());
         let came = self.await_each("every copy to catch up after", RECOVERY, |world| {

@@ -271,3 +271,14 @@ fn nonsense_a_crash_and_a_wait_in_vain_are_caught() {
         *last!(story, Note::Awaited { came, .. } => came) = false
     });
 }
+
+#[test]
+fn an_answer_that_comes_a_minute_after_the_mending_is_caught() {
+    is_caught(Check::Liveness, |story| {
+        let (what, since, came) = ("a restore".into(), SECOND, true);
+        story.faults.push(Line {
+            at: since + 60 * SECOND,
+            note: Note::Awaited { what, since, came },
+        });
+    });
+}
