@@ -108,12 +108,24 @@ impl Http {
         self.send(self.request("POST", node, path), body)
     }
 
-    pub(crate) fn act(&self, node: usize, tag: u64, has_key: bool) -> Response {
-        let mut request = self.request("POST", node, "call/act");
-        if has_key {
-            request = request.header("Idempotency-Key", tag);
+    pub(crate) fn post_with(
+        &self,
+        node: usize,
+        path: &str,
+        header: Option<(&str, String)>,
+        body: &[u8],
+    ) -> Response {
+        let mut request = self.request("POST", node, path);
+        if let Some((name, value)) = header {
+            request = request.header(name, value);
         }
-        self.send(request, json!({ "tag": tag }).to_string())
+        self.send(request, body)
+    }
+
+    pub(crate) fn act(&self, node: usize, tag: u64, has_key: bool) -> Response {
+        let key = has_key.then(|| ("Idempotency-Key", tag.to_string()));
+        let arguments = json!({ "tag": tag }).to_string();
+        self.post_with(node, "call/act", key, arguments.as_bytes())
     }
 
     /// Forgetting through 0 changes nothing, and so serves to ask whether the world commits.

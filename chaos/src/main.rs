@@ -6,6 +6,7 @@ mod clients;
 mod editions;
 mod faults;
 mod http;
+mod ledger;
 mod limits;
 mod record;
 mod watch;
@@ -19,7 +20,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
 use clients::{Load, Tools};
-use faults::{Links, Nemesis, Network, Nodes};
+use faults::{Keeper, Links, Nemesis, Network, Nodes, SABOTAGE};
 use http::Target;
 use record::{FAULTS_FILE, Log, Recorder, now};
 
@@ -85,6 +86,9 @@ struct Run {
     /// Also reboot machines in turn, run two under one name, lose one for good, and damage every log
     #[arg(long)]
     machines: bool,
+    /// Instead, play in one name while its worlds are deleted, restored, rewound, lost and upgraded
+    #[arg(long, conflicts_with_all = ["operator", "machines", "fleet", "rate"])]
+    lives: bool,
     /// Cut links with a proxy, even where nftables could
     #[arg(long)]
     proxy: bool,
@@ -156,13 +160,14 @@ fn run(mut run: Run) -> Result<bool> {
     };
     let (work, module) = (&run.work, run.work.module()?);
     let recorder = begin_record(&folder)?;
-    let mut tools = None;
-    if run.operator {
-        let archive = folder.join("archive").display().to_string();
+    let archive = folder.join("archive").display().to_string();
+    if run.operator || run.lives {
         (run.node_arguments).extend(["--archive", &archive].map(String::from));
         (run.node_arguments).extend(FREQUENT_ARCHIVING.map(String::from));
-        tools = Some(Tools::gather(binary.clone(), archive)?);
     }
+    let tools = (run.operator).then(|| Tools::gather(binary.clone(), archive.clone()));
+    let keeper = run.lives.then(|| Keeper::new(binary.clone(), archive));
+    let (tools, keeper) = (tools.transpose()?, keeper.transpose()?);
 
     let network = Network::build(match (work.fleet, run.proxy) {
         (true, _) => Links::Direct,
@@ -177,13 +182,18 @@ fn run(mut run: Run) -> Result<bool> {
     let nodes = Nodes::start(
         &binary,
         run.node_arguments,
+        run.lives.then_some(SABOTAGE),
         &folder.join("nodes"),
         network,
         recorder,
         run.machines,
     )?;
-    let load = Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?;
+    let load = match &keeper {
+        Some(keeper) => Load::start_ledger(&nodes.target, &module, keeper, &folder, work.seed)?,
+        None => Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?,
+    };
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
+    nemesis.keeper = keeper;
     nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
     load.finish(nemesis.mended)?;
     nemesis.finish()?;

@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use reprise_types::{Bytes, Failure, Identity, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::{GivenUp, Paid, Reading};
 use crate::watch::Watch;
 
 pub(crate) const FAULTS_FILE: &str = "faults";
@@ -113,6 +114,15 @@ pub(crate) enum Note {
     /// Whether the archive reached back to the world's beginning, with no gap, at the end of the run.
     Archived {
         is_whole: bool,
+    },
+
+    Paid(Paid),
+    Reading(Reading),
+    GivenUp(GivenUp),
+    /// A guest asked for something that no player may have, and was answered.
+    Intruded {
+        what: String,
+        was_let_in: bool,
     },
 }
 

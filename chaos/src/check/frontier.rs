@@ -34,6 +34,8 @@ fn position_shown(note: &Note) -> Option<u64> {
         Note::Answered { answer, .. } => answer.position(),
         Note::View(view) => Some(view.position),
         Note::Read(read) => Some(read.position),
+        Note::Paid(paid) => Some(paid.position),
+        Note::Reading(reading) => Some(reading.position),
         Note::Status(status) => Some(status.position),
         Note::Welcomed { position, .. }
         | Note::Deeds { position, .. }

@@ -7,6 +7,7 @@ mod client;
 mod copies;
 mod frontier;
 mod history;
+mod ledger;
 mod model;
 mod report;
 mod restores;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::ledger::LEDGER;
 use crate::limits::RECOVERY;
 use crate::record::{FAULTS_FILE, Line, Log, Note, Time, world_folder};
 use client::World;
@@ -31,6 +33,14 @@ pub(crate) use report::{Check, Report};
 pub(crate) fn check(folder: &Path) -> Result<Report> {
     let mut report = Report::default();
     let faults = check_faults(&Log::read(&folder.join(FAULTS_FILE))?, &mut report);
+
+    if folder.join(LEDGER).exists() {
+        let clients = list(&folder.join(LEDGER), "")?;
+        let files = [folder.join(FAULTS_FILE)].into_iter().chain(clients);
+        let logs = files.map(|file| Log::read(&file));
+        ledger::check(&logs.collect::<Result<Vec<_>>>()?, &mut report);
+        return Ok(report);
+    }
 
     let worlds = list(folder, "world-")?;
     ensure!(!worlds.is_empty(), "{} holds no worlds", folder.display());
@@ -104,6 +114,9 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
         }
         Note::TriedRevoked { was_accepted, .. } => {
             report.expect(Check::Revocations, !was_accepted, story);
+        }
+        Note::Intruded { was_let_in, .. } => {
+            report.expect(Check::GuestsKeptOut, !was_let_in, story)
         }
         Note::Archived { is_whole } => report.expect(Check::Restores, *is_whole, story),
         Note::Upgraded { .. } => report.count("editions published", 1),

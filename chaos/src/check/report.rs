@@ -43,6 +43,8 @@ checks! {
     TimeAdvances = "time-never-goes-back",
     Restores = "restores-exact",
     Revocations = "revoked-stays-revoked",
+    ArgumentsExact = "arguments-exact",
+    GuestsKeptOut = "guests-kept-out",
     Protocol = "protocol",
     NoCrash = "no-crash",
     Liveness = "liveness",

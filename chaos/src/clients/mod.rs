@@ -6,6 +6,7 @@
 
 mod caller;
 mod inspector;
+mod ledger;
 mod operator;
 mod raw;
 mod raw_view;

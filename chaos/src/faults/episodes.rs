@@ -248,7 +248,7 @@ fn publish_again(it: &mut Nemesis<'_>) -> Result<()> {
 }
 
 /// Faults that lose no data, too close together for the cluster to recover between them.
-fn storm(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn storm(it: &mut Nemesis<'_>) -> Result<()> {
     for _ in 0..30 {
         let node = it.any_node();
         match it.random.random_range(0..8) {

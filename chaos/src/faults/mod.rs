@@ -7,6 +7,7 @@
 mod directory;
 mod episodes;
 mod folders;
+mod lives;
 mod machines;
 mod network;
 mod nodes;
@@ -14,6 +15,7 @@ mod proxy;
 mod upheavals;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,6 +29,8 @@ use crate::http::{Http, PATIENCE};
 use crate::limits::{PROGRESS, RECOVERY};
 use crate::record::{Note, Role, Time, now};
 use episodes::EPISODES;
+use lives::LIVES;
+pub(crate) use lives::{Keeper, SABOTAGE};
 use machines::MACHINES;
 pub(crate) use network::{Links, Network};
 pub(crate) use nodes::Nodes;
@@ -44,6 +48,8 @@ pub(crate) struct Nemesis<'a> {
     episode: &'static str,
     /// When the last fault was mended.
     pub mended: Time,
+    /// If the world under test is the ledger.
+    pub keeper: Option<Arc<Keeper>>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -56,6 +62,7 @@ impl<'a> Nemesis<'a> {
             random: ChaCha8Rng::seed_from_u64(seed),
             episode: "",
             mended: now(),
+            keeper: None,
         }
     }
 
@@ -64,7 +71,9 @@ impl<'a> Nemesis<'a> {
     pub(crate) fn rage(&mut self, duration: Duration, only: &str) -> Result<()> {
         let started = Instant::now();
         let mut dealer = self.random.clone();
-        let episodes = if self.nodes.target.is_fleet {
+        let episodes = if self.keeper.is_some() {
+            LIVES
+        } else if self.nodes.target.is_fleet {
             UPHEAVALS
         } else {
             EPISODES
@@ -72,6 +81,8 @@ impl<'a> Nemesis<'a> {
         let more = MACHINES.iter().filter(|_| self.nodes.target.twin.is_some());
         let mut deck = Vec::from_iter(episodes.iter().chain(more));
         deck.retain(|it| it.0.contains(only));
+        // Only a build with debug assertions has a poison input.
+        deck.retain(|it| it.0 != "rewind" || cfg!(debug_assertions));
         anyhow::ensure!(!deck.is_empty(), "no episode's name contains `{only}`");
         loop {
             deck.shuffle(&mut dealer);
@@ -83,7 +94,9 @@ impl<'a> Nemesis<'a> {
                 self.episode = name;
                 self.nodes.recorder.note(Note::Episode((*name).into()));
                 episode(self)?;
-                if !self.recover()? || started.elapsed() > duration {
+                let has_recovered =
+                    self.recover()? && (self.keeper.is_none() || self.audit().is_some());
+                if !has_recovered || started.elapsed() > duration {
                     return Ok(());
                 }
             }

@@ -32,6 +32,7 @@ pub(crate) struct Nodes {
     pub target: Target,
     binary: PathBuf,
     arguments: Vec<String>,
+    variable: Option<(&'static str, &'static str)>,
     folder: PathBuf,
     disk: SlowDisk,
     /// The last is the twin.
@@ -53,6 +54,7 @@ impl Nodes {
     pub(crate) fn start(
         binary: &Path,
         arguments: Vec<String>,
+        variable: Option<(&'static str, &'static str)>,
         folder: &Path,
         network: Network,
         recorder: Recorder,
@@ -76,6 +78,7 @@ impl Nodes {
             network,
             binary: binary.into(),
             arguments,
+            variable,
             disk: SlowDisk::build(&folder, STANDARD_FLUSH)?,
             folder,
             nodes: (0..=count).map(|_| Node::default()).collect(),
@@ -320,6 +323,7 @@ impl Nodes {
         command.args(self.introduction(named));
         command.args(HASTY_UPKEEP.iter().filter(|_| self.target.is_fleet));
         command.envs(FREQUENT_SNAPSHOTS).args(&self.arguments);
+        command.envs(self.variable);
 
         let log = self.data(node).with_extension("log");
         let log = File::options().create(true).append(true).open(log)?;

@@ -1,5 +1,6 @@
 //! Each check can fail: an honest record passes them all, and each lie told in it is caught.
 
+mod ledger;
 mod story;
 
 use witness::{Deed, Ending};
@@ -24,11 +25,11 @@ fn is_caught(check: Check, lie: impl FnOnce(&mut Story)) {
 }
 
 #[test]
-fn an_honest_record_tests_every_check_and_fails_none() {
+fn an_honest_record_tests_every_check_but_the_ledgers_own_and_fails_none() {
     let report = Story::honest().check();
     assert_eq!(
         (report.broken(), report.untested()),
-        (vec![], vec![]),
+        (vec![], vec![Check::ArgumentsExact, Check::GuestsKeptOut]),
         "{report}"
     );
 }
