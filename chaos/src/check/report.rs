@@ -44,6 +44,7 @@ checks! {
     Restores = "restores-exact",
     Revocations = "revoked-stays-revoked",
     ArgumentsExact = "arguments-exact",
+    FloatsExact = "floats-exact",
     GuestsKeptOut = "guests-kept-out",
     Protocol = "protocol",
     NoCrash = "no-crash",

@@ -29,7 +29,14 @@ fn an_honest_record_tests_every_check_but_the_ledgers_own_and_fails_none() {
     let report = Story::honest().check();
     assert_eq!(
         (report.broken(), report.untested()),
-        (vec![], vec![Check::ArgumentsExact, Check::GuestsKeptOut]),
+        (
+            vec![],
+            vec![
+                Check::ArgumentsExact,
+                Check::FloatsExact,
+                Check::GuestsKeptOut
+            ]
+        ),
         "{report}"
     );
 }
