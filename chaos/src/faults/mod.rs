@@ -7,6 +7,7 @@
 mod directory;
 mod episodes;
 mod folders;
+mod keeper;
 mod lives;
 mod machines;
 mod network;
@@ -29,8 +30,9 @@ use crate::http::{Http, PATIENCE};
 use crate::limits::{PROGRESS, RECOVERY};
 use crate::record::{Note, Role, Time, now};
 use episodes::EPISODES;
+pub(crate) use keeper::Keeper;
 use lives::LIVES;
-pub(crate) use lives::{Keeper, SABOTAGE};
+pub(crate) use lives::SABOTAGE;
 use machines::MACHINES;
 pub(crate) use network::{Links, Network};
 pub(crate) use nodes::Nodes;
@@ -82,7 +84,7 @@ impl<'a> Nemesis<'a> {
         let mut deck = Vec::from_iter(episodes.iter().chain(more));
         deck.retain(|it| it.0.contains(only));
         // Only a build with debug assertions has a poison input.
-        deck.retain(|it| it.0 != "rewind" || cfg!(debug_assertions));
+        deck.retain(|it| !it.0.starts_with("rewind") || cfg!(debug_assertions));
         anyhow::ensure!(!deck.is_empty(), "no episode's name contains `{only}`");
         loop {
             deck.shuffle(&mut dealer);
