@@ -141,6 +141,7 @@ check() {
     "$target/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
     "$target/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
     "$target/debug/reprise-chaos" --seconds 45 --seed 1 --rate 300 --machines --only machines
+    "$target/debug/reprise-chaos" --seconds 15 --seed 1 --lives --only "late requests"
     tests/known-bugs/run --minutes 8
 }
 
