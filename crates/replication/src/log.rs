@@ -2,10 +2,16 @@
 //!
 //! Each entry is checked against its seal whenever it is taken out, be it to run, to send or to archive.
 //! One that fails ends the process, before another copy or the archive can be given the fault.
+//!
+//! A seal does not show that an entry has been cut too short to have one, or that a pointer now leads to
+//! another. And elections go by its epoch alone. So the log also notes what it put in each place.
+
+use std::ops::Range;
 
 use reprise_disk::{CORRUPT_ENTRY, Entry, Run};
-use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
+use reprise_types::probe::planted;
+use reprise_types::{Guarded, LogIndex, seal};
 
 use crate::block_queue::BlockQueue;
 
@@ -15,20 +21,58 @@ const ENTRIES_PER_BLOCK: usize = 1024;
 /// The entries that follow a base.
 #[derive(Default)]
 pub struct Log {
-    base: EntryId,
-    entries: BlockQueue<Entry, ENTRIES_PER_BLOCK>,
+    base: Guarded<EntryId>,
+    entries: BlockQueue<Held, ENTRIES_PER_BLOCK>,
     bytes: u64,
     /// What damage has left of the committed entries before the base. They are lent to peers, and put back
     /// once the hole after them has been filled.
     earlier: Vec<Log>,
 }
 
+/// An entry, and what it was when it was put here.
+struct Held {
+    entry: Entry,
+    id: EntryId,
+    outline: Outline,
+}
+
+/// An entry's length, and the checksum in its seal.
+type Outline = (usize, Option<[u8; 8]>);
+
+impl Held {
+    fn new(index: u64, entry: Entry) -> Self {
+        let (epoch, index) = (entry.epoch, LogIndex(index));
+        Self {
+            id: EntryId { epoch, index },
+            outline: outline(&entry),
+            entry,
+        }
+    }
+
+    fn intact(&self) -> &Entry {
+        let is_intact = outline(&self.entry) == self.outline && self.entry.is_intact();
+        assert!(is_intact || planted("trust-any-entry"), "{CORRUPT_ENTRY}");
+        &self.entry
+    }
+}
+
+fn outline(entry: &Entry) -> Outline {
+    let checksum = entry
+        .data
+        .first_chunk::<{ seal::BYTES }>()
+        .and_then(|it| it.last_chunk());
+    (entry.data.len(), checksum.copied())
+}
+
 impl Log {
     pub(crate) fn new(base: EntryId, entries: Vec<Entry>) -> Self {
         Self {
-            base,
+            base: Guarded::new(base),
             bytes: bytes_of(entries.iter()),
-            entries: entries.into_iter().collect(),
+            entries: (base.index.0 + 1..)
+                .zip(entries)
+                .map(|(index, entry)| Held::new(index, entry))
+                .collect(),
             earlier: Vec::new(),
         }
     }
@@ -44,27 +88,17 @@ impl Log {
 
     /// The entry before the first that is held.
     pub fn base(&self) -> EntryId {
-        self.base
+        self.base.get()
     }
 
     /// The last entry, or the base if there is none.
     pub fn last(&self) -> EntryId {
-        EntryId {
-            epoch: self
-                .entries
-                .back()
-                .map_or(self.base.epoch, |last| last.epoch),
-            index: LogIndex(self.base.index.0 + self.entries.len() as u64),
-        }
+        self.id_after(self.entries.len())
     }
 
     /// The entry at an index, from the base on.
     pub fn at(&self, index: LogIndex) -> Option<EntryId> {
-        let epoch = match self.count_through(index)? {
-            0 => self.base.epoch,
-            count => self.entries[count - 1].epoch,
-        };
-        Some(EntryId { epoch, index })
+        self.count_through(index).map(|count| self.id_after(count))
     }
 
     /// Whether it has that very entry, or has it as its base.
@@ -74,7 +108,7 @@ impl Log {
 
     /// Whether it holds, or has trimmed, an entry that is known to be committed.
     pub fn reaches(&self, committed: EntryId) -> bool {
-        self.contains(committed) || self.base.index > committed.index
+        self.contains(committed) || self.base().index > committed.index
     }
 
     /// The entries in `(after, through]`, cut short once they pass `max_bytes`.
@@ -88,30 +122,34 @@ impl Log {
             self.count_through(index)
                 .expect("the range is within the log")
         };
-        fitting(self.entries.range(place(after)..place(through)), max_bytes)
+        fitting(self.range(place(after)..place(through)), max_bytes)
     }
 
     /// The last entries up to `through`, about `max_bytes` of them, and the one before those. They
     /// may come from before a hole.
     pub fn ending_at(&self, through: EntryId, max_bytes: usize) -> Option<(EntryId, Vec<Entry>)> {
-        if through.index <= self.base.index {
+        if through.index <= self.base().index {
             return (self.earlier.iter()).find_map(|run| run.ending_at(through, max_bytes));
         }
         self.contains(through).then_some(())?;
         let end = self.count_through(through.index)?;
-        let count = fitting(self.entries.range(0..end).rev(), max_bytes).count();
+        let count = fitting(self.range(0..end).rev(), max_bytes).count();
         let after = self.at(LogIndex(through.index.0 - count as u64))?;
-        let entries = self.entries.range(end - count..end).cloned();
+        let entries = self.range(end - count..end).map(Held::intact).cloned();
         (count > 0).then(|| (after, entries.collect()))
     }
 
     /// The committed entries that come before the first hole. There are none if there is no hole.
     pub fn first_run(&self) -> Run {
         let none = Self::default();
-        let Self { base, entries, .. } = self.earlier.first().unwrap_or(&none);
+        let run = self.earlier.first().unwrap_or(&none);
         Run {
-            base: (base.index, base.epoch),
-            entries: entries.range(0..entries.len()).cloned().collect(),
+            base: (run.base().index, run.base().epoch),
+            entries: run
+                .range(0..run.entries.len())
+                .map(Held::intact)
+                .cloned()
+                .collect(),
         }
     }
 
@@ -121,13 +159,16 @@ impl Log {
             epoch: last.epoch,
             index: LogIndex(after.index.0.saturating_add(entries.len() as u64)),
         });
-        if last != Some(self.base) || !entries.iter().all(Entry::is_intact) {
+        if last != Some(self.base()) || !entries.iter().all(Entry::is_intact) {
             return false;
         }
-        self.base = after;
-        self.earlier.retain(|run| run.base.index < after.index);
+        self.base = Guarded::new(after);
+        self.earlier.retain(|run| run.base().index < after.index);
         self.bytes += bytes_of(entries.iter());
-        (entries.iter().rev()).for_each(|entry| self.entries.push_front(entry.clone()));
+        for (place, entry) in entries.iter().enumerate().rev() {
+            let index = after.index.0 + 1 + place as u64;
+            self.entries.push_front(Held::new(index, entry.clone()));
+        }
         true
     }
 
@@ -135,10 +176,12 @@ impl Log {
     pub(crate) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
-        let replaced = self.entries.range(kept..self.entries.len());
+        let replaced = self.range(kept..self.entries.len()).map(|it| &it.entry);
         self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
         self.entries.truncate(kept);
-        self.entries.extend(entries.iter().cloned());
+        let held = (first.0..).zip(entries);
+        self.entries
+            .extend(held.map(|(index, entry)| Held::new(index, entry.clone())));
     }
 
     /// Drops the entries up to `through`, which becomes the base.
@@ -146,11 +189,11 @@ impl Log {
         let count = self
             .count_through(through)
             .expect("only what is held is trimmed");
-        self.base = self.at(through).expect("it was just counted");
-        self.bytes -= bytes_of(self.entries.range(0..count));
+        self.bytes -= bytes_of(self.range(0..count).map(|it| &it.entry));
+        self.base = Guarded::new(self.id_after(count));
         self.entries.drop_front(count);
         self.earlier.clear();
-        self.base
+        self.base()
     }
 
     /// The size of the entries' data.
@@ -160,29 +203,62 @@ impl Log {
 
     /// For a simulator that means to corrupt it: the entry that is so many before the last.
     pub(crate) fn recent_mut(&mut self, back: usize) -> Option<&mut Entry> {
-        self.entries.iter_mut().nth_back(back)
+        Some(&mut self.entries.iter_mut().nth_back(back)?.entry)
+    }
+
+    fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &Held> {
+        places.map(|place| self.held(place))
+    }
+
+    /// The last of the first `count` entries, or the base.
+    fn id_after(&self, count: usize) -> EntryId {
+        (count.checked_sub(1)).map_or(self.base(), |place| self.held(place).id)
+    }
+
+    fn held(&self, place: usize) -> &Held {
+        let held = &self.entries[place];
+        let index = LogIndex(self.base().index.0 + 1 + place as u64);
+        let epoch = held.entry.epoch;
+        assert!(held.id == EntryId { epoch, index }, "{CORRUPT_ENTRY}");
+        held
     }
 
     fn count_through(&self, index: LogIndex) -> Option<usize> {
-        let count = usize::try_from(index.0.checked_sub(self.base.index.0)?).ok()?;
+        let count = usize::try_from(index.0.checked_sub(self.base().index.0)?).ok()?;
         (count <= self.entries.len()).then_some(count)
     }
 }
 
 fn fitting<'a>(
-    entries: impl Iterator<Item = &'a Entry>,
+    entries: impl Iterator<Item = &'a Held>,
     max_bytes: usize,
 ) -> impl Iterator<Item = &'a Entry> {
     let mut bytes = 0;
     entries
-        .take_while(move |entry| {
+        .take_while(move |held| {
             let has_room = bytes <= max_bytes;
-            bytes += entry.data.len() + 1;
+            bytes += held.entry.data.len() + 1;
             has_room
         })
-        .inspect(|entry| assert!(entry.is_intact(), "{CORRUPT_ENTRY}"))
+        .map(Held::intact)
 }
 
 fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
     entries.map(|entry| entry.data.len() as u64).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Epoch;
+
+    use super::*;
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn an_entry_that_has_moved_is_not_given_out_for_another() {
+        let entries = [b"ore", b"gem"].map(|it| Entry::sealed(Epoch(1), it));
+        let mut log = Log::new(EntryId::default(), entries.into());
+        log.entries.drop_front(1);
+        log.between(LogIndex(0), LogIndex(1), 0).count();
+    }
 }
