@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use reprise_types::{Epoch, LogIndex, Position, Revision, WorldId};
+use reprise_types::{Epoch, FoundingId, LogIndex, Position, Revision, WorldId};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
@@ -48,6 +48,8 @@ pub enum Report {
     Archive { world: WorldId, news: ArchiveNews },
     /// A copy has given up its state, and is making it again.
     Rebuilding { world: WorldId, reason: String },
+    /// The primary has dropped an input that did not match its checksum.
+    CorruptInput { world: WorldId },
     /// A rebuilt copy has found the first write that it had got wrong.
     FirstDifference {
         world: WorldId,
@@ -77,10 +79,18 @@ pub enum Report {
     Ordered { world: WorldId, voters: Vec<String> },
     /// A copy's state, snapshots and log are gone.
     Dropped { world: WorldId },
+    /// The cluster has gone on without what a copy held, which is kept in the files whose names begin so.
+    SetAside { world: WorldId, prefix: String },
     /// The directory no longer lists this node, which has dropped its copies and can exit.
     Retired,
     /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
     DeclaredLost,
+    /// A peer has this cluster's secrets and the data of another founding, so it gets no link.
+    OtherFounding {
+        peer: String,
+        ours: FoundingId,
+        theirs: FoundingId,
+    },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -135,11 +145,13 @@ impl Report {
             | Self::Stopped { .. }
             | Self::Incomplete { .. }
             | Self::DeclaredLost
+            | Self::OtherFounding { .. }
             | Self::Outdated { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
+            | Self::CorruptInput { .. }
             | Self::FirstDifference { .. } => Severity::Error,
-            Self::SnapshotFailed { .. } => Severity::Warning,
+            Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
             Self::Throttled { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
@@ -175,6 +187,12 @@ impl fmt::Display for Report {
                 out,
                 "this node has been declared lost; to come back, it needs an empty data folder"
             ),
+            Self::OtherFounding { peer, ours, theirs } => write!(
+                out,
+                "node {peer} is refused: its data folder is of another founding of this cluster \
+                 ({theirs}, and this one's is of {ours}). Move aside the folders of the one that is \
+                 no longer wanted, and start those nodes on empty ones"
+            ),
             Self::Saved {
                 position, bytes, ..
             } => write!(out, "snapshot at position {position}, {bytes} bytes"),
@@ -185,6 +203,10 @@ impl fmt::Display for Report {
             Self::Rebuilding { reason, .. } => {
                 write!(out, "rebuilding: {reason}")
             }
+            Self::CorruptInput { .. } => write!(
+                out,
+                "an input was dropped, since memory has corrupted it here or on the node that sent it"
+            ),
             Self::FirstDifference {
                 position, table, ..
             } => write!(
@@ -213,6 +235,10 @@ impl fmt::Display for Report {
                 write!(out, "moving to {}", voters.join(", "))
             }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
+            Self::SetAside { prefix, .. } => write!(
+                out,
+                "a loss has been accepted, and what this node held is set aside in the files {prefix}*"
+            ),
             Self::Retired => write!(
                 out,
                 "this node has been retired; to join again, it needs an empty data folder"

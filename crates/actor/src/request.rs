@@ -3,9 +3,12 @@
 use std::net::IpAddr;
 
 use reprise_types::input::Restoration;
+use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, NodeId, Position, WorldNonce};
+use reprise_types::{Bytes, NodeId, Position, WorldId, WorldNonce};
 use reprise_world::directory::{Grant, Newcomer};
+
+use crate::Need;
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -29,7 +32,8 @@ pub enum RequestKind {
     /// `{"position", "value"}`, or `ReducerFailed` with the reducer's message.
     Call {
         reducer: String,
-        arguments: serde_json::Value,
+        /// The text of a JSON object, as it arrived.
+        arguments: Bytes,
         key: Option<String>,
     },
     /// Is answered with rows. The arguments are for `$1`, `$2` and so on.
@@ -58,7 +62,8 @@ pub enum RequestKind {
     /// Writes rows into a table. `{"position", "value": null}`.
     Import {
         table: String,
-        rows: Vec<serde_json::Value>,
+        /// The text of JSON objects, as it arrived.
+        rows: Bytes,
         is_whole: bool,
         key: Option<String>,
     },
@@ -72,6 +77,9 @@ pub enum RequestKind {
     Guest,
     /// `{"node"}` if this node serves the directory. Needs no token.
     Health,
+    /// `{}` if the token allows this, by a directory that is up to date. It is for what the shell does
+    /// by itself.
+    Permit(Need),
     /// About nodes, worlds and copies.
     Fleet(FleetRequest),
     /// About administrators' tokens. It ignores the request's world.
@@ -85,10 +93,15 @@ pub enum RequestKind {
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum RecoveryRequest {
-    /// The machine with this name is gone for good. Its id is for a node that has not heard of it.
+    /// The machine with this name is gone for good. An id comes before the name, which may have been used again.
     Lost { name: String, id: Option<NodeId> },
-    /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
-    AcceptLoss,
+    /// This node's [`Inventory`](crate::survey::Inventory).
+    Survey,
+    /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
+    /// go on without the writes that it may lack.
+    AcceptLoss(WorldId, EntryId),
+    /// A survey has found that no one can run that copy's log. It is to keep only the part that can be run.
+    CutBack(WorldId, EntryId),
     /// The request's world, if its primary has stopped at an input, is to be fenced. Or the fence is to be
     /// lifted. The answer names the world if this node knows it to be fenced.
     Fence(bool),

@@ -8,9 +8,10 @@
 use std::sync::Arc;
 
 use reprise_types::input::Attestation;
+use reprise_types::membership::EntryId;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
-use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
+use reprise_types::{BootId, Guarded, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
 use crate::{Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
@@ -58,6 +59,8 @@ pub enum ToReplicator {
     Executed(Box<Progress>),
     /// The executor has given up its state.
     Faulted(Incarnation, Box<Fault>),
+    /// A view actor's rows have failed their audit, in this way.
+    Corrupted(Incarnation, String),
     /// A job has a result for the copy.
     Stir,
     /// An operator says that something is gone for good.
@@ -71,6 +74,8 @@ pub enum ToReplicator {
     },
     /// The directory has changed.
     Listed(Listing),
+    /// An operator asks what this node holds.
+    Survey(Ticket),
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.
@@ -80,7 +85,9 @@ pub struct Progress {
     pub index: LogIndex,
     pub position: Position,
     pub revision: Revision,
-    pub time: Timestamp,
+    /// The latest that the world has begun.
+    pub era: u64,
+    pub time: Guarded<Timestamp>,
     pub next_timer: Option<Timestamp>,
     /// The same for background timers, which that leaves out.
     pub next_background: Option<Timestamp>,
@@ -132,6 +139,10 @@ pub struct CheckProgress {
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
     pub is_disputed: bool,
+    /// Some copy has attested other hashes than ours, and no doubt has been logged since.
+    pub is_doubt_owed: bool,
+    /// The last entry that held a doubt.
+    pub doubted: LogIndex,
     /// Every other voter has the log up to here.
     pub held_by_all: LogIndex,
 }
@@ -140,8 +151,10 @@ pub struct CheckProgress {
 pub enum Loss {
     /// This machine is gone for good.
     Node(NodeId),
-    /// This world, or every one, is to go on even if it lacks acknowledged entries.
-    Accepted(Option<WorldId>),
+    /// This world is to go on from this copy, if its log ends here, even if it lacks acknowledged entries.
+    Accepted(WorldId, EntryId),
+    /// This copy, if its log ends here and cannot be run, is to keep only the part that can.
+    CutBack(WorldId, EntryId),
     /// Whether this world is to be fenced, so that it can be rewound.
     Fence(WorldId, bool),
 }

@@ -11,7 +11,7 @@ const PATH: &str = "ember/0000000000000007/log/00000000000000000002_0";
 const VERSION_2: &[u8] = include_bytes!("segment-v2");
 
 fn archive(bucket: &Arc<MemoryBucket>) -> Archive {
-    Archive::new(bucket.clone(), "ember", Life(7))
+    Archive::new(bucket.clone(), "ember", Life::first(7))
 }
 
 fn stretch(after: u64, last: u64) -> Stretch {
@@ -93,4 +93,19 @@ fn overlapping_segments_give_each_entry_once_and_strangers_are_ignored() {
     let entries = Vec::from_iter(read.flat_map(|it| it.unwrap().entries));
 
     assert_eq!(entries, stretch(1, 10).entries);
+}
+
+#[test]
+fn an_entry_in_which_a_bit_has_flipped_is_not_archived() {
+    let bucket = Arc::new(MemoryBucket::default());
+    let mut stretch = Stretch::after(LogIndex(0));
+    let sound = Entry::sealed(Epoch(3), b"pay 2");
+    let data = [&sound.data[..sound.data.len() - 1], b"3"].concat().into();
+
+    stretch.entries = vec![Entry { data, ..sound }];
+    assert!(archive(&bucket).append(&stretch).is_err());
+    assert_eq!(archive(&bucket).segments(LogIndex(0)).unwrap(), []);
+
+    stretch.entries = vec![sound];
+    archive(&bucket).append(&stretch).unwrap();
 }

@@ -63,6 +63,8 @@ pub(crate) struct Request {
     nonce: Option<WorldNonce>,
     /// Whether it may be sent again after an attempt whose outcome is unknown.
     is_repeatable: bool,
+    /// For each attempt.
+    timeout: Duration,
 }
 
 impl Request {
@@ -81,6 +83,7 @@ impl Request {
             key: None,
             nonce: None,
             is_repeatable: false,
+            timeout: ANSWER_TIMEOUT,
         }
     }
 
@@ -101,6 +104,10 @@ impl Request {
     pub(crate) fn repeatable(mut self) -> Self {
         self.is_repeatable = true;
         self
+    }
+
+    pub(crate) fn within(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     pub(crate) fn once_for(mut self, key: String) -> Self {
@@ -124,6 +131,17 @@ pub(crate) struct Refusal {
 impl Refusal {
     pub(crate) fn is_not_found(&self) -> bool {
         self.status == 404
+    }
+
+    /// Whether the request may have been carried out all the same.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.status == ErrorCode::Unknown.http_status()
+    }
+
+    /// Puts these words before its message, where `--json` shows them too.
+    pub(crate) fn after(self, words: &str) -> Self {
+        let message = format!("{words}: {}", self.message);
+        Self { message, ..self }
     }
 
     pub(crate) fn is_redirect(&self) -> bool {
@@ -246,6 +264,9 @@ impl Cluster {
                 status if status != 422 && request.key.is_some() => {
                     return Err(unsettled.unwrap_or(refusal));
                 }
+                307 | 503 if request.method != Method::GET => {
+                    return Err(unsettled.unwrap_or(refusal));
+                }
                 _ => return Err(refusal),
             }
             thread::sleep(RETRY_PAUSE);
@@ -272,7 +293,13 @@ impl Cluster {
         if let Some(nonce) = request.nonce {
             builder = builder.header(WorldNonce::HEADER, nonce.to_string());
         }
-        exchange(url, self.authority.as_deref(), builder, &request.body)
+        exchange(
+            url,
+            self.authority.as_deref(),
+            builder,
+            &request.body,
+            request.timeout,
+        )
     }
 }
 
@@ -282,6 +309,7 @@ pub(crate) fn health(url: &str, authority: Option<&Path>) -> Result<Value, Refus
         authority,
         http::Request::get(format!("{url}/v1/health")),
         &[],
+        ANSWER_TIMEOUT,
     )
 }
 
@@ -290,6 +318,7 @@ fn exchange(
     authority: Option<&Path>,
     request: http::request::Builder,
     body: &[u8],
+    timeout: Duration,
 ) -> Result<Value, Refusal> {
     // The variable may be left over from another cluster, which is no reason to refuse this one.
     let trust = Trust::new(authority.filter(|_| url.starts_with("https")));
@@ -300,7 +329,7 @@ fn exchange(
         .max_redirects(0)
         .proxy(None);
     let config = config.timeout_connect(Some(CONNECT_TIMEOUT));
-    let agent = Agent::from(config.timeout_global(Some(ANSWER_TIMEOUT)).build());
+    let agent = Agent::from(config.timeout_global(Some(timeout)).build());
     let attempt = || {
         let mut response = agent.run(request.body(body)?)?;
         let body = response.body_mut().with_config().read_to_vec()?;
@@ -312,7 +341,12 @@ fn exchange(
 
     let strange = |_| {
         let message = format!("{url} answered {status}, but not as a Reprise node does");
-        Refusal::from(ErrorCode::Malformed.because(message))
+        // A proxy that has given up on a node cannot tell what the node went on to do.
+        let code = match status {
+            500.. => ErrorCode::Unknown,
+            _ => ErrorCode::Malformed,
+        };
+        Refusal::from(code.because(message))
     };
     let mut answer: Value = serde_json::from_slice(&body).map_err(strange)?;
     if status == 200 {

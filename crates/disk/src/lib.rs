@@ -3,12 +3,13 @@
 //! Files are reached only through [`Folder`], so the simulator can cut the power under the code
 //! that ships. `docs/FORMATS.md` gives the byte layouts.
 
+pub mod aside;
 mod log;
 mod record;
 mod seam;
 pub mod snapshot;
 
 pub use log::{Flaw, Log, LogError, LogOptions, OpenError, Scrub};
-pub use record::{Damage, Doubt, Entry, HardState, Owner, Record, RecordBody};
+pub use record::{CORRUPT_ENTRY, Damage, Doubt, Entry, HardState, Owner, Record, RecordBody};
 pub use record::{Recovered, Run, WorldLog};
 pub use seam::{File, Folder, Mark};

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
-use reprise_actor::{Payer, Proposal, Tuning};
+use reprise_actor::{Checksum, Payer, Proposal, Tuning};
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::probe::reached;
@@ -38,6 +38,8 @@ struct Unanswered {
     sequence: Sequence,
     /// `None` for a withdrawal.
     invocation: Option<Invocation>,
+    /// Of the invocation, as it was admitted.
+    checksum: Checksum,
     /// The room that it took.
     bytes: usize,
     payer: Payer,
@@ -85,7 +87,7 @@ impl Calls {
     pub(super) fn admit(
         &mut self,
         sequence: Sequence,
-        invocation: Option<Invocation>,
+        mut invocation: Option<Invocation>,
         venue: &mut Venue,
         tuning: &Tuning,
         now: Moment,
@@ -113,12 +115,11 @@ impl Calls {
             self.payer.address = None;
         }
         let mut payer = self.payer;
-        if let (Some(invocation), Some(catalog)) = (&invocation, &venue.catalog) {
+        if let (Some(call), Some(catalog)) = (&invocation, &venue.catalog) {
             let schema = catalog.schema();
-            let reducer = schema.callable(&invocation.reducer, payer.caller)?;
-            schema
-                .reducer(reducer)
-                .check_arguments(&invocation.arguments)?;
+            let reducer = schema.callable(&call.reducer, payer.caller)?;
+            schema.reducer(reducer).check_arguments(&call.arguments)?;
+            invocation = invocation.map(|it| it.signed(venue.signatures[usize::from(reducer.0)]));
             payer = payer.running(reducer, schema);
             self.check_throttled(payer.reducer, now)?;
             venue.check_time(payer.caller, self.unanswered.len(), tuning, now)?;
@@ -131,6 +132,7 @@ impl Calls {
         self.unanswered_bytes += bytes;
         let call = Unanswered {
             sequence,
+            checksum: Checksum::of(&invocation),
             invocation,
             bytes,
             payer,
@@ -200,8 +202,14 @@ impl Calls {
         self.unanswered.is_empty()
     }
 
+    /// Whether each call is as it was admitted. If not, only the client can repeat it.
+    pub(super) fn is_intact(&self) -> bool {
+        (self.unanswered.iter())
+            .all(|it| it.invocation.is_none() || Checksum::of(&it.invocation) == it.checksum)
+    }
+
     pub(super) fn propose_again(&mut self, venue: &mut Venue, now: Moment) {
-        if !self.is_empty() {
+        if !self.is_empty() && self.is_intact() {
             reached("node: a gateway proposes calls again");
             venue
                 .proposals
@@ -226,7 +234,7 @@ impl Calls {
         let after = place
             .checked_sub(1)
             .map_or(Sequence(0), |before| self.unanswered[before].sequence);
-        // The world does not answer a call that has been acknowledged.
+        // The world forgets what came of a call that has been acknowledged.
         let answered = Sequence(self.unanswered[0].sequence.0 - 1);
         let (session, acknowledged) = (self.session, self.acknowledged.min(answered));
         call.payer.propose(Input::Call(Call {
@@ -263,6 +271,25 @@ mod tests {
         assert!(calls.should_wait(&busy, now));
         assert!(!calls.should_wait(&ErrorCode::DiskFull.because("full"), now));
         assert!(!calls.should_wait(&busy, now + tuning.call_patience));
+    }
+
+    #[test]
+    fn a_call_in_which_a_bit_has_flipped_is_not_repeated() {
+        let (now, mut venue) = (Moment(0), Venue::default());
+        let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
+        let pay = |amount: u8| Invocation {
+            reducer: "pay".to_owned(),
+            arguments: vec![amount].into(),
+        };
+        let tuning = Tuning::default();
+        (calls.admit(Sequence(1), Some(pay(2)), &mut venue, &tuning, now)).unwrap();
+        calls.propose_again(&mut venue, now);
+        assert_eq!(venue.proposals.len(), 2);
+
+        calls.unanswered[0].invocation = Some(pay(3));
+        calls.propose_again(&mut venue, now);
+
+        assert_eq!(venue.proposals.len(), 2);
     }
 
     #[test]

@@ -32,6 +32,7 @@ pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
         Stage::Converting { done, total } => {
             json!({"began": began, "stage": "converting", "done": done, "total": total})
         }
+        Stage::Waiting { job, .. } => json!({"began": began, "stage": "waiting", "job": job}),
         Stage::Switched(position) => json!({"began": began, "stage": "live", "position": position}),
         Stage::Failed(problem) => json!({"began": began, "stage": "failed", "problem": problem}),
     }
@@ -100,7 +101,7 @@ impl Gateway {
             "stopped_at": status.stop.map(|stop| stop.position),
             "stop": status.stop,
             "archive": archive.map(|it| {
-                json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
+                json!({"life": it.life.map(|it| it.to_string()), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),
             "overloaded": status.is_outrun || venue.admission.is_limiting(),
             "refused": self.process.refusals.describe(),

@@ -13,11 +13,15 @@ mod flow_control;
 mod forgetting;
 mod greeting;
 mod heartbeat;
+mod leases;
 mod limits;
 mod outbox;
+mod planning;
+mod retraction;
 mod retry;
 mod schedule;
 mod shedding;
+mod signatures;
 mod switch;
 mod venue;
 mod view;
@@ -39,8 +43,11 @@ use slab::Slab;
 
 use self::connection::Connection;
 use self::departures::Departures;
-use self::errand::{Arrivals, Errand};
+use self::errand::{Arrivals, Errand, Room};
 use self::heartbeat::Heartbeats;
+use self::leases::Leases;
+use self::planning::Planning;
+use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
@@ -57,6 +64,7 @@ pub struct Gateway {
 
     listing: Listing,
     arrivals: Arrivals,
+    trust: Trust,
     venues: Venues,
 
     connections: Slab<Connection>,
@@ -64,9 +72,13 @@ pub struct Gateway {
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
+    shares: Vec<errand::Share>,
+    errand_room: Room,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
+    leases: Leases,
+    planning: Planning,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     departures: Departures,
@@ -86,6 +98,7 @@ impl Actor for Gateway {
 
     fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
         (self.now, self.wall) = (now.steady, now.wall);
+        self.review_leases();
         match event {
             GatewayEvent::Opened {
                 connection,
@@ -119,6 +132,7 @@ impl Actor for Gateway {
 
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.now = now.steady;
+        self.review_leases();
         if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
             self.sweep();
         }
@@ -126,6 +140,7 @@ impl Actor for Gateway {
         self.see_players_off();
         self.check_heartbeats();
         self.resume_reading();
+        self.resume_planning();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -150,6 +165,8 @@ impl Actor for Gateway {
             .flatten()
             .chain(self.departures.deadline())
             .chain(self.heartbeats.deadline())
+            .chain(self.leases.deadline())
+            .chain(self.planning.has_waiting().then_some(self.now))
             .min()
     }
 }
@@ -160,6 +177,7 @@ impl Gateway {
         Self {
             id,
             listing: process.empty_listing(),
+            trust: Trust::default(),
             schedule: Schedule::new(&process.config.tuning),
             process,
             random,
@@ -172,8 +190,12 @@ impl Gateway {
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
+            shares: Vec::new(),
+            errand_room: Room::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
+            leases: Leases::default(),
+            planning: Planning::default(),
             sweep_at: None,
             departures: Departures::default(),
         }
@@ -181,6 +203,9 @@ impl Gateway {
 
     fn on_news(&mut self, world: WorldId, news: ToGateway) {
         match news {
+            _ if world == WorldId::DIRECTORY && !self.heeds(&news) => {}
+            ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
+            ToGateway::Doubt => self.on_doubt(world),
             ToGateway::Listed(listing) => self.on_listed(listing),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}
@@ -188,7 +213,9 @@ impl Gateway {
                 let error =
                     ErrorCode::Unavailable.because("this copy has been reloaded; reconnect");
                 self.close_all(world, &error, Connection::is_playing);
-                self.venues.get(world).adopt(edition, catalog);
+                let venue = self.venues.get(world);
+                venue.changed = Default::default();
+                venue.adopt(edition, catalog);
             }
             ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),
@@ -200,6 +227,7 @@ impl Gateway {
             ToGateway::Done(ticket, Done::Watching(result)) => {
                 self.on_watching(world, ticket, result);
             }
+            ToGateway::Done(ticket, Done::Synced) if self.leases.on_synced(ticket) => {}
             ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
                 Some(slot) => self.on_located(slot),
                 None => self.on_errand_done(ticket, done),

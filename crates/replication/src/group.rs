@@ -136,14 +136,17 @@ impl Group {
         !self.unflushed.is_empty()
     }
 
-    /// Appends an entry, if this is the primary and it has room.
+    /// Seals and appends an entry, if this is the primary and it has room.
     pub fn propose(&mut self, entry: Vec<u8>) -> bool {
-        self.takes_entries() && self.raft.propose(Vec::new(), entry).is_ok()
+        let sealed = Entry::sealed(self.epoch(), &entry).data.into();
+        self.takes_entries() && self.raft.propose(Vec::new(), sealed).is_ok()
     }
 
     /// Asks how much had been committed by now. The question needs a name that no other has had.
     pub fn read_index(&mut self, name: Vec<u8>) {
-        self.sparing_learners(None, |group| group.raft.read_index(name));
+        if !self.is_forced() {
+            self.sparing_learners(None, |group| group.raft.read_index(name));
+        }
     }
 
     /// The answers that have come. A question may get none.
@@ -277,6 +280,8 @@ impl Group {
                     return;
                 }
             }
+            // Whatever an era begins with must have been committed before anything is read.
+            MessageType::MsgReadIndex if self.is_forced() => return,
             MessageType::MsgReadIndex => {
                 return self.sparing_learners(None, |group| group.step(message));
             }

@@ -11,7 +11,7 @@ use raft::eraftpb::{
     EntryType,
 };
 use raft::{Changer, ProgressTracker};
-use reprise_disk::WorldLog;
+use reprise_disk::{Entry, WorldLog};
 use reprise_types::membership::{Configuration, EntryId, Life, Seats};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
@@ -42,6 +42,7 @@ impl Group {
         if self.primary() == Some(node) {
             self.disbelieve();
         }
+        self.recovery.without_copy.remove(&node);
         // Its disk may have gone with it, so what is not committed yet must be acknowledged again.
         if let Some(life) = self.peers.remove(&node)
             && !planted("trust-old-acknowledgements")
@@ -202,7 +203,7 @@ impl Group {
             voters,
             outgoing,
         };
-        let context = next.to_entry().into();
+        let context = Entry::sealed(at.epoch, &next.to_entry()).data.into();
         self.raft
             .propose_conf_change(context, conf_change(&next))
             .is_ok()

@@ -30,7 +30,7 @@ use crate::{clock, compiler, limits, socket};
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
 pub fn run(settings: Settings) -> Result<()> {
-    let files = allow_many_sockets();
+    let files = allow_many_files();
     let folder = take_over(|| DataFolder::lock(&settings.data))
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
     let folder = Arc::new(folder);
@@ -108,6 +108,7 @@ fn start_threads(
     gauges: Arc<Gauges>,
 ) -> io::Result<Arc<Addresses>> {
     let pool = |name, threads| Pool::start(name, threads, limits::STACK_BYTES);
+    let shared_pool = |name, threads| Pool::with_stand_ins(name, threads, limits::STACK_BYTES);
     let jobs = |name, width| pool(name, width + 1).map(|pool| Jobs::new(pool, width));
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
@@ -118,10 +119,14 @@ fn start_threads(
         waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
-        executors: Executors::new(pool("executor", executor_threads)?, cores),
+        executors: Executors::new(
+            shared_pool("executor", executor_threads)?,
+            pool("directory", 1)?,
+            cores,
+        ),
         views: Views::new(
             node.view_actors,
-            pool("views", threads(limits::VIEW_THREADS))?,
+            shared_pool("views", threads(limits::VIEW_THREADS))?,
         ),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
@@ -184,7 +189,7 @@ fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
 
 /// Raises the soft limit on open files to the hard one, which is the operator's to set, and
 /// returns it.
-fn allow_many_sockets() -> usize {
+pub(crate) fn allow_many_files() -> usize {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {

@@ -30,6 +30,8 @@ pub struct Migration {
     /// By new table, for those that need any work.
     drafts: BTreeMap<TableId, Draft>,
     frontier: Frontier,
+    /// By new table, how many of the converted rows have another primary key than they had.
+    rekeyed: BTreeMap<TableId, u64>,
 }
 
 impl Migration {
@@ -42,6 +44,7 @@ impl Migration {
         Self {
             drafts: unbuilt.map(draft).collect(),
             frontier: Frontier::default(),
+            rekeyed: BTreeMap::new(),
             plan,
         }
     }
@@ -66,6 +69,12 @@ impl Migration {
     /// How far it has come.
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    /// The old tables in which a converted row has another primary key than it had.
+    pub fn rekeyed(&self) -> impl Iterator<Item = TableId> {
+        let rekeyed = self.rekeyed.iter().filter(|(_, rows)| **rows > 0);
+        rekeyed.map(|(id, _)| self.drafts[id].from)
     }
 
     /// How many rows it has converted, and how many there are.
@@ -122,20 +131,26 @@ impl Migration {
                 }
                 let function_us = convert(&self.plan, id, row, &mut converted, functions)?;
                 draft.add(&converted, tables)?;
+                *self.rekeyed.entry(id).or_default() += is_rekeyed(&self.plan, id, row, &converted);
                 let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
                 work_us += u64::from(function_us) + (draft.tree_count() + size_us) as u64;
             }
         }
+        // The switch may have to wait, and every write meanwhile is behind the frontier.
+        self.frontier = (TableId(u16::MAX), Vec::new());
         Ok(true)
     }
 
-    /// Repeats on the drafts what whole transactions did behind the frontier.
+    /// Repeats on the drafts what whole transactions did behind the frontier. A row may become far
+    /// larger than it was, so this fails as soon as [the new rows](Self::logical_bytes) pass `most_bytes`.
     pub fn follow<E: From<String>>(
         &mut self,
         changes: &[Change],
         tables: &Tables,
+        most_bytes: u64,
         functions: &mut Functions<'_, E>,
     ) -> Result<(), E> {
+        let mut bytes = self.logical_bytes(tables);
         let (frontier, mut converted) = ((self.frontier.0, &self.frontier.1[..]), Vec::new());
         for (&id, draft) in self.drafts.range_mut(..=frontier.0) {
             let mut net = BTreeMap::new();
@@ -152,10 +167,21 @@ impl Migration {
             for before in net.values().filter_map(|(before, _)| before.as_ref()) {
                 convert(&self.plan, id, before, &mut converted, functions)?;
                 draft.remove(&converted)?;
+                bytes -= converted.len() as u64;
+                *self.rekeyed.entry(id).or_default() -=
+                    is_rekeyed(&self.plan, id, before, &converted);
             }
             for after in net.values().filter_map(|(_, after)| after.as_ref()) {
                 convert(&self.plan, id, after, &mut converted, functions)?;
                 draft.add(&converted, tables)?;
+                bytes += converted.len() as u64;
+                if bytes > most_bytes {
+                    let problem = "the converted rows would pass the world's quota; delete some, \
+                                   or raise it with `reprise quota`";
+                    return Err(problem.to_owned().into());
+                }
+                *self.rekeyed.entry(id).or_default() +=
+                    is_rekeyed(&self.plan, id, after, &converted);
             }
         }
         Ok(())
@@ -180,6 +206,18 @@ impl Migration {
             generation: old.generation,
         }
     }
+}
+
+/// 1 if an old row's primary key is not that of the row which it becomes, and otherwise 0.
+fn is_rekeyed(plan: &upgrade::Plan, table: TableId, row: &[u8], converted: &[u8]) -> u64 {
+    let descent = plan.tables[usize::from(table.0)].as_ref();
+    let Some(descent) = descent.filter(|it| it.indexes[0].is_none()) else {
+        return 0;
+    };
+    let (mut before, mut after) = (Vec::new(), Vec::new());
+    (plan.old.table(descent.from)).write_key(&mut before, IndexId::PRIMARY, row);
+    (plan.new.table(table)).write_key(&mut after, IndexId::PRIMARY, converted);
+    u64::from(before != after)
 }
 
 /// Leaves in `out` what an old row becomes, and returns the work of its function, if it has one.

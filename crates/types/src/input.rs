@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
 use crate::{
-    BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
-    TableId, Timestamp, wire,
+    BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position,
+    Revision, Sequence, SessionId, Signature, TableId, Timestamp, seal, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
@@ -38,8 +38,14 @@ impl Batch {
         }
     }
 
-    /// An encoded batch's checks, without the cost of decoding its inputs.
-    pub fn peek_checks(mut encoded: &[u8]) -> Vec<Check> {
+    /// The batch in an entry's data, which must not be empty.
+    pub fn from_entry(data: &[u8]) -> Result<Self, Malformed> {
+        wire::decode(seal::contents(data))
+    }
+
+    /// An entry's checks, without the cost of decoding its inputs.
+    pub fn peek_checks(data: &[u8]) -> Vec<Check> {
+        let mut encoded = seal::contents(data);
         let head = wire::take::<(Timestamp, [u8; 16], Vec<Check>)>(&mut encoded);
         head.map_or_else(|_| Vec::new(), |(.., checks)| checks)
     }
@@ -155,6 +161,22 @@ pub enum Input {
     Throttled(Box<Throttled>),
     /// Fires the background timers that are due by the batch's time.
     BackgroundTick,
+    /// The primary's first input in a new world, or in a new era.
+    Begin(Beginning),
+    /// Some copy has been found wrong, and may have shown wrong rows. This changes nothing in the world,
+    /// but no view from before it is built on any further.
+    Doubt,
+}
+
+/// What a history starts from, so that nothing of an earlier one means anything in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beginning {
+    /// The era of the primary's epoch. A later one than the world's follows an accepted loss.
+    pub era: u64,
+    /// The cluster's, which a new world starts at.
+    pub revision: Revision,
+    /// How far earlier worlds of its name are known to have come, if there may have been any.
+    pub predecessors: Option<Position>,
 }
 
 /// An attempt that is answered with `throttled`, and runs nothing.
@@ -186,12 +208,33 @@ pub enum Attempt {
     },
     /// An [`Attach`].
     Attach(Origin),
+    /// As `Request`, for an [`Action::Sent`].
+    Sent {
+        /// Who awaits the answer.
+        origin: Origin,
+        /// As in the request.
+        key: u128,
+        /// What was asked.
+        hashes: RequestHashes,
+    },
+}
+
+/// What tells a retry of an [`Action::Sent`] from another request with the same key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestHashes {
+    /// As in the action.
+    pub digest: Option<u128>,
+    /// Of what it was packed into, if it could be.
+    pub packed: Option<u128>,
+    /// What it was packed for, if it is a call.
+    pub signature: Option<Signature>,
 }
 
 /// A reducer and its packed arguments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invocation {
-    /// By name, which a publish between the call and its turn cannot change the meaning of.
+    /// By name, since a publish may come between the call and its turn. It is
+    /// [signed](Self::signed) on its way to the log, so look it up by [`name`](Self::name).
     pub reducer: String,
     /// Packed like a row.
     pub arguments: Bytes,
@@ -251,6 +294,53 @@ pub enum Action {
     Import(Import),
     /// Gives the world a quota of its own, in bytes, or with `None` goes back to the default.
     SetQuota(Option<u64>),
+    /// A call or an import that its caller sent as JSON. An upgrade changes how that is packed, so
+    /// its receipt knows it by what was sent.
+    Sent {
+        /// A hash of that, if the key is the caller's own and so may come again.
+        digest: Option<u128>,
+        /// What the gateway's schema made of it.
+        packing: Packing,
+    },
+}
+
+/// What a schema makes of a request in JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Packing {
+    /// If its signature is not the live one it leaves no receipt, so that it can be packed again.
+    Call(Invocation),
+    /// Rows.
+    Import(Import),
+    /// Nothing. It gets this refusal unless its key has a receipt, and leaves none.
+    Unfit(Error),
+    /// As `Unfit`, after an attempt that did fit. It leaves a receipt, so that no repeat of that runs.
+    NoLongerFit(Error),
+}
+
+impl Action {
+    /// The call, if it is one.
+    pub fn invocation(&self) -> Option<&Invocation> {
+        match self {
+            Self::Invoke(call)
+            | Self::Sent {
+                packing: Packing::Call(call),
+                ..
+            } => Some(call),
+            _ => None,
+        }
+    }
+
+    /// The import, if it is one.
+    pub fn import(&self) -> Option<&Import> {
+        match self {
+            Self::Import(import)
+            | Self::Sent {
+                packing: Packing::Import(import),
+                ..
+            } => Some(import),
+            _ => None,
+        }
+    }
 }
 
 /// A step of a restore. None does anything to a world that has been opened or published to.
@@ -290,6 +380,19 @@ pub enum Restoration {
         /// As in `Open`.
         state: Digest,
     },
+    /// Carries over what the old world's clients rely on. These come between the rows and the opening.
+    Carry {
+        /// As in `Open`.
+        counters: Vec<u64>,
+        /// As in `Open`. The receipts are true of no other state, so the step is refused in any other.
+        state: Digest,
+        /// The new world goes on well beyond this.
+        position: Position,
+        /// And from no earlier than this.
+        time: Timestamp,
+        /// Some of the receipts of keyed requests, as the world stores them.
+        receipts: Vec<Bytes>,
+    },
 }
 
 /// Rows from outside the game, such as its static data.
@@ -297,7 +400,8 @@ pub enum Restoration {
 pub struct Import {
     /// The table's name.
     pub table: String,
-    /// What the rows were packed for, in case a publish comes before their turn.
+    /// What the rows were packed for, in case a publish comes before their turn. Columns that take
+    /// much to describe are given as one, which is named after their hash.
     pub columns: Vec<Field>,
     /// Each takes the place of any row with its primary key.
     pub rows: Vec<Bytes>,

@@ -4,10 +4,12 @@
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
 pub mod abi;
+pub mod cursor;
 mod data;
 mod decoder;
 mod error;
 mod escape;
+mod guarded;
 mod ids;
 pub mod input;
 #[cfg(feature = "json")]
@@ -22,6 +24,8 @@ pub mod protocol;
 mod revision;
 pub mod row;
 mod schema;
+pub mod seal;
+mod signature;
 mod time;
 mod ty;
 pub mod upgrade;
@@ -34,12 +38,14 @@ pub use data::{Blob, Data, KeyPart};
 pub use decoder::BatchDecoder;
 pub use error::{Error, ErrorCode};
 pub use escape::Escaped;
+pub use guarded::Guarded;
 pub use ids::*;
 pub use nonce::WorldNonce;
 pub use outcome::{Answer, Failure, FailureKind, LogLevel, LogLine, Outcome};
 pub use packing::{Malformed, Reader, write_escaped, write_length};
 pub use revision::{Pledge, Revision};
 pub use schema::*;
+pub use signature::Signature;
 pub use time::{Moment, Timestamp};
 pub use ty::{Field, Type, Variant};
 pub use value::Value;

@@ -11,6 +11,7 @@ use reprise_actor::{
     Done, Effect, GatewayId, Missed, Permit, Reader, Ticket, ToViews, Watch, Watching,
     is_too_costly,
 };
+use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
 use reprise_query::{Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
@@ -37,6 +38,8 @@ pub(super) struct Watches {
     unindexed: BTreeMap<Identity, usize>,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
+    /// A view from this position or before may have come from a copy that was wrong.
+    doubted: Option<Position>,
 }
 
 /// Feeds whose first rows a job is reading.
@@ -61,6 +64,7 @@ impl Watches {
             unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
+            doubted: None,
             place,
         };
         watches.history.record(position, position, &[], []);
@@ -79,6 +83,10 @@ impl Watches {
         self.history.clear();
         self.history.record(position, position, &[], []);
         self.feeds.carry_over(passage)
+    }
+
+    pub(super) fn doubt(&mut self, through: Position) {
+        self.doubted = Some(through);
     }
 
     pub(super) fn is_watched_by(&self, gateway: GatewayId) -> bool {
@@ -128,7 +136,9 @@ impl Watches {
         permit: Permit,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        permit.charge(watch.queries.len() * ROWS_PER_QUERY);
+        let cost =
+            |query: &LiveQuery| ROWS_PER_QUERY + query.intricacy() / INTRICACY_PER_ROW_CHARGE;
+        permit.charge(watch.queries.iter().map(cost).sum());
         match watch.resume_from {
             Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
             _ => return Some(self.load(watch, permit, reader)),
@@ -176,7 +186,8 @@ impl Watches {
             },
             missed,
         ) = self.resumes.end(ticket, missed);
-        let Some(missed) = missed else {
+        // This is asked last, since a doubt may have come while the job was at work.
+        let Some(missed) = missed.filter(|_| watch.resume_from > self.doubted) else {
             reached("node: a resume is given up for a reload");
             self.release(ticket.gateway(), watch.viewer, &feeds);
             return self.load(watch, permit, reader);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, Runtime};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Malformed, Position, Reader, Revision, Timestamp, wire};
+use reprise_types::{Bytes, Malformed, Position, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
@@ -12,7 +12,7 @@ use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
 use crate::inputs::known;
 use crate::keys::Keys;
 use crate::sessions::{Session, Sessions};
-use crate::{Hashes, World};
+use crate::{Checksums, Hashes, World};
 
 /// It shares its memory with the living world, and may be read on another thread.
 #[derive(Clone)]
@@ -38,35 +38,38 @@ pub struct Header {
     pub revision: Revision,
     /// Its hashes there, which [`World::restore`] must arrive at too.
     pub hashes: Hashes,
-    rules: FrozenRules,
-    sessions: Vec<triomphe::Arc<Session>>,
+    pub(crate) rules: FrozenRules,
+    pub(crate) sessions: Vec<triomphe::Arc<Session>>,
     limits: Limits,
-    upgrades: FrozenUpgrades,
+    pub(crate) upgrades: FrozenUpgrades,
+    /// Only a header that has come straight from a living world has these.
+    #[serde(skip)]
+    pub checksums: Option<Checksums>,
     #[serde(skip)]
     additions: Additions,
 }
 
-/// What a world keeps only from [`Revision::CORRECTIONS`] on. It follows the rest of its header.
+/// What follows the rest of a header, unless that was written beside a log of format 4.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Additions {}
+struct Additions {
+    era: u64,
+    is_carrying: bool,
+    session_offset: u64,
+}
 
 impl Header {
     /// As a snapshot holds it.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::encode(self);
-        if self.revision >= Revision::CORRECTIONS {
-            wire::write(&mut bytes, &self.additions);
-        }
-        bytes
+        wire::encode(&(self, &self.additions))
     }
 
-    /// Reads what [`encode`](Self::encode) wrote, at any revision that this binary knows.
+    /// Reads what [`encode`](Self::encode) wrote, in this release or an earlier one.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let mut header: Self = wire::take(&mut bytes)?;
-        if header.revision >= Revision::CORRECTIONS {
-            header.additions = wire::take(&mut bytes)?;
+        if !bytes.is_empty() {
+            header.additions = wire::decode(bytes)?;
         }
-        Reader::new(bytes).finish().map(|()| header)
+        Ok(header)
     }
 }
 
@@ -85,23 +88,37 @@ impl World {
     /// Copies no row or receipt: only a pointer for each table and each session. The tables
     /// are checkpoints, so a snapshot can tell what was written since an earlier one.
     pub fn freeze(&mut self) -> Frozen {
-        let (rules, module) = self.game.freeze_rules();
+        let (header, module) = self.header();
         Frozen {
-            header: Header {
-                position: self.position(),
-                time: self.time(),
-                revision: self.revision(),
-                hashes: self.hashes(),
-                rules,
-                sessions: self.sessions.freeze(),
-                limits: self.game.limits.clone(),
-                upgrades: self.game.upgrades.freeze(),
-                additions: Additions {},
-            },
+            header,
             module,
             tables: self.game.checkpoint(),
             receipts: self.keys.checkpoint(),
         }
+    }
+
+    /// All of a [`Frozen`] world but its tables.
+    pub(crate) fn header(&self) -> (Header, Bytes) {
+        let (rules, module) = self.game.freeze_rules();
+        let mut header = Header {
+            position: self.position(),
+            time: self.time(),
+            revision: self.revision(),
+            hashes: self.hashes(),
+            rules,
+            sessions: Vec::new(),
+            limits: self.game.limits.clone(),
+            upgrades: self.game.upgrades.freeze(),
+            checksums: None,
+            additions: Additions {
+                era: self.era(),
+                is_carrying: self.is_carrying,
+                session_offset: self.clock.session_offset,
+            },
+        };
+        header.checksums = Some(Checksums::of(self, &header));
+        header.sessions = self.sessions.freeze();
+        (header, module)
     }
 
     /// Makes a world that is like the frozen one in every way. It may compile the module, and
@@ -112,7 +129,8 @@ impl World {
         let revision = known(header.revision).map_err(RestoreError::Host)?;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
-        let game = game.and_then(|mut it| it.restore_upgrades(header.upgrades).map(|()| it));
+        let game =
+            game.and_then(|mut it| it.restore_upgrades(header.upgrades, revision).map(|()| it));
         let mut world = Self {
             clock: Clock::at(header.position, header.time, revision),
             game: game.map_err(|error| match error {
@@ -122,8 +140,11 @@ impl World {
             sessions: Sessions::restore(header.sessions),
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
+            is_carrying: header.additions.is_carrying,
         };
         world.game.limits = header.limits;
+        world.clock.era = header.additions.era;
+        world.clock.session_offset = header.additions.session_offset;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

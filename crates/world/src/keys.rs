@@ -8,8 +8,8 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
 use reprise_types::{
-    Answer, Blob, Data, Field, Identity, Index, IndexId, Reader, Schema, Table, TableId, TableKind,
-    Timestamp, Type, Visibility, probe, wire,
+    Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Reader, Schema,
+    Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,36 @@ pub(crate) struct KeyedReceipt {
     /// A hash of what was asked.
     pub(crate) action: u128,
     pub(crate) answer: Answer,
+    /// It follows the rest, if the request was sent as JSON.
+    #[serde(skip)]
+    pub(crate) sent: Option<Sent>,
+}
+
+/// What lets a receipt outlast the module that its request was packed for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sent {
+    /// A hash of what the caller sent.
+    pub(crate) digest: Option<u128>,
+    /// What a call was packed for.
+    pub(crate) signature: Option<Signature>,
+    /// The type of its result, encoded.
+    pub(crate) returns: Option<Bytes>,
+}
+
+impl KeyedReceipt {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = wire::encode(self);
+        self.sent.iter().for_each(|it| wire::write(&mut bytes, it));
+        bytes
+    }
+
+    fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut receipt: Self = wire::take(&mut bytes)?;
+        if !bytes.is_empty() {
+            receipt.sent = Some(wire::decode(bytes)?);
+        }
+        Ok(receipt)
+    }
 }
 
 pub(crate) struct Keys {
@@ -91,7 +121,11 @@ impl Keys {
         self.store.checkpoint()
     }
 
-    fn tables(&self) -> &Tables {
+    pub(crate) fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.store.flip_bit(choice)
+    }
+
+    pub(crate) fn tables(&self) -> &Tables {
         self.store.tables()
     }
 
@@ -111,9 +145,7 @@ impl Keys {
             held_by(caller),
             self.tables().logical_bytes() - held_by(Identity::OWNER),
         );
-        let room = quota_bytes
-            .unwrap_or(u64::MAX)
-            .clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES);
+        let room = room(quota_bytes);
         match caller {
             Identity::OWNER => true,
             _ if caller.is_owner() => held < room / 2,
@@ -126,10 +158,10 @@ impl Keys {
         let key: Key = (caller, Identity(key));
         let row = self.tables().get(RECEIPTS, &key.to_packed())?;
         let (_, _, Blob(receipt)) = unpack::<(Key, Timestamp, Blob)>(row);
-        Some(wire::decode(&receipt).expect("only `keep` writes receipts"))
+        Some(KeyedReceipt::decode(&receipt).expect("only `keep` writes receipts"))
     }
 
-    /// Stores the receipt of a key that has none.
+    /// Stores a key's receipt.
     pub(crate) fn keep(
         &mut self,
         caller: Identity,
@@ -137,10 +169,42 @@ impl Keys {
         expires: Timestamp,
         receipt: &KeyedReceipt,
     ) {
-        let row = (caller, Identity(key), expires, Blob(wire::encode(receipt)));
-        let inserted = self.store.insert(RECEIPTS, &row.to_packed());
-        inserted.expect("the key is new, and answers are smaller than rows");
+        let row = (caller, Identity(key), expires, Blob(receipt.encode()));
+        let inserted = self.store.upsert(RECEIPTS, &row.to_packed());
+        inserted.expect("answers are smaller than rows");
         self.commit();
+    }
+
+    /// Every receipt, as [`put_back`](Self::put_back) takes them.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.tables().rows(RECEIPTS)
+    }
+
+    /// Keeps another world's receipts for a whole lifetime from now: all of them, or none.
+    pub(crate) fn put_back(
+        &mut self,
+        rows: &[Bytes],
+        expires: Timestamp,
+        most_bytes: u64,
+    ) -> Result<(), String> {
+        let result = rows.iter().try_for_each(|row| {
+            let malformed = |problem| format!("a receipt is malformed: {problem}");
+            let (key, _, blob) = <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
+            KeyedReceipt::decode(&blob.0).map_err(malformed)?;
+            if self.tables().get(RECEIPTS, &key.to_packed()).is_none() {
+                let row = (key, expires, blob).to_packed();
+                (self.store.insert(RECEIPTS, &row)).map_err(|it| it.to_string())?;
+            }
+            match self.tables().logical_bytes() <= most_bytes {
+                true => Ok(()),
+                false => Err("its receipts take more room than its quota allows".to_owned()),
+            }
+        });
+        match result {
+            Ok(()) => self.commit(),
+            Err(_) => self.store.rollback(),
+        }
+        result
     }
 
     pub(crate) fn next_expiry(&self) -> Option<Timestamp> {
@@ -182,6 +246,11 @@ impl Keys {
     }
 }
 
+/// The room for receipts in a world with this quota. Those who hold little may take as much again.
+pub(crate) fn room(quota_bytes: Option<u64>) -> u64 {
+    (quota_bytes.unwrap_or(u64::MAX)).clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES)
+}
+
 /// A row's leading columns.
 fn unpack<T: Data>(row: &[u8]) -> T {
     T::unpack(&mut Reader::new(row)).expect("the store checked the row")
@@ -197,7 +266,15 @@ mod tests {
     fn hoard(keys: &mut Keys, caller: Identity) -> u128 {
         let (position, result) = (Position(1), Ok(vec![0; 64 << 10].into()));
         let (action, answer) = (0, Answer::Ran(Outcome { position, result }));
-        let (receipt, mut count) = (KeyedReceipt { action, answer }, 0);
+        let sent = None;
+        let (receipt, mut count) = (
+            KeyedReceipt {
+                action,
+                answer,
+                sent,
+            },
+            0,
+        );
         while keys.has_room_for(caller, Some(0)) && count < 10_000 {
             keys.keep(caller, count, Timestamp(0), &receipt);
             count += 1;

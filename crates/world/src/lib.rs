@@ -8,9 +8,11 @@
 //! Everything here follows from the log alone. A world does not know whether it is a primary, or
 //! whether it is replaying.
 
+mod audit;
 mod clock;
 pub mod directory;
 mod fingerprint;
+mod flips;
 mod frozen;
 mod game;
 mod inputs;
@@ -21,10 +23,14 @@ mod rerun;
 mod sessions;
 mod world;
 
+pub use audit::{Audit, Checksums};
+pub use clock::session_offset;
+pub use flips::Part;
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
 pub use game::Candidate;
 pub use game::Room;
+pub use game::import_columns;
 pub use inputs::attempt_of;
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};
 pub use reprise_sandbox::{Event, HostFault};

@@ -10,8 +10,10 @@ use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
     Answer, Bytes, Error, Identity, LogLine, Position, ReducerId, Schema, Sequence, SessionId,
-    TableId, Timestamp,
+    TableId, Timestamp, Type,
 };
+
+use crate::limits::MAX_PART_BYTES;
 
 /// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
 #[derive(Debug, Default)]
@@ -36,9 +38,14 @@ pub struct Output {
     pub pauses: Vec<Pause>,
     /// How many timers fired.
     pub timers_fired: u32,
+    /// The bytes of the rows, events, results and log lines of the latest
+    /// [part of a batch](crate::World::apply_part), with a little for each. Every copy counts the same.
+    pub part_bytes: usize,
     /// Whether a module became live. The changes, events, costs and refusals from before that were
     /// dropped, since their ids belonged to the old schema.
     pub published: bool,
+    /// Whether the position leapt into a new history, in which no view of the old one may be resumed.
+    pub has_leapt: bool,
     /// How the old tables became the new ones, if that was an upgrade.
     pub plan: Option<Arc<Plan>>,
     /// What the world has done with, and might take long to free.
@@ -92,6 +99,8 @@ pub enum NoticeBody {
     },
     /// Answers a keyed request.
     Answered(Answer),
+    /// Answers a retry of a request in JSON, whose result has this type whatever module is live now.
+    Recalled(Answer, Box<Type>),
     /// The connection has the session. If the connection is gone, its node must log a `Detach`.
     Attached {
         /// Which session.
@@ -175,8 +184,22 @@ impl Output {
         self.notices.clear();
         self.timers_fired = 0;
         self.published = false;
+        self.has_leapt = false;
         self.plan = None;
         self.spent.clear();
+    }
+
+    /// Whether the present part of a batch must end.
+    #[inline]
+    pub(crate) fn is_full(&self) -> bool {
+        self.part_bytes > MAX_PART_BYTES
+    }
+
+    /// Counts an item of so many bytes.
+    #[inline]
+    pub(crate) fn weigh(&mut self, bytes: usize) {
+        const ITEM_BYTES: usize = 64;
+        self.part_bytes += ITEM_BYTES + bytes;
     }
 
     /// Goes on from what the first transaction of a new module did.

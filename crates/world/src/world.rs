@@ -22,6 +22,8 @@ pub struct World {
     pub(crate) game: Game,
     pub(crate) sessions: Sessions,
     pub(crate) keys: Keys,
+    /// Whether a restore that has yet to open has brought receipts.
+    pub(crate) is_carrying: bool,
 }
 
 /// What copies at the same position must agree on. Neither covers the position or the time.
@@ -30,7 +32,7 @@ pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
     /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
-    /// upgrade, the revision, and whether the world is paused.
+    /// upgrade, the revision, the era, and whether the world is paused.
     pub receipts: Digest,
 }
 
@@ -56,6 +58,7 @@ impl World {
             game,
             sessions: Sessions::default(),
             keys: Keys::new(),
+            is_carrying: false,
         }
     }
 
@@ -64,24 +67,35 @@ impl World {
     /// A fault is this machine's trouble and not an outcome. It leaves the batch half done, so
     /// this copy, and all that it appended to `out`, must be thrown away.
     pub fn apply(&mut self, batch: &Batch, out: &mut Output) -> Result<(), HostFault> {
-        self.apply_with(batch, out, |_| {})
+        let mut done = 0;
+        while !self.apply_part(batch, &mut done, out, |_| {})? {}
+        Ok(())
     }
 
-    /// The same, calling `after_each` as each input ends, so that the inputs can be timed.
-    pub fn apply_with(
+    /// Executes a batch from after the inputs that are `done`, until its output is large enough to be
+    /// handed on, and says whether it came to the end. If not, the rest must come before anything else
+    /// but reading the tables. Every copy stops at the same places.
+    ///
+    /// It calls `after_each` as each input ends, so that the inputs can be timed.
+    pub fn apply_part(
         &mut self,
         batch: &Batch,
+        done: &mut usize,
         out: &mut Output,
         mut after_each: impl FnMut(&Output),
-    ) -> Result<(), HostFault> {
+    ) -> Result<bool, HostFault> {
         if !batch.inputs.is_empty() {
             self.clock.begin_batch(batch);
         }
-        for inputs in batch.inputs.chunks(LOOK_AHEAD) {
-            self.apply_inputs(inputs, out, &mut after_each)?;
+        out.part_bytes = 0;
+        for inputs in batch.inputs[*done..].chunks(LOOK_AHEAD) {
+            *done += self.apply_inputs(inputs, out, &mut after_each)?;
+            if out.is_full() {
+                break;
+            }
         }
         whereabouts::move_to(None);
-        Ok(())
+        Ok(*done == batch.inputs.len())
     }
 
     /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
@@ -97,7 +111,7 @@ impl World {
 
     /// The latest time that any batch has carried.
     pub fn time(&self) -> Timestamp {
-        self.clock.time
+        self.clock.checked_time()
     }
 
     /// The game's tables. There are none before the first publish.
@@ -137,6 +151,9 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
+        let receipts = receipts.wrapping_add(u128::from(self.is_carrying) << 65);
+        let receipts = receipts.wrapping_add(u128::from(self.era()) << 96);
+        let receipts = receipts.wrapping_add(u128::from(self.clock.session_offset) << 24);
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),

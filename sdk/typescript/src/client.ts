@@ -80,7 +80,7 @@ export class Client {
     return this.#session.node;
   }
 
-  /** Where the view stands. It never goes down. */
+  /** Where the view stands. It goes down only if the cluster has been founded again. */
   get position(): number {
     return this.#session.view.position;
   }
@@ -183,8 +183,10 @@ export class Client {
       this.#session.wake();
     });
     if (verdict.outcome !== "committed") return verdict;
-    const value = unpack(new Reader(verdict.value), reducer.returns);
-    return { ...verdict, value: isUnit(reducer.returns) ? undefined : value };
+    const read = readResult(reducer, verdict.value);
+    if (read) return { ...verdict, value: read.value };
+    const error = new RepriseError("outdated_client", "its result is of another type");
+    return { outcome: "unknown", error };
   }
 
   #findReducer(name: string, expected: string | undefined): ReducerSchema | RepriseError {
@@ -194,9 +196,9 @@ export class Client {
     return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
   }
 
-  /** For bindings: a table's rows, and the type that each of its columns must have. */
-  protected bind(name: string, columns: Record<string, string>): RowSet {
-    return Object.assign(this.#cache.table(name), { expected: columns });
+  /** For bindings: a table's rows, the type that each of its columns must have, and its key. */
+  protected bind(name: string, columns: Record<string, string>, key?: string[]): RowSet {
+    return Object.assign(this.#cache.table(name), { expected: columns, expectedKey: key });
   }
 
   /** A node has welcomed the client again. */
@@ -227,6 +229,19 @@ export class Client {
   /** Says goodbye, so that the player leaves the world at once. */
   close(): void {
     this.#session.close();
+  }
+}
+
+function readResult(
+  { returns }: ReducerSchema,
+  packed: Uint8Array,
+): { value: unknown } | undefined {
+  const reader = new Reader(packed);
+  try {
+    const value = unpack(reader, returns);
+    return reader.remaining > 0 ? undefined : { value: isUnit(returns) ? undefined : value };
+  } catch {
+    return undefined;
   }
 }
 

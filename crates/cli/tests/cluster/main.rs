@@ -3,6 +3,8 @@
 //! These must pass on a small or busy machine, where a node can lose its role or its clients at any
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
+mod accepted_losses;
+mod archiving;
 mod backups;
 mod bad_input;
 mod browser;
@@ -21,6 +23,10 @@ mod failover;
 mod fleet;
 mod folders;
 mod forgetting;
+mod foundings;
+mod histories;
+mod in_doubt;
+mod lives;
 mod losses;
 mod monitoring;
 mod names;
@@ -40,6 +46,7 @@ mod runaways;
 mod scheduling;
 mod scrubbing;
 mod security;
+mod signatures;
 mod snapshots;
 mod spreading;
 mod tenants;

@@ -14,6 +14,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = 8;
 #[derive(Default)]
 pub(super) struct World {
     pub(super) summary: Summary,
+    /// It is part of the summary in all but the format.
+    pub(super) nonce: Option<u64>,
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
     pub(super) entries: BTreeMap<u64, Held>,
@@ -49,9 +51,10 @@ impl World {
                     rewritten: summary.rewritten,
                     ..Summary::default()
                 };
-                self.last = LogIndex(0);
+                (self.last, self.nonce) = (LogIndex(0), None);
             }
-            RecordBody::Lost(_) => {}
+            RecordBody::Nonce(nonce) => self.nonce = Some(nonce),
+            RecordBody::Lost(_) | RecordBody::Founding(_) => {}
             RecordBody::Trim { index, epoch } => {
                 for bound in [&mut summary.trimmed, &mut summary.base] {
                     if index > bound.0 {
@@ -134,6 +137,7 @@ impl World {
         WorldLog {
             is_held: summary.is_held,
             incarnation: summary.incarnation,
+            nonce: self.nonce,
             floor: summary.floor,
             hard_state: summary.hard_state,
             earlier: self.earlier_runs(),

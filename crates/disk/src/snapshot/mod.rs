@@ -36,10 +36,11 @@ use std::sync::Arc;
 use reprise_store::Checkpoint;
 use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{Bytes, Epoch, LogIndex, Position, Revision, WorldId};
-use reprise_world::Hashes;
+use reprise_world::{Checksums, Hashes};
 use serde::{Deserialize, Serialize};
 
 pub use self::error::SnapshotError;
+pub(crate) use self::files::is_manifest;
 pub use self::files::{file_prefix, list, remove_unused, worlds_with_files};
 pub use self::limits::SnapshotOptions;
 pub use self::load::{Check, Load, ShardJob, ShardRead};
@@ -88,6 +89,8 @@ pub struct Snapshot {
     proof: Proof,
     /// Where the living world's stores were when they matched this snapshot, if they ever did.
     moments: Option<[Checkpoint; 2]>,
+    /// What it must bear out when it is read back, if this process wrote it.
+    checksums: Option<Box<Checksums>>,
 }
 
 impl Snapshot {
@@ -172,6 +175,7 @@ impl Snapshot {
             encoded,
             proof,
             moments: None,
+            checksums: None,
         }
     }
 
@@ -180,7 +184,12 @@ impl Snapshot {
         Ok(Self::new(Manifest::decode(name, &encoded)?, encoded, proof))
     }
 
-    fn name(&self) -> String {
+    pub(crate) fn pack_names(&self) -> impl Iterator<Item = String> {
+        let packs = self.manifest.packs.keys();
+        packs.map(|&pack| files::pack_name(self.label().world, pack))
+    }
+
+    pub(crate) fn name(&self) -> String {
         let Label { world, index, .. } = self.label();
         files::manifest_name(world, index, self.proof)
     }

@@ -5,7 +5,7 @@ use reprise_actor::{
 };
 use reprise_disk::snapshot::Label;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, WorldId};
+use reprise_types::{Guarded, LogLevel, Moment, WorldId};
 
 use super::Running;
 use crate::limits::MAX_LOG_LINES;
@@ -17,10 +17,11 @@ impl Running {
         self.rested_at = Some(now);
     }
 
-    /// Tells the view actors and the replicator what the latest entries did.
+    /// Tells the view actors and the replicator what the latest entries did. The replicator hears
+    /// only of whole ones.
     pub(crate) fn announce(&mut self, effects: &mut Vec<Effect>) {
         let Label { world, index, .. } = self.applied;
-        if self.announced.replace(index) == Some(index) {
+        if self.announced == Some(index) {
             return;
         }
         self.process.breadcrumbs.reach(world).note_run(index);
@@ -41,16 +42,28 @@ impl Running {
             .map(|it| u64::from(it.work_us))
             .sum::<u64>();
         self.logs.extend(self.output.logs.drain(..));
-        self.logs
-            .drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        // A staged publish looks for errors, so no amount of chatter may push out the last.
+        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        if let Some(error) = dropped
+            .filter(|it| it.level == LogLevel::Error)
+            .max_by_key(|it| it.position)
+        {
+            self.logs.push_front(error);
+        }
         self.output.clear();
+        self.output_bytes = 0;
+        if self.unfinished.is_some() {
+            return;
+        }
 
+        self.announced = Some(index);
         let progress = ToReplicator::Executed(Box::new(Progress {
             incarnation: self.incarnation(),
             index,
             position: self.world.position(),
             revision: self.world.revision(),
-            time: self.world.time(),
+            era: self.world.era(),
+            time: Guarded::new(self.world.time()),
             next_timer: self.world.next_ordinary_timer(),
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),

@@ -3,6 +3,7 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
+mod by_name;
 mod cut_off;
 mod deletion;
 mod fleet;
@@ -12,6 +13,8 @@ mod naming;
 mod publish;
 mod quotas;
 mod responses;
+mod room;
+mod shares;
 mod steps;
 mod tokens;
 
@@ -32,6 +35,8 @@ use serde_json::Value as Json;
 
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
+pub(super) use self::room::Room;
+pub(crate) use self::shares::Share;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
@@ -56,12 +61,16 @@ pub(super) struct Errand {
     began_at: Moment,
     /// The last world that this node was brought up to date with for the errand's sake.
     synced: Option<WorldId>,
+    /// When the sync that it waits for was last asked for, and whether that was a repeat.
+    sync_asked: (Moment, bool),
     /// The module of a publish, once it is known to be fit.
     compiled: Option<Arc<Module>>,
     /// Whether the quota that must be recorded before its own input has been.
     has_kept_quota: bool,
     /// The module that a job is to compile. If the errand ends first, the job is left with nothing.
     offered: Option<Arc<Bytes>>,
+    /// The key of an attempt that was packed for another module. The next has the same.
+    earlier_key: Option<u128>,
     wait: Wait,
 }
 
@@ -93,6 +102,8 @@ enum Wait {
     Founding,
     /// For the primary of a world that is to be deleted. It asks again at each sweep.
     Ending(Deletion),
+    /// For a turn with time to plan its query.
+    Planning,
 }
 
 enum Step {
@@ -183,9 +194,11 @@ impl Gateway {
             kind,
             began_at: self.now,
             synced: None,
+            sync_asked: (self.now, false),
             compiled: None,
             has_kept_quota: false,
             offered: None,
+            earlier_key: None,
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);
@@ -200,7 +213,7 @@ impl Gateway {
     fn act_on(&mut self, ticket: Ticket, mut errand: Errand, stepped: Stepped) {
         match stepped {
             Ok(Step::Wait(wait)) => {
-                errand.wait = wait;
+                (errand.wait, errand.sync_asked) = (wait, (self.now, false));
                 if let Wait::Sync(world) = errand.wait
                     && let Some(refusal) = self.venues.get(world).cut_off()
                     && let Some(error) = errand.give_up(world, &refusal)
@@ -226,6 +239,13 @@ impl Gateway {
         match (done, &errand.wait) {
             (Done::Synced, &Wait::Sync(world)) => {
                 errand.synced = Some(world);
+                // A repeat's answer must not be taken for that of a later sync.
+                let (_, is_repeated) = errand.sync_asked;
+                let ticket = if is_repeated {
+                    self.issue_ticket(0)
+                } else {
+                    ticket
+                };
                 self.proceed(ticket, errand);
             }
             (Done::Compiled(Ok(module)), _) => {
@@ -249,6 +269,7 @@ impl Gateway {
             (Done::Logs(position, lines), _) => {
                 self.respond(errand.asker, Ok(describe::logs(position, &lines)));
             }
+            (Done::Surveyed(it), _) => self.respond(errand.asker, Ok(serde_json::json!(it))),
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(errand.asker, answer);
@@ -258,7 +279,14 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_errand_answered(&mut self, from: WorldId, ticket: Ticket, answer: &Answer) {
+    /// An answer from a receipt comes with the type of its result.
+    pub(super) fn on_errand_answered(
+        &mut self,
+        from: WorldId,
+        ticket: Ticket,
+        answer: &Answer,
+        recalled: Option<&Type>,
+    ) {
         // An input that was logged twice is answered twice, perhaps after the errand has moved on.
         let is_awaited =
             |it: &Errand| matches!(it.wait, Wait::Answer { world, .. } if world == from);
@@ -284,6 +312,10 @@ impl Gateway {
         self.venues
             .get(from)
             .on_answer(self.now.since(*proposed_at));
+        let returns = recalled.unwrap_or(returns);
+        if matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient) {
+            return self.call_again(from, errand);
+        }
         if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&errand.kind, answer)
             && from != WorldId::DIRECTORY
         {
@@ -360,7 +392,14 @@ impl Gateway {
         }
     }
 
-    fn proceed_with(&mut self, ticket: Ticket) {
+    /// The listing has gone back, so none of them may take it for current.
+    pub(super) fn unsync_errands(&mut self) {
+        for errand in self.errands.values_mut() {
+            errand.synced.take_if(|it| *it == WorldId::DIRECTORY);
+        }
+    }
+
+    pub(super) fn proceed_with(&mut self, ticket: Ticket) {
         if let Some(errand) = self.errands.remove(&ticket) {
             self.proceed(ticket, errand);
         }
@@ -403,8 +442,18 @@ impl Gateway {
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))
             }
-            Wait::Sync(world) if waited >= timeout / IMPATIENCE => {
-                self.venues.get(*world).refusal().map_or(Ok(()), Err)
+            &mut Wait::Sync(world) => {
+                let refusal = self.venues.get(world).refusal();
+                if let Some(refusal) = refusal.filter(|_| waited >= timeout / IMPATIENCE) {
+                    return Err(refusal);
+                }
+                // A copy that has yet to be made, or has no state, drops what it is asked.
+                let (asked_at, _) = errand.sync_asked;
+                if now >= asked_at + tuning.input_retry.max(asked_at.since(errand.began_at)) {
+                    errand.sync_asked = (now, true);
+                    self.sync(world, ticket);
+                }
+                Ok(())
             }
             Wait::Answer {
                 world,
@@ -425,7 +474,7 @@ impl Gateway {
                 self.proceed_with(ticket);
                 Ok(())
             }
-            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) => Ok(()),
+            Wait::Result | Wait::Upgrade(_) | Wait::Planning => Ok(()),
         }
     }
 }

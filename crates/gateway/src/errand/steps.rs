@@ -10,15 +10,15 @@ use reprise_actor::{
     Admit, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
     ToReplicator, Until, unknown_world,
 };
-use reprise_query::Catalog;
-use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
+use reprise_query::{Catalog, Query};
+use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId, json};
+use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId};
 use reprise_world::directory;
-use serde_json::{Value as Json, json};
+use serde_json::json;
 
 use super::{Asker, Errand, Step, Wait};
-use crate::{Gateway, describe};
+use crate::{Gateway, describe, planning};
 
 pub(super) type Stepped = Result<Step, Error>;
 
@@ -35,6 +35,7 @@ impl Gateway {
                 ));
             }
             RequestKind::Health => return self.health(),
+            RequestKind::Permit(_) => return Ok(Step::Respond(json!({}))),
             RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
                 _ if errand.compiled.is_none() => {
                     return Ok(self.compile(ticket, errand, publication.module.clone()));
@@ -77,8 +78,10 @@ impl Gateway {
         match (errand.world, &errand.kind) {
             (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
                 let url = self.any_holder(world);
-                url.map(Step::Redirect)
-                    .ok_or_else(|| unknown_world(&errand.name))
+                url.map(Step::Redirect).ok_or_else(|| {
+                    self.listing_lag()
+                        .unwrap_or_else(|| unknown_world(&errand.name))
+                })
             }
             (Some(world), _) => self.step_in(world, ticket, errand),
             (None, _) if !self.knows_the_fleet(errand) => {
@@ -157,13 +160,13 @@ impl Gateway {
             }
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand.caller)),
-            RequestKind::Call {
-                reducer, arguments, ..
-            } => self.call(world, ticket, errand, reducer, arguments),
+            RequestKind::Call { .. } => self.call(world, ticket, errand),
+            _ if !self.may_plan(ticket, errand) => Ok(Step::Wait(Wait::Planning)),
             RequestKind::Sql { sql, arguments, .. } => {
                 self.query(world, ticket, errand, sql, arguments)
             }
             RequestKind::Outline { sql } => {
+                self.planning.end(None);
                 (self.catalog(world, errand)?.outline(sql, errand.caller))
                     .map(|outline| Step::Respond(json!(outline)))
             }
@@ -184,6 +187,7 @@ impl Gateway {
             RequestKind::Status
             | RequestKind::Guest
             | RequestKind::Health
+            | RequestKind::Permit(_)
             | RequestKind::Tokens(_)
             | RequestKind::Recover(_)
             | RequestKind::Fleet(_) => {
@@ -207,6 +211,22 @@ impl Gateway {
             && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
     }
 
+    /// Pays for planning the errand's query, if it has one, or else puts it in line.
+    fn may_plan(&mut self, ticket: Ticket, errand: &Errand) -> bool {
+        let work = planning::work_for(match &errand.kind {
+            RequestKind::Sql { sql, arguments, .. } => {
+                sql.len() + arguments.iter().map(String::len).sum::<usize>()
+            }
+            RequestKind::Outline { sql } => sql.len(),
+            _ => return true,
+        });
+        let has_time = self.planning.begin(work);
+        if !has_time {
+            self.planning.wait(ticket, work);
+        }
+        has_time
+    }
+
     fn admit(&mut self, world: WorldId, ticket: Ticket, player: Identity) -> Step {
         let admit = Admit {
             ticket,
@@ -214,31 +234,6 @@ impl Gateway {
             time: self.wall,
         };
         self.ask(world, ToExecutor::Admit(admit))
-    }
-
-    fn call(
-        &mut self,
-        world: WorldId,
-        ticket: Ticket,
-        errand: &Errand,
-        name: &str,
-        arguments: &Json,
-    ) -> Stepped {
-        let catalog = self.catalog(world, errand)?;
-        let schema = catalog.schema();
-        let id = schema.callable(name, errand.caller)?;
-        let reducer = schema.reducer(id);
-        let arguments = json::pack_arguments(reducer, arguments)?;
-
-        // All HTTP calls count as one sender's, since a sender can make them on any gateway.
-        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        venue.check_time(errand.caller, venue.requests_in_flight(), tuning, self.now)?;
-
-        let invoke = Action::Invoke(Invocation {
-            reducer: name.to_owned(),
-            arguments,
-        });
-        self.propose(world, ticket, errand, invoke, reducer.returns.clone())
     }
 
     fn query(
@@ -250,10 +245,12 @@ impl Gateway {
         arguments: &[String],
     ) -> Stepped {
         let viewer = errand.caller;
-        let query = Box::new(
-            self.catalog(world, errand)?
-                .query_with(sql, arguments, viewer)?,
-        );
+        let query = self
+            .catalog(world, errand)?
+            .query_with(sql, arguments, viewer);
+        self.planning.end(query.as_ref().ok().map(Query::footprint));
+        let query = Box::new(query?);
+        self.take_room(ticket, query.footprint())?;
         let edition = self.venues.get(world).edition;
         Ok(self.ask(
             world,
@@ -294,6 +291,7 @@ impl Gateway {
         returns: Type,
     ) -> Stepped {
         (self.venues.get(world)).check_room(0, 0, &self.process.config.tuning)?;
+        self.take_share(ticket, errand, &action)?;
         let payer = self.payer(world, errand, &action);
 
         // Without the client's key, one of our own still makes our own retries safe.
@@ -307,7 +305,7 @@ impl Gateway {
                 let hash = blake3::hash(key.as_bytes());
                 u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
             }
-            _ => self.random.random(),
+            _ => errand.earlier_key.unwrap_or_else(|| self.random.random()),
         };
         let (origin, caller) = (self.origin(ticket), errand.caller);
         let input = Input::Keyed(Box::new(Keyed {
@@ -316,7 +314,7 @@ impl Gateway {
             key,
             action,
         }));
-        let input = Proposal { input, payer };
+        let input = Proposal::new(input, payer);
         self.venues.get(world).proposals.push(input.clone());
         Ok(Step::Wait(Wait::Answer {
             world,
@@ -330,12 +328,15 @@ impl Gateway {
 
     /// Only calls to a module's reducers wait for a turn.
     fn payer(&mut self, world: WorldId, errand: &Errand, action: &Action) -> Option<Payer> {
-        let (Action::Invoke(call), Asker::Http(.., address)) = (action, errand.asker) else {
+        let (RequestKind::Call { .. }, Asker::Http(.., address)) = (&errand.kind, errand.asker)
+        else {
             return None;
         };
         let catalog = self.venues.get(world).catalog.as_ref();
         let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
-        Some(Payer::new(errand.caller, address).running(schema.reducer_id(&call.reducer)?, schema))
+        let payer = Payer::new(errand.caller, address);
+        let reducer = (action.invocation()).and_then(|call| schema.reducer_id(call.name()));
+        Some(reducer.map_or(payer, |it| payer.running(it, schema)))
     }
 
     pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {

@@ -3,24 +3,35 @@
 //! A copy that is no longer wanted sends its clients elsewhere at once, but follows the log until
 //! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
 //! and, last, its snapshots. A log that says it is not held says that only those may be left.
+//!
+//! A copy is erased only if its world has been deleted, or has gone on from it. Any other is first set aside.
+
+use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
-use reprise_disk::RecordBody;
 use reprise_disk::snapshot::{self, SnapshotError};
+use reprise_disk::{RecordBody, aside};
+use reprise_replication::Group;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
+use crate::replicator::copy::loss::{has_unlisted_seat, image, is_succeeded};
 use crate::replicator::turn::Turn;
 
 pub(super) struct Lifecycle {
     is_wanted: bool,
     step: Step,
+    /// Whether the copy that is being given up keeps its snapshots and the start of its log.
+    keeps_start: bool,
 }
 
 enum Step {
     Held,
     Leaving(Moment),
+    /// Until this moment, and until no job can be writing the world's files.
+    GivenUp(Moment),
+    SettingAside(Pending<io::Result<()>>),
     Dropping,
     /// Until this write has emptied the log.
     Erasing(u64),
@@ -36,6 +47,8 @@ pub(super) enum Transition {
     Create,
     /// Let go of what is in memory.
     Drop,
+    /// Begin again with what the log had before its first hole.
+    CutBack,
 }
 
 impl Lifecycle {
@@ -44,6 +57,7 @@ impl Lifecycle {
         Self {
             is_wanted: false,
             step: Step::Vacant,
+            keeps_start: false,
         }
     }
 
@@ -51,6 +65,7 @@ impl Lifecycle {
     pub(super) fn new(is_held: bool, now: Moment) -> Self {
         Self {
             is_wanted: is_held,
+            keeps_start: false,
             step: if is_held {
                 Step::Held
             } else {
@@ -75,6 +90,20 @@ impl Lifecycle {
     pub(super) fn drop_now(&mut self) {
         if self.is_following() {
             self.step = Step::Dropping;
+        }
+    }
+
+    /// The same, but keeps what it holds.
+    pub(super) fn give_up(&mut self, now: Moment) {
+        if self.is_following() {
+            (self.step, self.keeps_start) = (Step::GivenUp(now), false);
+        }
+    }
+
+    /// Sets aside only the end of the log, which cannot be run.
+    pub(super) fn cut_back(&mut self, now: Moment) {
+        if matches!(self.step, Step::Held) {
+            (self.step, self.keeps_start) = (Step::GivenUp(now), true);
         }
     }
 
@@ -103,23 +132,61 @@ impl Lifecycle {
         }
     }
 
-    pub(super) fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Transition> {
-        let next = self.next(turn)?;
+    pub(super) fn advance(
+        &mut self,
+        group: &Group,
+        nonce: Option<u64>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Transition> {
+        let next = self.next(group, nonce, turn)?;
         turn.again();
         match (std::mem::replace(&mut self.step, next), &self.step) {
             (Step::Vacant, Step::Held) => Some(Transition::Create),
+            (Step::SettingAside(_), Step::Held) => {
+                self.keeps_start = false;
+                Some(Transition::CutBack)
+            }
             (Step::Dropping, _) => Some(Transition::Drop),
             _ => None,
         }
     }
 
-    fn next(&self, turn: &mut Turn<'_>) -> Option<Step> {
+    fn next(&self, group: &Group, nonce: Option<u64>, turn: &mut Turn<'_>) -> Option<Step> {
         let world = turn.world;
         match self.step {
             Step::Held if self.is_wanted => None,
             Step::Held => Some(Step::Leaving(turn.now() + turn.tuning().request_timeout)),
             Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
-            Step::Leaving(until) => turn.has_come(until).then_some(Step::Dropping),
+            Step::Leaving(until) if !turn.has_come(until) || has_unlisted_seat(group, turn) => None,
+            Step::Leaving(_) if is_succeeded(group, turn) => Some(Step::Dropping),
+            Step::Leaving(_) => Some(Step::GivenUp(turn.now())),
+            Step::GivenUp(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::GivenUp(_) => {
+                let (aside, log) = (turn.aside(group.log().last()), image(group, nonce));
+                let keeps_start = self.keeps_start;
+                let keep = move || match keeps_start {
+                    true => aside.take_log(log),
+                    false => aside.take_copy(log),
+                };
+                Some(Step::SettingAside(turn.spawn("set a copy aside", keep)))
+            }
+            Step::SettingAside(ref kept) => Some(match kept.take()? {
+                Ok(()) => {
+                    reached("node: a copy is set aside");
+                    let prefix = aside::prefix(world, group.log().last());
+                    turn.report(Report::SetAside { world, prefix });
+                    if self.keeps_start {
+                        Step::Held
+                    } else {
+                        Step::Dropping
+                    }
+                }
+                Err(error) => {
+                    let problem = format!("this copy cannot be set aside: {error}");
+                    turn.report(Report::SnapshotFailed { world, problem });
+                    Step::GivenUp(turn.now() + MAX_RETRY_WAIT)
+                }
+            }),
             Step::Dropping => Some(Step::Erasing(turn.write(RecordBody::Drop))),
             Step::Erasing(write) => turn.is_flushed(write).then(|| Step::Settling(turn.now())),
             Step::Settling(until) if !turn.has_come(until) || turn.has_jobs() => None,

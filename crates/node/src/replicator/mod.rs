@@ -6,12 +6,14 @@
 
 mod address_file;
 mod archivist;
+mod beginning;
 mod chores;
 mod copy;
 mod delivery;
 mod departures;
 mod ending;
 mod fence;
+mod founding;
 mod intake;
 mod keeper;
 mod lifecycle;
@@ -39,14 +41,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
-use reprise_actor::{Actor, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator};
-use reprise_disk::{Recovered, WorldLog};
+use reprise_actor::{
+    Actor, Done, Effect, Listing, Now, Process, ReplicatorEvent, Report, ToReplicator,
+};
+use reprise_disk::{Entry, Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 
 use self::address_file::AddressFile;
 use self::copy::WorldCopy;
 use self::ending::Deletions;
+use self::founding::Founding;
 use self::lifecycle::Lifecycle;
 use self::message::Health;
 pub use self::message::leadership_claimed;
@@ -62,6 +67,7 @@ pub struct Replicator {
     host: Host,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
+    founding: Founding,
     copies: BTreeMap<WorldId, WorldCopy>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
@@ -123,6 +129,9 @@ impl Actor for Replicator {
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
                 self.ask_for_end((world, ticket), is_order, now, effects);
             }
+            ReplicatorEvent::Local(world, ToReplicator::Survey(ticket)) => {
+                effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
+            }
             ReplicatorEvent::Local(_, ToReplicator::Propose(_))
                 if planted("wait-for-directory") && self.directory().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {
@@ -136,6 +145,7 @@ impl Actor for Replicator {
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.start(now, effects);
         self.review_links(now, effects);
+        self.review_founding(now.steady);
         self.review_disk(now);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
@@ -216,6 +226,7 @@ impl Replicator {
                 deletions: Deletions::default(),
             },
             recovered: Some(recovered),
+            founding: Founding::Unknown(None),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             stirred: BTreeSet::new(),
@@ -225,10 +236,21 @@ impl Replicator {
         }
     }
 
+    /// For a simulator that means to corrupt it: the entry of a world's log that is so many before the last.
+    pub fn recent_entry_mut(&mut self, world: WorldId, back: usize) -> Option<&mut Entry> {
+        self.copies.get_mut(&world)?.recent_entry_mut(back)
+    }
+
+    /// The same, for the last listing that a majority has borne out.
+    pub fn agreed_listing_mut(&mut self) -> &mut Listing {
+        &mut self.host.agreed_listing
+    }
+
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let Some(mut recovered) = self.recovered.take() else {
             return;
         };
+        self.recover_founding(&recovered);
         if let Some(doubt) = recovered.doubt {
             effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
         }

@@ -3,20 +3,28 @@
 use std::str::FromStr;
 
 use http_body_util::BodyExt;
+use hyper::body::Body;
 use reprise_node::{
-    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
-    Until,
+    Duty, FleetRequest, Grant, Need, Newcomer, Publication, RecoveryRequest, RequestKind,
+    TokenRequest, Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
+use reprise_types::input::Restoration;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
+use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, WorldNonce, wire};
+use reprise_types::{
+    Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, WorldNonce, wire,
+};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::de::IgnoredAny;
 
 use super::HttpRequest;
 use super::bodies::Collector;
-use crate::limits::{BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
+use crate::limits::{
+    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, MAX_RESTORE_PARTS,
+    SMALL_BODY_BYTES,
+};
 
 /// What anyone may ask for, with no token.
 pub(super) enum Open {
@@ -34,6 +42,20 @@ pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
             _ => return None,
         },
     )
+}
+
+/// The world that a request names and what it needs there, if its body may be large or is to be decoded.
+pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
+    let is_small =
+        (http.body().size_hint().upper()).is_some_and(|it| it <= SMALL_BODY_BYTES as u64);
+    match steps(http.uri().path())[..] {
+        ["v1", "worlds", world, "restore"] => Some((world.to_owned(), Need::Manage)),
+        _ if is_small => None,
+        ["v1", "worlds", world, "publish" | "import", ..] => Some((world.to_owned(), Need::Manage)),
+        ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Act)),
+        ["v1", "nodes" | "tokens", _] => Some((String::new(), Need::Own)),
+        _ => None,
+    }
 }
 
 /// Returns the world that the request names, if any, and what it asks.
@@ -66,7 +88,15 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             name: node.to_owned(),
             id: parameter(http, "id")?.map(NodeId),
         }),
-        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
+        ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
+        ("POST", ["accept-loss"]) => {
+            let (world, last) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last))
+        }
+        ("POST", ["cut-back"]) => {
+            let (world, last) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::CutBack(world, last))
+        }
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
@@ -76,6 +106,15 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         ("DELETE", &["tokens", name]) => RequestKind::Tokens(TokenRequest::Revoke(name.to_owned())),
         _ => return Err(unknown_path(http)),
     })
+}
+
+fn surveyed_log(http: &HttpRequest) -> Result<(WorldId, EntryId), Error> {
+    let advice =
+        || malformed("every node must be surveyed first; use `reprise recover --accept-loss`");
+    let number = |name| parameter(http, name)?.ok_or_else(advice);
+    let (epoch, index) = (Epoch(number("epoch")?), LogIndex(number("index")?));
+    let world = WorldId(number("world")?);
+    Ok((world, EntryId { epoch, index }))
 }
 
 async fn of_world(
@@ -98,7 +137,7 @@ async fn of_world(
         },
         ("POST", ["call", reducer]) => RequestKind::Call {
             reducer: (*reducer).to_owned(),
-            arguments: arguments(&body(http, MAX_JSON_BYTES).await?)?,
+            arguments: arguments(body(http, MAX_JSON_BYTES).await?)?,
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
         ("POST", ["sql"]) => RequestKind::Sql {
@@ -127,13 +166,12 @@ async fn of_world(
             return Err(ErrorCode::Forbidden.because("that needs an admin token"));
         }
         ("POST", ["restore"]) => RequestKind::Restore {
-            step: wire::decode(&body(http, MAX_RESTORE_BYTES).await?)
-                .map_err(|_| malformed("that is no step of a restore; use `reprise restore`"))?,
+            step: restoration(&body(http, MAX_RESTORE_BYTES).await?)?,
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
         ("POST", &["import", table]) => RequestKind::Import {
             table: table.to_owned(),
-            rows: json_lines(&body(http, MAX_JSON_BYTES).await?)?,
+            rows: body(http, MAX_JSON_BYTES).await?.into(),
             is_whole: parameter(http, "replace")?.unwrap_or(false),
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
@@ -144,7 +182,6 @@ async fn of_world(
             ),
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
-        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         (method @ ("PUT" | "DELETE"), ["fence"]) => {
             RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
         }
@@ -201,6 +238,17 @@ fn freshness(http: &HttpRequest) -> Result<Freshness, Error> {
     }
 }
 
+fn restoration(body: &[u8]) -> Result<Restoration, Error> {
+    wire::decode_within(body, MAX_RESTORE_PARTS).map_err(|why| match why {
+        wire::Undecoded::TooManyParts => {
+            ErrorCode::TooLarge.because("that step has too many rows or counters; send fewer")
+        }
+        wire::Undecoded::Malformed => {
+            malformed("that is no step of a restore; use `reprise restore`")
+        }
+    })
+}
+
 fn until(http: &HttpRequest) -> Result<Until, Error> {
     match parameter::<String>(http, "until")?.as_deref() {
         None | Some("live") => Ok(Until::Live),
@@ -210,19 +258,14 @@ fn until(http: &HttpRequest) -> Result<Until, Error> {
     }
 }
 
-fn arguments(body: &[u8]) -> Result<Value, Error> {
-    if body.trim_ascii().is_empty() {
-        return Ok(json!({}));
+/// They stay text until a gateway has checked the token, and knows their types.
+fn arguments(body: Vec<u8>) -> Result<Bytes, Error> {
+    match serde_json::from_slice::<IgnoredAny>(&body) {
+        Err(error) if !body.trim_ascii().is_empty() => {
+            Err(ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}")))
+        }
+        _ => Ok(body.into()),
     }
-    serde_json::from_slice(body).map_err(|error| {
-        ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}"))
-    })
-}
-
-fn json_lines(body: &[u8]) -> Result<Vec<Value>, Error> {
-    let rows = serde_json::Deserializer::from_slice(body).into_iter();
-    (rows.collect::<Result<_, _>>())
-        .map_err(|error| ErrorCode::BadArguments.because(format!("the rows are not JSON: {error}")))
 }
 
 fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {

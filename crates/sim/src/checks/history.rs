@@ -12,7 +12,7 @@ use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::input::{Attestation, Batch, Check, Input, Origin};
 use reprise_types::{
-    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp, wire,
+    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
@@ -111,6 +111,10 @@ impl History {
 
     pub(crate) fn revision(&self) -> Revision {
         self.replay.revision()
+    }
+
+    pub(crate) fn era(&self) -> u64 {
+        self.replay.era()
     }
 
     pub(crate) fn entries(&self) -> u64 {
@@ -224,10 +228,16 @@ impl History {
         world.position() == position && self.hashes_at(position) == Some(world.hashes())
     }
 
+    /// Whether the log has had this input.
+    pub(crate) fn has_logged(&self, input: &Input) -> bool {
+        let mut batches = (self.entries.iter()).flat_map(|it| Batch::from_entry(&it.0.data));
+        batches.any(|batch| batch.inputs.contains(input))
+    }
+
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
         if !entry.data.is_empty() {
-            let batch = wire::decode::<Batch>(&entry.data);
+            let batch = Batch::from_entry(&entry.data);
             let Batch {
                 time,
                 seed,
@@ -374,7 +384,9 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
     };
     let told = match &notice.body {
         NoticeBody::Reply { sequence, answer } => Told::Reply(*sequence, fate(answer)),
-        NoticeBody::Answered(answer) => Told::Answered(fate(answer)),
+        NoticeBody::Answered(answer) | NoticeBody::Recalled(answer, _) => {
+            Told::Answered(fate(answer))
+        }
         NoticeBody::Attached { session, .. } => Told::Attached(*session),
         NoticeBody::Rejected(error) => Told::Rejected(error.code),
         NoticeBody::Detached(_) => Told::Detached,

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use reprise_types::input::{Attach, Call, Claim, Origin};
+use reprise_types::input::{Attach, Beginning, Call, Claim, Origin};
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Sequence, SessionId};
+use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Revision, Sequence, SessionId};
 use reprise_types::{Timestamp, Trigger};
+use reprise_world::limits::{MAX_COUNTED_POSITION, UNKNOWN_POSITIONS};
 
 use super::{Fate, Model, Source, Told};
 
@@ -39,8 +40,36 @@ impl Model {
         sessions.filter_map(|(id, it)| it.connection.map(|_| *id))
     }
 
+    /// A later world of a name, and a later era, use no position and no session of an earlier one.
+    pub(super) fn begin_history(&mut self, beginning: Beginning) {
+        let now = self.time.0.cast_unsigned();
+        if self.position == Position(1) {
+            self.revision = beginning.revision;
+            if let Some(last) = beginning.predecessors {
+                self.position = Position(now.max(last.0 + 1));
+            }
+        }
+        if beginning.era <= self.era {
+            return;
+        }
+        let eras = beginning.era - std::mem::replace(&mut self.era, beginning.era);
+        let first =
+            now.max(self.position.0 + std::mem::take(&mut self.session_offset) + UNKNOWN_POSITIONS);
+        self.position = Position(first + (eras - 1) * UNKNOWN_POSITIONS);
+        self.sessions.retain(|_, it| it.is_present);
+        for session in self.sessions.values_mut() {
+            (session.has_ended, session.deadline) = (true, self.time);
+            let origin = session.connection.take();
+            (self.step.told).extend(origin.map(|it| (it, Told::Detached)));
+        }
+    }
+
     pub(super) fn end_sessions(&mut self) {
         for (player, spared) in std::mem::take(&mut self.step.endings) {
+            if self.revision >= Revision::CORRECTIONS {
+                (self.sessions)
+                    .retain(|id, it| it.identity != player || it.is_present || Some(*id) == spared);
+            }
             let theirs = (self.sessions.iter_mut())
                 .filter(|(id, it)| it.identity == player && it.is_open() && Some(**id) != spared);
             let mut theirs: Vec<_> = theirs.map(|(_, it)| it).collect();
@@ -62,7 +91,11 @@ impl Model {
         session.acknowledged = session.acknowledged.max(call.acknowledged);
         session.settled = session.settled.max(call.acknowledged);
         let is_new = call.sequence > session.settled;
-        if call.sequence <= session.acknowledged || (is_new && call.after > session.settled) {
+        if call.sequence <= session.acknowledged {
+            let reply = Told::Reply(call.sequence, Fate::NotRun(ErrorCode::Malformed));
+            return (self.step.told).extend(session.connection.map(|origin| (origin, reply)));
+        }
+        if is_new && call.after > session.settled {
             return;
         }
 
@@ -100,7 +133,12 @@ impl Model {
     }
 
     fn open(&mut self, nonce: u64, attach: &Attach) -> Result<SessionId, ErrorCode> {
-        let id = SessionId(self.position.0);
+        let draws =
+            self.revision >= Revision::CORRECTIONS && self.position.0 <= MAX_COUNTED_POSITION;
+        if draws && self.session_offset == 0 {
+            self.session_offset = reprise_world::session_offset(self.seed);
+        }
+        let id = SessionId(self.position.0 + self.session_offset);
         if !self.is_published() {
             return Err(ErrorCode::UnknownWorld);
         }

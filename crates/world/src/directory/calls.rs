@@ -78,3 +78,8 @@ pub fn remove_copy(world: WorldId, node: NodeId) -> Invocation {
 pub fn clear_departure(departure: &Departure) -> Invocation {
     Rule::ClearDeparture.call(&(departure.world, departure.number))
 }
+
+/// Goes on after an accepted loss: no earlier id is given out again, and every token is revoked.
+pub fn begin_era(era: u32) -> Invocation {
+    Rule::BeginEra.call(&era)
+}

@@ -9,6 +9,7 @@ mod quota;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
+mod signatures;
 pub(crate) mod timers;
 mod upgrade;
 
@@ -23,14 +24,17 @@ use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, SessionId, Trigger,
+    Outcome, Reducer, ReducerId, SessionId, Signature, Trigger, probe,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admission;
+pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
-use self::timers::TimerTable;
+pub(crate) use self::restoring::in_steps;
+use self::signatures::Signed;
+use self::timers::{Firing, TimerTable};
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
 use self::upgrade::Upgrades;
@@ -47,6 +51,8 @@ pub(crate) struct Game {
     emitted: Emitted,
     /// Room for a timer's next row, or its key.
     scratch: Cell<Vec<u8>>,
+    /// The timer whose reducer is running.
+    firing: Option<Firing>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
@@ -69,10 +75,13 @@ struct Live {
     terms: Terms,
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
+    schema_hash: [u8; 32],
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
     /// Those of the schema's tables whose rows are timers.
     timer_tables: Vec<TimerTable>,
+    /// By reducer.
+    signed: Vec<Signed>,
 }
 
 /// What a module runs under.
@@ -115,6 +124,7 @@ impl Game {
             rules,
             emitted: Emitted::default(),
             scratch: Cell::default(),
+            firing: None,
             limits: Limits::default(),
             upgrades: Upgrades::default(),
             endings: Vec::new(),
@@ -131,6 +141,18 @@ impl Game {
 
     pub(crate) fn flip_bit(&mut self, choice: u64) -> Option<String> {
         self.store.flip_bit(choice)
+    }
+
+    pub(crate) fn flip_bit_in_schema(&mut self, choice: u64) -> Option<()> {
+        self.schema_hash()?;
+        self.store.flip_bit_in_schema(choice)
+    }
+
+    pub(crate) fn wasm_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(&mut live.wasm),
+        }
     }
 
     pub(crate) fn is_published(&self) -> bool {
@@ -156,11 +178,23 @@ impl Game {
         matches!(self.rules, Rules::Directory)
     }
 
-    pub(crate) fn hash(&self) -> Digest {
-        let rules = match &self.rules {
+    pub(crate) fn rules_hash(&self) -> u128 {
+        match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
             Rules::Module(live) | Rules::Restoring(live) => live.hash,
-        };
+        }
+    }
+
+    /// That of the module's schema, as it was read.
+    pub(crate) fn schema_hash(&self) -> Option<[u8; 32]> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(live.schema_hash),
+        }
+    }
+
+    pub(crate) fn hash(&self) -> Digest {
+        let rules = self.rules_hash();
         let tables = match self.rules {
             Rules::Directory => directory::hash(self.tables()),
             _ => self.tables().hash().0,
@@ -225,7 +259,12 @@ impl Game {
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         self.check_running()?;
         let schema = self.tables().schema();
-        let id = schema.callable(&invocation.reducer, caller)?;
+        let (name, signature) = invocation.target();
+        let id = schema.callable(name, caller)?;
+        if signature.is_some_and(|it| it != self.signature(id)) {
+            probe::reached("world: a call was packed for another module");
+            return Err(Signature::misfit(name));
+        }
         schema.reducer(id).check_arguments(&invocation.arguments)?;
         Ok(id)
     }
@@ -272,10 +311,13 @@ impl Game {
 
         let written = self.store.pending().len() + self.emitted.events.len();
         if !self.emitted.logs.is_empty() {
+            (self.emitted.logs.iter()).for_each(|line| out.weigh(line.message.len()));
             out.logs.append(&mut self.emitted.logs);
         }
         match &finished.result {
-            Ok(_) => {
+            Ok(value) => {
+                out.weigh(value.len());
+                self.look_for_relapse();
                 self.commit(clock, out);
                 self.keep_endings(reducer, session);
             }
@@ -287,6 +329,7 @@ impl Game {
         }
         for mut event in self.emitted.events.drain(..) {
             event.changes_before = out.changes.len();
+            out.weigh(event.row.len());
             out.events.push(event);
         }
         out.runs.push(Run {
@@ -336,6 +379,10 @@ impl Game {
     /// Every write to the game's tables must be kept this way, or an upgrade would miss it.
     #[inline]
     fn keep(&mut self, out: &mut Output) {
+        for change in self.store.pending() {
+            let rows = change.before.iter().chain(&change.after);
+            out.weigh(change.key.len() + rows.map(|row| row.len()).sum::<usize>());
+        }
         self.upgrades.note(self.store.pending());
         self.store.commit(&mut out.changes);
     }

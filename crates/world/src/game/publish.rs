@@ -11,7 +11,7 @@ use reprise_types::{
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::restoring::load_closed;
-use super::{Candidate, FrozenRules, Game, Live, Rules, Terms, TimerTable, never_runs};
+use super::{Candidate, FrozenRules, Game, Live, Rules, Signed, Terms, TimerTable, never_runs};
 use crate::clock::Clock;
 use crate::limits::MAX_CEILING_US;
 use crate::{Output, directory};
@@ -68,7 +68,7 @@ impl Game {
         let (live, module) = load(&self.runtime, wasm, terms)?;
         let store = Store::new(module.schema().clone());
         let game = Self::new(Arc::clone(&self.runtime), store, Rules::Module(live));
-        self.hand_over(game, Trigger::Init, clock, out)?;
+        self.hand_over(game, Some(Trigger::Init), clock, out)?;
         Ok(clock.position)
     }
 
@@ -76,7 +76,7 @@ impl Game {
     pub(super) fn hand_over(
         &mut self,
         mut next: Self,
-        trigger: Trigger,
+        trigger: Option<Trigger>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
@@ -86,9 +86,10 @@ impl Game {
             transcript,
             ..Output::default()
         };
-        let result = next
-            .hook(trigger, (Identity::OWNER, None), clock, &mut first)?
-            .result;
+        let result = match trigger {
+            Some(it) => (next.hook(it, (Identity::OWNER, None), clock, &mut first)?).result,
+            None => Ok(Bytes::new()),
+        };
         out.logs.append(&mut first.logs);
         out.transcript = first.transcript.take();
         if result.is_ok() {
@@ -99,7 +100,7 @@ impl Game {
         }
         out.spent.push(Box::new(next));
 
-        let hook = if trigger == Trigger::Init {
+        let hook = if trigger == Some(Trigger::Init) {
             "init"
         } else {
             "upgrade"
@@ -147,6 +148,26 @@ impl Game {
     }
 }
 
+impl Terms {
+    /// Of a module that has this hash, under these terms.
+    fn hash(self, module: [u8; 32]) -> u128 {
+        let seed = u64::from(self.metering) << 32 | u64::from(self.ceiling_us);
+        xxh3_128_with_seed(&module, seed)
+    }
+}
+
+impl FrozenRules {
+    /// What [`Game::rules_hash`] is, worked out afresh.
+    pub(crate) fn hash(self, wasm: &[u8]) -> u128 {
+        match self {
+            Self::Unpublished | Self::Directory => 0,
+            Self::Module(terms) | Self::Restoring(terms) | Self::Paused(terms) => {
+                terms.hash(Module::hash_of(wasm))
+            }
+        }
+    }
+}
+
 pub(super) fn load(
     runtime: &Runtime,
     wasm: &Bytes,
@@ -155,13 +176,14 @@ pub(super) fn load(
     let module = runtime.load(wasm, terms.metering)?;
     check_budgets(module.schema(), terms.ceiling_us).map_err(LoadError::Invalid)?;
 
-    let seed = u64::from(terms.metering) << 32 | u64::from(terms.ceiling_us);
     let live = Live {
         timer_tables: TimerTable::all_of(module.schema()),
+        signed: Signed::all_of(module.schema()),
         instance: Instance::new(&module).map_err(LoadError::Host)?,
         wasm: wasm.clone(),
         terms,
-        hash: xxh3_128_with_seed(&module.hash(), seed),
+        hash: terms.hash(module.hash()),
+        schema_hash: module.schema_hash(),
         is_paused: false,
     };
     Ok((Box::new(live), module))

@@ -1,10 +1,12 @@
 //! What each kind of [`Input`] does to a world, a file for each.
 
 mod attach;
+mod begin;
 mod call;
 mod keyed;
 mod restore;
 mod revise;
+mod sent;
 mod throttled;
 mod tick;
 
@@ -15,17 +17,19 @@ use reprise_types::Trigger;
 use reprise_types::input::Input;
 
 pub(crate) use self::revise::known;
+pub(crate) use self::tick::Spent;
 use crate::game::timers::ALL_TIMERS;
 use crate::{Output, World};
 
 impl World {
-    /// While each input runs, what the next will read is on its way from memory.
+    /// While each input runs, what the next will read is on its way from memory. Returns how many
+    /// have ended, which is all of them unless the output is full.
     pub(crate) fn apply_inputs(
         &mut self,
         inputs: &[Input],
         out: &mut Output,
         after_each: &mut impl FnMut(&Output),
-    ) -> Result<(), HostFault> {
+    ) -> Result<usize, HostFault> {
         let calls = inputs.iter().filter_map(|input| match input {
             Input::Call(call) => Some(call),
             _ => None,
@@ -34,21 +38,34 @@ impl World {
 
         let mut ahead = calls;
         ahead.next().inspect(|call| self.sessions.warm(call));
-        inputs.iter().try_for_each(|input| {
+        for (done, input) in inputs.iter().enumerate() {
+            if out.is_full() {
+                return Ok(done);
+            }
             ahead.next().inspect(|call| self.sessions.warm(call));
-            self.apply_input(input, out).map(|()| after_each(out))
-        })
+            self.apply_input(input, out)?;
+            if self.clock.unfinished_tick.is_some() {
+                return Ok(done);
+            }
+            after_each(out);
+        }
+        Ok(inputs.len())
     }
 
     #[inline]
     fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
-        self.clock.begin_input();
+        if self.clock.unfinished_tick.is_none() {
+            self.clock.begin_input();
+        }
         self.carry_out(input, out)?;
+        if self.clock.unfinished_tick.is_some() {
+            return Ok(());
+        }
         if !self.game.endings.is_empty() {
             self.end_sessions(out);
         }
         match self.game.upgrades.candidate() {
-            Some(_) => self.game.follow_upgrade(out),
+            Some(_) => self.game.follow_upgrade(&self.clock, out),
             None => Ok(()),
         }
     }
@@ -80,10 +97,12 @@ impl World {
                 (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
             Input::Revise(ref pledges) => self.revise(pledges),
+            Input::Begin(beginning) => self.begin(beginning, out),
             Input::Tick => self.tick(ALL_TIMERS, self.clock.time, out),
             Input::TickExpiring(cutoff) => self.tick(&[Trigger::Timer], cutoff, out),
             Input::BackgroundTick => self.fire_timers(&[Trigger::Background], out),
             Input::Throttled(ref throttled) => self.throttle(throttled, out),
+            Input::Doubt => Ok(()),
             Input::DefaultQuota(bytes) => {
                 self.game.limits.default_quota_bytes = Some(bytes);
                 Ok(())

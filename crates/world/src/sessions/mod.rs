@@ -60,6 +60,11 @@ impl Sessions {
         self.by_id.get(&id).map(|slot| &*slot.session)
     }
 
+    /// Of every session, in order.
+    pub(crate) fn ids(&self) -> BTreeSet<SessionId> {
+        self.by_opening.values().copied().collect()
+    }
+
     pub(crate) fn opened_with(&self, identity: Identity, nonce: u64) -> Option<SessionId> {
         self.by_opening.get(&(identity, nonce)).copied()
     }
@@ -77,6 +82,13 @@ impl Sessions {
         let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
         let sessions = theirs.filter_map(|(_, id)| self.get(*id));
         sessions.filter(|it| it.presence.is_open()).map(|it| it.id)
+    }
+
+    /// The sessions that a player has been seen to leave, and may yet resume.
+    pub(crate) fn left_by(&self, player: Identity) -> impl Iterator<Item = SessionId> {
+        let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
+        let sessions = theirs.filter_map(|(_, id)| self.get(*id));
+        (sessions.filter(|it| !it.presence.is_present())).map(|it| it.id)
     }
 
     /// Each session that the game has seen arrive and not leave, in order.
@@ -197,6 +209,22 @@ impl Sessions {
             sessions.insert(session);
         }
         sessions
+    }
+
+    /// What [`hash`](Self::hash) was when these were frozen, worked out afresh.
+    pub(crate) fn hash_of(frozen: Vec<Arc<Session>>) -> u128 {
+        let hashes = frozen.into_iter().map(Arc::unwrap_or_clone).map(|mut it| {
+            it.receipts.recount();
+            it.hash()
+        });
+        hashes.fold(0, u128::wrapping_add)
+    }
+
+    /// Some session, for a bit to be flipped in.
+    pub(crate) fn pick_mut(&mut self, choice: u64) -> Option<&mut Session> {
+        let place = choice.checked_rem(self.len() as u64)?;
+        let id = self.by_opening.values().nth(place as usize)?;
+        Some(Arc::make_mut(&mut self.by_id.get_mut(id)?.session))
     }
 
     fn leave_process(&mut self, process: (NodeId, BootId), id: SessionId) {

@@ -1,11 +1,14 @@
 //! Stories about one world, told through its inputs.
 
+mod beginnings;
+mod bulk;
 mod calls;
 mod directory;
 mod history;
 mod importing;
 mod keyed;
 mod mischief;
+mod payroll;
 mod placement;
 mod publishing;
 mod quota;

@@ -18,6 +18,7 @@ use reprise_types::input::{Claim, Invocation};
 use reprise_types::protocol::{ClientMessage, Freshness};
 use reprise_types::{
     Bytes, Error, ErrorCode, Identity, Moment, Position, QueryId, RequestId, Schema, Sequence,
+    Table,
 };
 
 use crate::limits::REFUSAL_PAUSE;
@@ -52,6 +53,8 @@ pub struct Core {
     missing_since: Option<Moment>,
     /// The newest that a node has sent. The cache's follows it once the view is restored.
     schema: Arc<Schema>,
+    /// Tables that the game reads without bindings, as they were when it began to.
+    relied_on: Vec<Table>,
     /// Why the client has stopped for good, if it has.
     ended: Option<Error>,
 
@@ -75,6 +78,7 @@ impl Core {
             identity: None,
             missing_since: None,
             schema: Arc::default(),
+            relied_on: Vec::new(),
             ended: None,
             calls: Calls::default(),
             view: View::default(),
@@ -88,7 +92,9 @@ impl Core {
 
     /// Runs a reducer, after this client's earlier calls. [`Event::Settled`] says what came of it.
     ///
-    /// The client keeps trying until it knows, or until `deadline`.
+    /// The client keeps trying until it knows, or until `deadline`. The arguments are taken to be
+    /// packed for the reducer as [`schema`](Self::schema) has it, unless the call is
+    /// [signed](Invocation::signed). It is refused if an upgrade changes that before it runs.
     pub fn call(&mut self, invocation: Invocation, deadline: Option<Moment>) -> Sequence {
         self.calls.add(invocation, deadline, &mut self.outbox)
     }
@@ -126,7 +132,12 @@ impl Core {
         &self.view.cache
     }
 
-    /// Where the view stands. It never goes down.
+    /// The newest schema that a node has sent. The cache's follows it once the view is restored.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// Where the view stands. It goes down only if the cluster has been founded again.
     pub fn position(&self) -> Position {
         self.view.position
     }

@@ -2,11 +2,12 @@
 
 mod creation;
 mod deletion;
+pub(super) mod loss;
 mod messages;
 mod seat;
 
 use reprise_actor::{Effect, Fault, ToReplicator};
-use reprise_disk::WorldLog;
+use reprise_disk::{Entry, WorldLog};
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
@@ -14,6 +15,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 
 use super::archivist::{Archivist, Holdings};
+use super::beginning::Beginner;
 use super::chores::Chores;
 use super::delivery::Delivery;
 use super::departures::Departures;
@@ -36,6 +38,7 @@ use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
 pub(super) struct WorldCopy {
     group: Group,
     intake: Intake,
+    beginner: Beginner,
     chores: Chores,
     delivery: Delivery,
     keeper: Keeper,
@@ -55,14 +58,21 @@ pub(super) struct WorldCopy {
     scale: Scale,
     /// Another node has asked it to lead.
     is_nominated: bool,
+    /// As in its world's row.
+    nonce: Option<u64>,
+    /// The last era of the directory that it has begun.
+    era_begun: u64,
 }
 
 impl WorldCopy {
     pub(super) fn new(log: WorldLog, lifecycle: Lifecycle, turn: &mut Turn<'_>) -> Self {
         start_executor(turn);
         Self {
+            nonce: log.nonce,
+            era_begun: 0,
             group: creation::start_group(log, turn),
             intake: Intake::default(),
+            beginner: Beginner::default(),
             chores: Chores::default(),
             delivery: Delivery::default(),
             keeper: Keeper::new(),
@@ -112,10 +122,15 @@ impl WorldCopy {
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper.on_fault(*fault, &mut self.delivery, turn);
             }
+            ToReplicator::Corrupted(state, problem) if self.delivery.is_current(state) => {
+                self.keeper.on_corrupted(&problem, &mut self.delivery, turn);
+            }
             ToReplicator::Faulted(..)
+            | ToReplicator::Corrupted(..)
             | ToReplicator::Listed(_)
             | ToReplicator::Loss(..)
             | ToReplicator::End { .. }
+            | ToReplicator::Survey(_)
             | ToReplicator::Stir => {}
         }
     }
@@ -137,12 +152,14 @@ impl WorldCopy {
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
-        // A leaver that has won a forced election must first hand its log to the voters.
-        if self.group.is_forced() && self.group.is_primary() {
+        // A leaver that has won a forced election must first hand its log to the voters, and any must
+        // hand it to the archive.
+        if self.group.is_forced() && self.group.is_primary() || self.archivist.is_on_duty() {
             self.lifecycle.linger(turn);
         }
-        match self.lifecycle.advance(turn) {
+        match self.lifecycle.advance(&self.group, self.nonce, turn) {
             Some(Transition::Create) => self.create(turn),
+            Some(Transition::CutBack) => self.start_before_holes(turn),
             Some(Transition::Drop) => self.vacate(turn),
             None => {}
         }
@@ -172,14 +189,10 @@ impl WorldCopy {
             self.keeper.recall_for_peers(self.group.log().base(), turn);
         }
 
-        let sources = Sources {
-            log: self.group.log(),
-            commit: self.group.commit(),
-            primary: self.last_primary,
-        };
+        let sources = Sources::of(&self.group, self.last_primary);
         // A fence keeps a stopped copy from taking a state, and not from lending one.
         if self.fence.bars_snapshots() && self.keeper.stopped_at().is_some() {
-            self.keeper.lend(&self.delivery, turn);
+            self.keeper.lend(sources, &self.delivery, turn);
         } else if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
             self.fence.on_snapshot(snapshot.index);
             let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
@@ -230,11 +243,6 @@ impl WorldCopy {
         self.group.save_commit(turn);
     }
 
-    /// Returns whether the world was waiting for that.
-    pub(super) fn accept_loss(&mut self, turn: &mut Turn<'_>) -> bool {
-        self.service.is_incomplete() && self.group.accept_loss(turn)
-    }
-
     /// Only a primary that has stopped logs a fence, so a late request cannot halt a world that has been
     /// cured. Returns whether the world is fenced, as yet.
     pub(super) fn set_fence(&mut self, is_up: bool) -> bool {
@@ -259,10 +267,12 @@ impl WorldCopy {
             commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),
             proven: self.keeper.proven(),
+            epoch: self.group.epoch(),
             is_primary: self.group.is_primary(),
             dispensable,
         };
         let dispensable = self.archivist.advance(&holdings, turn);
+        self.keeper.hold(self.archivist.upload(), turn);
         if let Some((index, problem)) = self.archivist.take_damage() {
             self.keeper.on_damaged(index, problem, turn);
         }
@@ -293,11 +303,21 @@ impl WorldCopy {
 
         let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
         self.chores.set_behind(is_behind, turn.now());
-        match self.fence.has_ended() {
-            true => self.intake.clear(),
-            false => (self.chores).propose(group, &self.delivery, &mut self.intake, turn),
+        if self.fence.has_ended() {
+            self.intake.clear();
+        } else if self.beginner.advance(group, &self.delivery, turn) {
+            (self.chores).propose(group, &self.delivery, &mut self.intake, turn);
+            if group.primary().is_some()
+                && let Some(doubt) = (self.keeper.retraction).advance(
+                    self.service.is_serving(),
+                    &self.delivery,
+                    turn,
+                )
+            {
+                self.intake.add(vec![doubt.into()], Vec::new());
+            }
+            self.intake.submit(group, &self.delivery, turn);
         }
-        self.intake.submit(group, &self.delivery, turn);
         if self.service.is_serving() {
             self.departures.lead(group, &self.delivery, turn);
         }
@@ -308,6 +328,7 @@ impl WorldCopy {
         }
         turn.configuration = *group.configuration();
         self.reads.on_answers(group, turn);
+        self.begin_era(turn);
     }
 
     fn keep_pace(&mut self, turn: &mut Turn<'_>) {
@@ -318,6 +339,10 @@ impl WorldCopy {
             reached("node: a slow replica skips to a snapshot");
             self.keeper.on_behind(commit, &mut self.delivery, turn);
         }
+    }
+
+    pub(super) fn recent_entry_mut(&mut self, back: usize) -> Option<&mut Entry> {
+        self.group.recent_entry_mut(back)
     }
 
     pub(super) fn awaits_flush(&self) -> bool {

@@ -7,20 +7,26 @@
 //! **A copy takes from a peer only a snapshot that a majority has borne out, and runs the rest of the
 //! log itself.** So two copies that agree have not caught the same fault from each other. The one
 //! exception is a copy that has stopped at an entry, which takes any snapshot from beyond that entry.
+//!
+//! **After an accepted loss, a snapshot from before it is used only if a log vouches for it,** since it may be
+//! of the history that was given up. That is this copy's log, or the log of a lender that follows the new era.
 
 mod audit;
 mod fetch;
 mod loans;
 mod need;
 mod restore;
+mod retraction;
 mod save;
 mod scrub;
 mod shards;
 mod shelf;
 
+use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
 use reprise_disk::snapshot::{Label, Proof, Snapshot};
-use reprise_replication::Log;
+use reprise_replication::rules::era;
+use reprise_replication::{Group, Log};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
@@ -29,6 +35,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position, Revision};
 use self::audit::Auditor;
 use self::need::Need;
 use self::restore::{Restore, Restored};
+use self::retraction::Retraction;
 use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
@@ -42,6 +49,7 @@ pub(super) struct Keeper {
     saver: Saver,
     auditor: Auditor,
     shelf: Shelf,
+    pub retraction: Retraction,
     /// The entry that a rebuilt state must get past to have outlived the last fault.
     strike: Option<LogIndex>,
     rebuilds: u32,
@@ -64,6 +72,42 @@ pub(super) struct Sources<'a> {
     pub commit: LogIndex,
     /// The peer to spare, if another can help.
     pub primary: Option<NodeId>,
+    /// The latest that the copy has heard of. A state of an earlier one may have been given up.
+    era: u64,
+    followed_era: u64,
+    /// The copy has been elected because a loss was accepted, and no other has borne it out yet.
+    is_forced: bool,
+}
+
+impl<'a> Sources<'a> {
+    pub(super) fn of(group: &'a Group, primary: Option<NodeId>) -> Self {
+        Self {
+            log: group.log(),
+            commit: group.commit(),
+            primary,
+            era: era(group.epoch()),
+            followed_era: group.followed_era(),
+            is_forced: group.is_forced() && group.is_primary(),
+        }
+    }
+
+    /// The latest era whose history one of this node's snapshots is known to be part of. Only the log can
+    /// vouch for it in any but its own.
+    fn era_of(&self, label: Label) -> u64 {
+        match self.has_committed(label) {
+            true => self.followed_era,
+            false => era(label.epoch),
+        }
+    }
+
+    /// Whether a snapshot cannot be of a history that was given up, unless the log is too.
+    fn admits(&self, label: Label) -> bool {
+        era(label.epoch) >= self.era || self.has_committed(label)
+    }
+
+    fn has_committed(&self, label: Label) -> bool {
+        label.index <= self.commit && self.log.contains(label.into())
+    }
 }
 
 impl Keeper {
@@ -73,6 +117,7 @@ impl Keeper {
             saver: Saver::default(),
             auditor: Auditor::default(),
             shelf: Shelf::default(),
+            retraction: Retraction::default(),
             strike: None,
             rebuilds: 0,
             stopped: None,
@@ -101,6 +146,11 @@ impl Keeper {
         self.shelf.all_proven().next()
     }
 
+    /// Keeps the files of the snapshot that is on its way to the archive, though not the log after it.
+    pub(super) fn hold(&mut self, snapshot: Option<&Snapshot>, turn: &mut Turn<'_>) {
+        self.shelf.hold(snapshot, turn);
+    }
+
     /// Someone could not read the snapshot at this entry, so another is made.
     pub(super) fn on_damaged(&mut self, index: LogIndex, problem: String, turn: &mut Turn<'_>) {
         let world = turn.world;
@@ -112,6 +162,15 @@ impl Keeper {
     /// What it is doing to get a state, if it has none.
     pub(super) fn explain(&self) -> Option<&'static str> {
         self.restore.as_ref().map(Restore::explain)
+    }
+
+    /// Whether it may yet find a state on its own disk.
+    pub(super) fn is_loading(&self) -> bool {
+        self.stopped.is_none() && self.restore.as_ref().is_some_and(Restore::is_loading)
+    }
+
+    pub(super) fn gap(&self, log: &Log) -> Option<Gap> {
+        self.restore.as_ref()?.gap(log.base().index)
     }
 
     /// A peer's log begins after `base`, and ours does not reach it.
@@ -164,16 +223,17 @@ impl Keeper {
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
     /// leads to the same place, only a peer's snapshot from beyond it can help.
     pub(super) fn on_fault(&mut self, fault: Fault, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        if let Some(revision) = fault.unknown_revision {
+            return self.refuse(revision, delivery, turn);
+        }
+        self.retraction.begin(&fault, delivery, turn);
         let Fault {
             reason,
             through,
             place,
             divergence,
-            unknown_revision,
+            ..
         } = fault;
-        if let Some(revision) = unknown_revision {
-            return self.refuse(revision, delivery, turn);
-        }
         let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
         self.rebuilds += 1;
         self.keep_evidence(&reason, divergence.as_deref(), turn);
@@ -199,6 +259,24 @@ impl Keeper {
         self.strike = Some(through);
         self.suspicion = divergence.map(|it| *it);
         self.rebuild(need, delivery, turn);
+    }
+
+    /// An audit has found this wrong with the state.
+    pub(super) fn on_corrupted(
+        &mut self,
+        problem: &str,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        reached("node: an audit finds corruption");
+        let fault = Fault {
+            reason: format!("the audit found memory corrupted: {problem}"),
+            through: delivery.delivered(),
+            place: None,
+            divergence: None,
+            unknown_revision: None,
+        };
+        self.on_fault(fault, delivery, turn);
     }
 
     /// The state has come up to an input that would take the process down.
@@ -268,11 +346,12 @@ impl Keeper {
         &mut self,
         from: NodeId,
         message: SnapshotMessage,
+        sources: Sources<'_>,
         turn: &mut Turn<'_>,
     ) {
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
-                match (self.shelf.offer(from, first, proof, turn), proof) {
+                match (self.shelf.offer(from, first, proof, sources, turn), proof) {
                     (true, _) => {}
                     (false, Proof::Proven) => self.saver.want(first),
                     (false, Proof::Unproven) => self.saver.want_unproven(first),
@@ -294,22 +373,15 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.recalled.take_if(|write| turn.is_flushed(*write));
-        self.lend(delivery, turn);
+        self.lend(sources, delivery, turn);
         if self.restore.is_none() {
             self.shelf.scrub(turn);
         }
         (self.saver).advance(&mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
-            if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
-                let fault = Fault {
-                    reason,
-                    through: delivery.delivered(),
-                    place: None,
-                    divergence: None,
-                    unknown_revision: None,
-                };
-                self.on_fault(fault, delivery, turn);
+            if let Some(problem) = self.auditor.advance(self.saver.take_doubt(), turn) {
+                self.on_corrupted(&problem, delivery, turn);
             }
             return None;
         };
@@ -325,7 +397,7 @@ impl Keeper {
             Restored::Outdated(revision) => self.refuse(revision, delivery, turn),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
-                delivery.restore(world, at, self.suspicion.take(), turn);
+                delivery.restore(world, snapshot.as_ref(), self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
@@ -336,8 +408,9 @@ impl Keeper {
     }
 
     /// Only looks after the snapshots that it has, and the peers who are fetching them.
-    pub(super) fn lend(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
-        self.shelf.advance(delivery.progress(), turn);
+    pub(super) fn lend(&mut self, sources: Sources<'_>, delivery: &Delivery, turn: &mut Turn<'_>) {
+        self.shelf
+            .advance(delivery.progress(), sources.is_forced, turn);
     }
 
     /// The last entry that the log can do without.

@@ -57,7 +57,10 @@ impl Log {
                     ..Self::default()
                 }
             }
-            RecordBody::Trim { .. } | RecordBody::Lost(_) => {}
+            RecordBody::Trim { .. }
+            | RecordBody::Lost(_)
+            | RecordBody::Founding(_)
+            | RecordBody::Nonce(_) => {}
         }
     }
 

@@ -6,13 +6,14 @@
 //! so an upgrade that fails has nothing to undo.
 
 mod conversion;
+mod jobs;
 
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
-use reprise_store::{Change, Frontier, Tables};
-use reprise_types::upgrade::{Stage, Standing};
-use reprise_types::{Bytes, NodeId, Position, Trigger, probe, wire};
+use reprise_store::{Change, Frontier};
+use reprise_types::upgrade::{Plan, Stage, Standing};
+use reprise_types::{Bytes, NodeId, Position, Revision, Trigger, probe, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -67,8 +68,13 @@ impl Candidate {
         runtime.load(&self.wasm, self.terms.metering).ok()
     }
 
-    fn convert(&self, runtime: &Runtime, tables: &Tables) -> Result<Conversion, LoadError> {
-        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables)?;
+    fn hash(&self) -> u128 {
+        xxh3_128(&wire::encode(self))
+    }
+
+    fn convert(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
+        let (runtime, tables) = (&game.runtime, game.tables());
+        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables, revision)?;
         conversion.migration.plan().check_consent(&self.destroy)?;
         Ok(conversion)
     }
@@ -77,14 +83,29 @@ impl Candidate {
 impl Pending {
     fn new(candidate: Candidate) -> Box<Self> {
         Box::new(Self {
-            hash: xxh3_128(&wire::encode(&candidate)),
+            hash: candidate.hash(),
             candidate,
             conversion: None,
         })
     }
 }
 
+impl FrozenUpgrades {
+    /// What [`Upgrades::candidate_hash`] is, worked out afresh.
+    pub(crate) fn candidate_hash(&self) -> Option<u128> {
+        self.pending.as_ref().map(|(candidate, _)| candidate.hash())
+    }
+}
+
 impl Upgrades {
+    pub(crate) fn candidate_hash(&self) -> Option<u128> {
+        self.pending.as_ref().map(|pending| pending.hash)
+    }
+
+    pub(crate) fn wasm_mut(&mut self) -> Option<&mut Bytes> {
+        Some(&mut self.pending.as_mut()?.candidate.wasm)
+    }
+
     pub(crate) fn standing(&self) -> Option<&Arc<Standing>> {
         self.standing.as_ref()
     }
@@ -223,13 +244,16 @@ impl Game {
     ) -> Result<Stage, LoadError> {
         let conversion = match &mut pending.conversion {
             Some(conversion) => conversion,
-            none => none.insert(pending.candidate.convert(&self.runtime, self.tables())?),
+            none => none.insert(pending.candidate.convert(self, clock.revision)?),
         };
         let is_done = conversion.advance(budget_us, self.tables())?;
         self.check_room_for(conversion.migration.logical_bytes(self.tables()))?;
         if !is_done {
             let (done, total) = conversion.migration.progress(self.tables());
             return Ok(Stage::Converting { done, total });
+        }
+        if let Some(waiting) = self.wait_for_jobs(&conversion.migration, clock)? {
+            return Ok(waiting);
         }
         self.switch(
             pending.conversion.take().expect("it has just finished"),
@@ -247,8 +271,11 @@ impl Game {
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
         let (live, store) = conversion.finish(self.tables());
+        let is_only_new_terms = clock.revision >= Revision::CORRECTIONS
+            && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
+        let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
-        self.hand_over(next, Trigger::Upgrade, clock, out)?;
+        self.hand_over(next, trigger, clock, out)?;
 
         probe::reached("world: a module was replaced");
         self.limits.paused_until.clear();
@@ -259,15 +286,29 @@ impl Game {
     /// Shows the conversion what an input has changed. If the new schema has no room for that, it is
     /// the upgrade that fails and not the player's action.
     #[cold]
-    pub(crate) fn follow_upgrade(&mut self, out: &mut Output) -> Result<(), HostFault> {
-        match (self.upgrades.conversion()).map(|it| it.follow(self.store.tables())) {
+    pub(crate) fn follow_upgrade(
+        &mut self,
+        clock: &Clock,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        // A function must give the same answer whenever it is asked. So under new rules, all begins again.
+        let outdated = (self.upgrades.pending.as_mut())
+            .and_then(|it| it.conversion.take_if(|it| !it.suits(clock.revision)));
+        out.spent.extend(outdated.map(|it| Box::new(it) as _));
+
+        let quota = self.limits.quota_bytes();
+        match (self.upgrades.conversion()).map(|it| it.follow(self.store.tables(), quota)) {
             Some(Err(error)) => self.upgrades.fail(error, out),
             _ => Ok(()),
         }
     }
 
     /// See [`World::substitute`](crate::World::substitute).
-    pub(crate) fn substitute(&mut self, wasm: &Bytes, clock: &Clock) -> Result<(), LoadError> {
+    pub(crate) fn substitute(
+        &mut self,
+        wasm: &Bytes,
+        clock: &Clock,
+    ) -> Result<Option<Arc<Plan>>, LoadError> {
         let terms = Terms {
             metering: METERING_VERSION,
             ceiling_us: self.ceiling_us(),
@@ -277,16 +318,22 @@ impl Game {
             &mut Output::default(),
         );
         if !self.is_published() {
-            return self.found(wasm, terms, clock, out).map(drop);
+            return self.found(wasm, terms, clock, out).map(|_| None);
         }
-        let mut conversion = Conversion::new(wasm, terms, &self.runtime, self.tables())?;
+        let mut conversion =
+            Conversion::new(wasm, terms, &self.runtime, self.tables(), clock.revision)?;
         while !conversion.advance(u32::MAX, self.tables())? {}
         self.upgrades.cancel(out);
-        self.switch(conversion, clock, out)
+        self.switch(conversion, clock, out)?;
+        Ok(out.plan.take())
     }
 
     /// Converts again all that had been converted.
-    pub(crate) fn restore_upgrades(&mut self, frozen: FrozenUpgrades) -> Result<(), LoadError> {
+    pub(crate) fn restore_upgrades(
+        &mut self,
+        frozen: FrozenUpgrades,
+        revision: Revision,
+    ) -> Result<(), LoadError> {
         let pending = frozen.pending.filter(|_| frozen.standing.is_some());
         self.upgrades.standing = frozen.standing;
         let Some((candidate, frontier)) = pending else {
@@ -295,7 +342,7 @@ impl Game {
         let mut pending = Pending::new(candidate);
         if let Some(frontier) = frontier {
             probe::reached("world: restored in the middle of a conversion");
-            let conversion = pending.candidate.convert(&self.runtime, self.tables())?;
+            let conversion = pending.candidate.convert(self, revision)?;
             (pending.conversion.insert(conversion)).catch_up(frontier, self.tables())?;
         }
         self.upgrades.pending = Some(pending);
