@@ -102,6 +102,33 @@ fn a_bare_delete_that_waited_in_a_paused_node_spares_a_later_world() {
 }
 
 #[test]
+fn a_bare_publish_that_was_being_compiled_in_a_paused_node_spares_a_later_world() {
+    let stage = Stage::with("bank");
+    let mut module = bundled_module("bank").unwrap().to_vec();
+    // An empty custom section makes it a module that no node has compiled.
+    module.extend([0, 2, 1, b'x']);
+    let head = format!(
+        "POST /v1/worlds/bank/publish HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
+        stage.token,
+        module.len()
+    );
+    let waiting = send_raw(&stage.urls[2], &[head.as_bytes(), &module].concat());
+    // By the time that these are answered, the node has most likely read it.
+    (0..3).for_each(|_| drop(stage.copy(2, "bank")));
+    stage.pause(2).unwrap();
+    (waiting.set_read_timeout(Some(Duration::from_secs(2)))).unwrap();
+    drop(waiting.peek(&mut [0]));
+    waiting.set_read_timeout(None).unwrap();
+
+    replace_bank(&stage, &[0, 1]);
+    stage.resume(2).unwrap();
+
+    read_status(&waiting).unwrap();
+    stage.settle();
+    assert_eq!(stage.copy(0, "bank")["upgrade"], Json::Null);
+}
+
+#[test]
 fn a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced() {
     let mut stage = Stage::fleet(6, &["ash", "elm"], &[], 600_000);
     let (world, away) = find("two voters that the directory can spare", || {

@@ -6,12 +6,12 @@
 
 use std::collections::VecDeque;
 
-use reprise_actor::{FleetRequest, Listing, Pulse, RequestKind, Until, unknown_world};
+use reprise_actor::{FleetRequest, Listing, Need, Pulse, RequestKind, Until, unknown_world};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 use reprise_world::directory::{self, WorldRow};
 
-use super::{Errand, Wait};
+use super::{Asker, Errand, Wait};
 use crate::Gateway;
 use crate::limits::PUBLISH_TIMEOUT;
 
@@ -77,10 +77,16 @@ impl Errand {
             // It has just created the world.
             _ if matches!(self.wait, Wait::Answer { .. }) => None,
             RequestKind::Publish(it) if it.until == Until::Planned => None,
+            // A module is compiled, and a token is checked, before the name is looked up. A world that had
+            // the name when the request came may have lost it by then.
             RequestKind::Publish(_)
             | RequestKind::Restore { .. }
             | RequestKind::Import { .. }
-            | RequestKind::SetQuota { .. } => self.paused_at,
+            | RequestKind::SetQuota { .. }
+            | RequestKind::Permit(Need::Manage) => {
+                let was_taken = matches!(self.asker, Asker::Http(_, Some(_), _));
+                self.paused_at.or(was_taken.then_some(self.began_at))
+            }
             _ => None,
         }
     }

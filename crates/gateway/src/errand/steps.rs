@@ -35,7 +35,10 @@ impl Gateway {
                 ));
             }
             RequestKind::Health => return self.health(),
-            RequestKind::Permit(_) => return Ok(Step::Respond(json!({}))),
+            // The request itself comes later, when this node may have forgotten a pause.
+            RequestKind::Permit(_) => {
+                return self.meant_world(errand).map(|_| Step::Respond(json!({})));
+            }
             RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
                 _ if errand.compiled.is_none() => {
                     return Ok(self.compile(ticket, errand, publication.module.clone()));

@@ -1,15 +1,41 @@
 //! Vouching for the copies that have been taken from a world, which a rewind can no longer ask.
 //!
 //! The directory notes each departure, and a rewind counts that as a risk. The primary clears it once
-//! no such copy follows it any more, and it has itself run an entry that it logged after that.
+//! no such copy follows it any more, and it has itself run an entry that it logged after that. One
+//! that was away at the time, and comes back without having heard, is sent no more of the log.
 
 use reprise_replication::Group;
-use reprise_types::{Epoch, LogIndex, Moment};
-use reprise_world::directory::{Departure, calls};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Revision, WorldId};
+use reprise_world::directory::{self, Departure, calls};
 
 use super::delivery::Delivery;
 use super::intake::stamp;
 use super::turn::Turn;
+
+/// Whether this is the primary, and the node has a copy that was taken away and has been vouched for. A
+/// node that knows more of the directory may have been given one since.
+pub(super) fn is_shut_out(node: NodeId, group: &Group, turn: &Turn<'_>) -> bool {
+    let (listing, world) = (&turn.host.listing, turn.world);
+    group.is_primary()
+        && world != WorldId::DIRECTORY
+        && !group.configuration().names(node)
+        && directory::copy(listing.tables(), world, node).is_none()
+        && directory::placement(listing.tables(), world).is_some()
+        && directory::departure(listing.tables(), world).is_none()
+        && listing.revision() >= Revision::CORRECTIONS
+        && turn.host.peers.listing_of(node) <= listing.stamp()
+        && !planted("feed-removed-copy")
+}
+
+/// A copy remembers whom it has heard from, and would send them the log when it leads.
+pub(super) fn shut_out(group: &mut Group, turn: &Turn<'_>) {
+    let gone = group.copies().filter(|&it| is_shut_out(it, group, turn));
+    for node in Vec::from_iter(gone) {
+        reached("node: a removed copy is sent no more of the log");
+        group.forget(node);
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Departures {

@@ -15,7 +15,9 @@ use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
-use reprise_types::{BootId, DiskId, FoundingId, Moment, NodeId, Revision, Timestamp, wire};
+use reprise_types::{
+    BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
+};
 
 use super::message::{Body, Envelope, Health, Ping};
 
@@ -206,6 +208,11 @@ impl Peers {
             }
         }
         true
+    }
+
+    /// How far a peer last said that it knows the directory.
+    pub(super) fn listing_of(&self, peer: NodeId) -> (u64, Position) {
+        (self.links.get(&peer)).map_or_else(Default::default, |link| link.health.listing)
     }
 
     pub(super) fn lost(&self) -> &[DiskId] {

@@ -24,7 +24,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Need, Request, RequestKind};
 use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode, Identity};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, WorldNonce};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
@@ -174,7 +174,8 @@ impl Front {
             None => {
                 let (bearer, token) = self.authenticate(&mut request, visit).await?;
                 if let Some((world, need)) = routes::need_for_body(&request)
-                    && let Err(error) = self.permit(&bearer, &token, &world, need).await
+                    && let meant = (world.as_str(), routes::nonce(&request).ok().flatten())
+                    && let Err(error) = self.permit(&bearer, &token, meant, need).await
                 {
                     _ = routes::body(&mut request, 0).await;
                     return Err(error);
@@ -276,14 +277,14 @@ impl Front {
         &self,
         bearer: &Bearer,
         token: &str,
-        world: &str,
+        (world, nonce): (&str, Option<WorldNonce>),
         need: Need,
     ) -> Result<(), Error> {
         if !bearer.is_revocable() {
             return Ok(());
         }
         let request = Request {
-            nonce: None,
+            nonce,
             world: world.to_owned(),
             token: Some(token.to_owned()),
             address: None,

@@ -90,7 +90,7 @@ impl Reader<'_> {
     pub(super) async fn check(&self) -> Result<(), Error> {
         (self
             .front
-            .permit(&self.bearer, &self.token, &self.world, Need::Look))
+            .permit(&self.bearer, &self.token, (&self.world, None), Need::Look))
         .await
     }
 

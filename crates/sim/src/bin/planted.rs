@@ -26,6 +26,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("trust-any-mirror", "flipped_mirror"),
     ("delete-without-end", "deleted_while_cut_off"),
     ("forget-reach", "one_copy_has_shown_the_poison"),
+    ("feed-removed-copy", "removed_copy_comes_back"),
     (
         "rewind-past-departed-copy",
         "removed_copy_has_shown_the_poison",

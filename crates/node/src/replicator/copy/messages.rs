@@ -9,6 +9,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId};
 
 use super::WorldCopy;
+use crate::replicator::departures;
 use crate::replicator::keeper::Sources;
 use crate::replicator::message::Message;
 use crate::replicator::turn::Turn;
@@ -72,6 +73,8 @@ impl WorldCopy {
     ) {
         if message.leads().is_some() {
             self.last_primary = Some(from);
+        } else if departures::is_shut_out(from, &self.group, turn) {
+            return;
         }
         match self.group.on_message(message, turn) {
             Some(Need::Snapshot(first)) => {

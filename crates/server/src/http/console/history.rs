@@ -52,7 +52,8 @@ impl Front {
         visit: &Visit,
     ) -> Result<HttpResponse, Error> {
         let (bearer, token) = self.authenticate(request, visit).await?;
-        self.permit(&bearer, &token, world, Need::Inspect).await?;
+        self.permit(&bearer, &token, (world, None), Need::Inspect)
+            .await?;
         let life = self.gauges.actors.life(&bearer, world)?;
         let archiving = self.config.archiving.as_ref().ok_or_else(|| {
             ErrorCode::UnknownPath
