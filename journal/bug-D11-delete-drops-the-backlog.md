@@ -13,3 +13,7 @@ leaves that out, so that the archive can still be replayed to its end.
 
 **Cost.** While the archive fails, a delete needs `--force` and a rewind needs `--accept-loss`. A deletion waits for one or two
 uploads.
+
+**Found on review.** While `--archive` was being given to one node after another, a primary without it deleted the world at once, and the
+others' backlog was lost. It now refuses, since pings say who has an archive. Test:
+`names::a_primary_that_has_yet_to_be_given_the_archive_does_not_delete_a_world_that_others_archive`.

@@ -18,3 +18,8 @@ that only a world that was meant is deleted.
 
 **Cost.** One more request for each of those commands. For three seconds after a pause of half a second, a node may answer 503 to
 such a request without a nonce. Setting a quota first brings the node up to date with the directory.
+
+**Found on review.** A publish without a nonce looks its name up only after its module is compiled, so one that was read just before
+a pause still upgraded the next world. It is now refused if the name has changed hands since it came. The check of an issued token
+that comes before a large body could outlast a node's memory of a pause, and now applies the same rule (by reading; it has no test). Test:
+`names::a_bare_publish_that_was_being_compiled_in_a_paused_node_spares_a_later_world`.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::thread;
 use std::time::Duration;
 
 use reprise_builder::bundled_module;
@@ -104,26 +105,30 @@ fn a_bare_delete_that_waited_in_a_paused_node_spares_a_later_world() {
 #[test]
 fn a_bare_publish_that_was_being_compiled_in_a_paused_node_spares_a_later_world() {
     let stage = Stage::with("bank");
-    let mut module = bundled_module("bank").unwrap().to_vec();
-    // An empty custom section makes it a module that no node has compiled.
-    module.extend([0, 2, 1, b'x']);
-    let head = format!(
-        "POST /v1/worlds/bank/publish HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
-        stage.token,
-        module.len()
-    );
-    let waiting = send_raw(&stage.urls[2], &[head.as_bytes(), &module].concat());
-    // By the time that these are answered, the node has most likely read it.
+    let publish = |mark| {
+        let mut module = bundled_module("bank").unwrap().to_vec();
+        // An empty custom section makes it a module that no node has compiled.
+        module.extend([0, 2, 1, mark]);
+        let head = format!(
+            "POST /v1/worlds/bank/publish HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
+            stage.token,
+            module.len()
+        );
+        send_raw(&stage.urls[2], &[head.as_bytes(), &module].concat())
+    };
+    let publishes = b"abcd".map(publish);
+    // By the time that these are answered, the node has most likely read them.
     (0..3).for_each(|_| drop(stage.copy(2, "bank")));
     stage.pause(2).unwrap();
-    (waiting.set_read_timeout(Some(Duration::from_secs(2)))).unwrap();
-    drop(waiting.peek(&mut [0]));
-    waiting.set_read_timeout(None).unwrap();
+    // Only a pause of some length can be noticed.
+    thread::sleep(Duration::from_secs(2));
 
     replace_bank(&stage, &[0, 1]);
     stage.resume(2).unwrap();
 
-    read_status(&waiting).unwrap();
+    for waiting in publishes {
+        read_status(&waiting).unwrap();
+    }
     stage.settle();
     assert_eq!(stage.copy(0, "bank")["upgrade"], Json::Null);
 }
@@ -211,6 +216,36 @@ fn a_world_is_not_deleted_while_its_archive_fails() {
     stage.order("world delete bank --yes");
     stage.order(&format!("restore -w bank {archive}"));
     assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}, {"id": 2}]));
+}
+
+#[test]
+fn a_primary_that_has_yet_to_be_given_the_archive_does_not_delete_a_world_that_others_archive() {
+    let (mut stage, folder) = (Stage::with("bank"), TempDir::new().unwrap());
+    let place = folder.path().display().to_string();
+    let give_archive = |stage: &mut Stage, node| {
+        stage.terminate(node).unwrap();
+        stage.set_variable(node, "REPRISE_ARCHIVE", &place);
+        stage.restart(node).unwrap();
+        stage.settle();
+    };
+    (1..3).for_each(|node| give_archive(&mut stage, node));
+    wait_until("the node with no archive to lead", || {
+        stage.leader() == 0 || {
+            drop(output(&mut command(&stage, "failover -w bank")));
+            false
+        }
+    });
+    open_account(&stage, 1);
+
+    // Another node may have come to lead by now, and then the deletion is safe.
+    if let Err(refusal) = output(&mut command(&stage, "world delete bank --yes")) {
+        assert_says(&refusal, "--force");
+        give_archive(&mut stage, 0);
+        stage.order("world delete bank --yes");
+    }
+
+    stage.order(&format!("restore -w bank --archive={place}"));
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}]));
 }
 
 #[test]

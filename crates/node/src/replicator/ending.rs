@@ -40,6 +40,15 @@ pub(super) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> 
     Position((position.0).saturating_add(unknown.saturating_mul(POSITIONS_PER_ENTRY)))
 }
 
+/// While an archive is being given to one node after another, only a primary that has it can answer for it.
+fn is_archived(last: LogIndex, archivist: &Archivist, turn: &Turn<'_>) -> Result<(), String> {
+    let has_archive = |voter| turn.host.peers.archives(voter);
+    if turn.config().archiving.is_none() && turn.other_voters().any(has_archive) {
+        return Err("its primary's node has no `--archive`, though another voter's has".to_owned());
+    }
+    archivist.holds(last, turn)
+}
+
 /// The requests that this node's gateways are making, and until when each stands.
 #[derive(Default)]
 pub(super) struct Deletions(BTreeMap<(WorldId, Ticket), Moment>);
@@ -139,7 +148,7 @@ impl Finisher {
         (self.askers).retain(|_, until| group.is_primary() && !turn.has_come(*until));
         if !self.is_asked() {
             self.owed = None;
-            let is_complete = last.is_some_and(|it| archivist.holds(it, turn).is_ok());
+            let is_complete = last.is_some_and(|it| is_archived(it, archivist, turn).is_ok());
             if is_complete && group.is_primary() && turn.has_come(self.tell_directory_at) {
                 reached("node: a world finishes its own deletion");
                 turn.host
@@ -150,7 +159,7 @@ impl Finisher {
         }
 
         let owed = *self.owed.get_or_insert(archivist.cleared());
-        let ending = match (last, archivist.holds(last.unwrap_or(owed), turn)) {
+        let ending = match (last, is_archived(last.unwrap_or(owed), archivist, turn)) {
             (Some(_), Ok(())) => Ending::Complete,
             (Some(_), Err(reason)) => Ending::Unarchived(reason),
             _ if !turn.reaches_majority() || turn.is_out_of_room() => {

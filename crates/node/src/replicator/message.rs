@@ -79,6 +79,8 @@ pub(super) struct Health {
     pub lacks_addresses: bool,
     /// The newest that it can run.
     pub revision: Revision,
+    /// Whether it has been given an archive.
+    pub archives: bool,
     /// The era and the position that it knows the directory up to.
     pub listing: (u64, Position),
 }

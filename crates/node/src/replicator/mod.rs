@@ -170,6 +170,7 @@ impl Actor for Replicator {
             votes_in_directory: self.directory().configuration().names(config.node),
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
+            archives: config.archiving.is_some(),
             listing: self.host.listing.stamp(),
         };
         self.host.peers.ping(health, now, effects);

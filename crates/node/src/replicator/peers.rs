@@ -210,6 +210,10 @@ impl Peers {
         true
     }
 
+    pub(super) fn archives(&self, peer: NodeId) -> bool {
+        (self.links.get(&peer)).is_some_and(|link| link.health.archives)
+    }
+
     /// How far a peer last said that it knows the directory.
     pub(super) fn listing_of(&self, peer: NodeId) -> (u64, Position) {
         (self.links.get(&peer)).map_or_else(Default::default, |link| link.health.listing)
