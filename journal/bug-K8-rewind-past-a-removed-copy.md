@@ -16,6 +16,6 @@ of removed copies in `rewinds`. The simulator's check has lost its exception.
 seconds of a move needs `--accept-loss`.
 
 **Found on review.** A copy that was cut off when it was removed and vouched for could come back, out of the directory's reach. The primary
-sent it the log, and the rewind undid what it had shown. A primary now sends nothing to a copy that has been vouched for. Pings say how far a
-node knows the directory, so that a copy which the primary has yet to hear of is still served. Test: the scenario
+sent it the log, and the rewind undid what it had shown. A primary now sends nothing to a copy that has been vouched for, until its
+node's pings show that it has heard of the removal. Test: the scenario
 `removed_copy_comes_back` (with the planted bug `feed-removed-copy`).

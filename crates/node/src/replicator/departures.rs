@@ -4,38 +4,16 @@
 //! no such copy follows it any more, and it has itself run an entry that it logged after that. One
 //! that was away at the time, and comes back without having heard, is sent no more of the log.
 
+use std::collections::BTreeMap;
+
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Epoch, LogIndex, Moment, NodeId, Revision, WorldId};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, Revision, WorldId};
 use reprise_world::directory::{self, Departure, calls};
 
 use super::delivery::Delivery;
 use super::intake::stamp;
 use super::turn::Turn;
-
-/// Whether this is the primary, and the node has a copy that was taken away and has been vouched for. A
-/// node that knows more of the directory may have been given one since.
-pub(super) fn is_shut_out(node: NodeId, group: &Group, turn: &Turn<'_>) -> bool {
-    let (listing, world) = (&turn.host.listing, turn.world);
-    group.is_primary()
-        && world != WorldId::DIRECTORY
-        && !group.configuration().names(node)
-        && directory::copy(listing.tables(), world, node).is_none()
-        && directory::placement(listing.tables(), world).is_some()
-        && directory::departure(listing.tables(), world).is_none()
-        && listing.revision() >= Revision::CORRECTIONS
-        && turn.host.peers.listing_of(node) <= listing.stamp()
-        && !planted("feed-removed-copy")
-}
-
-/// A copy remembers whom it has heard from, and would send them the log when it leads.
-pub(super) fn shut_out(group: &mut Group, turn: &Turn<'_>) {
-    let gone = group.copies().filter(|&it| is_shut_out(it, group, turn));
-    for node in Vec::from_iter(gone) {
-        reached("node: a removed copy is sent no more of the log");
-        group.forget(node);
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Departures {
@@ -44,6 +22,8 @@ pub(super) struct Departures {
     /// An entry that was logged when they had all gone.
     witness: Option<(Epoch, LogIndex)>,
     next_step_at: Moment,
+    /// The nodes that have been found to have a copy which is not listed, and where the directory was then.
+    unlisted: BTreeMap<NodeId, (u64, Position)>,
 }
 
 impl Departures {
@@ -57,6 +37,33 @@ impl Departures {
             };
         }
         is_news
+    }
+
+    /// Whether this is the primary, and the node may not know that its copy has been removed and vouched
+    /// for. One that knows shows nothing more, and may need the log in order to leave.
+    pub(super) fn shuts_out(&mut self, node: NodeId, group: &Group, turn: &Turn<'_>) -> bool {
+        let (listing, world) = (&turn.host.listing, turn.world);
+        let is_vouched_for = group.is_primary()
+            && world != WorldId::DIRECTORY
+            && !group.configuration().names(node)
+            && directory::copy(listing.tables(), world, node).is_none()
+            && directory::placement(listing.tables(), world).is_some()
+            && directory::departure(listing.tables(), world).is_none()
+            && listing.revision() >= Revision::CORRECTIONS;
+        if !is_vouched_for || planted("feed-removed-copy") {
+            self.unlisted.remove(&node);
+            return false;
+        }
+        turn.host.peers.listing_of(node) < *self.unlisted.entry(node).or_insert(listing.stamp())
+    }
+
+    /// A copy remembers whom it has heard from, and would send them the log when it leads.
+    pub(super) fn forget_the_departed(&mut self, group: &mut Group, turn: &Turn<'_>) {
+        let departed = group.copies().filter(|&it| self.shuts_out(it, group, turn));
+        for node in Vec::from_iter(departed) {
+            reached("node: a removed copy is sent no more of the log");
+            group.forget(node);
+        }
     }
 
     /// For a copy that serves.

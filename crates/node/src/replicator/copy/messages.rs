@@ -9,7 +9,6 @@ use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId};
 
 use super::WorldCopy;
-use crate::replicator::departures;
 use crate::replicator::keeper::Sources;
 use crate::replicator::message::Message;
 use crate::replicator::turn::Turn;
@@ -73,7 +72,7 @@ impl WorldCopy {
     ) {
         if message.leads().is_some() {
             self.last_primary = Some(from);
-        } else if departures::is_shut_out(from, &self.group, turn) {
+        } else if self.departures.shuts_out(from, &self.group, turn) {
             return;
         }
         match self.group.on_message(message, turn) {

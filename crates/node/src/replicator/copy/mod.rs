@@ -18,7 +18,7 @@ use super::archivist::{Archivist, Holdings};
 use super::beginning::Beginner;
 use super::chores::Chores;
 use super::delivery::Delivery;
-use super::departures::{self, Departures};
+use super::departures::Departures;
 use super::ending::Finisher;
 use super::fence::Fence;
 use super::intake::Intake;
@@ -318,7 +318,7 @@ impl WorldCopy {
             }
             self.intake.submit(group, &self.delivery, turn);
         }
-        departures::shut_out(group, turn);
+        self.departures.forget_the_departed(group, turn);
         if self.service.is_serving() {
             self.departures.lead(group, &self.delivery, turn);
         }
