@@ -4,7 +4,8 @@
 
 **Cause.** All three clients believed `unknown_world` only before their first welcome.
 
-**Fix.** They also believe it once no node has said anything else for ten minutes. That leaves time to restore a world under its name,
+**Fix.** They also believe it if it is said again ten minutes later, with no welcome between. (At first any other answer
+started the wait again, so one node that could not reach the directory would have kept it going for ever.) That leaves time to restore a world under its name,
 and is as long as a session is kept.
 
 **Test.** `a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops`, for the Rust client. The other two read the

@@ -246,7 +246,6 @@ impl Core {
     }
 
     fn turned_away(&mut self, error: Error, now: Moment) {
-        let since = self.missing_since.take().unwrap_or(now);
         match error.code {
             ErrorCode::SessionExpired => {
                 probe::reached("client: session expired");
@@ -258,7 +257,7 @@ impl Core {
             // One node may not have heard of a world that the others serve.
             ErrorCode::UnknownWorld => {
                 self.leave(error.clone(), false, now);
-                self.missing_since = Some(since);
+                let since = *self.missing_since.get_or_insert(now);
                 let has_waited = self.identity.is_none() || now.since(since) >= WORLD_AWAITED;
                 if has_waited && self.nodes.have_all_failed(1, now) {
                     self.end(Some(error));

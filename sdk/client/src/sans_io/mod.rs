@@ -49,7 +49,7 @@ pub struct Core {
     watch: Watch,
     claim: Claim,
     identity: Option<Identity>,
-    /// Since when every node that has answered has said that there is no such world.
+    /// When a node first said that there is no such world, if none has welcomed the client since.
     missing_since: Option<Moment>,
     /// The newest that a node has sent. The cache's follows it once the view is restored.
     schema: Arc<Schema>,

@@ -150,6 +150,10 @@ fn a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops(
     assert!(!refuse_for(&mut stage, 590));
     stage.reconnect(20);
     assert!(!refuse_for(&mut stage, 590));
+    // A node that cannot tell just now does not start the wait again.
+    stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("no")));
+    stage.wait(1000);
+    stage.open();
     assert!(refuse_for(&mut stage, 20));
 }
 

@@ -37,7 +37,7 @@ namespace Reprise
         /// <summary>Claims a new session, until the client knows that session's number.</summary>
         private long nonce = NewNonce();
         private long? number;
-        /// <summary>Since when every node that has answered has said that there is no such world.</summary>
+        /// <summary>When a node first said that there is no such world, if none has welcomed the client since.</summary>
         private double? missingSince;
         /// <summary>The newest that a node has sent. The cache's follows once the view is restored.</summary>
         private Schema schema;
@@ -195,8 +195,6 @@ namespace Reprise
         private void TurnedAway(RepriseException error)
         {
             Leave(error);
-            var since = missingSince ?? Now;
-            missingSince = error.Code == ErrorCode.UnknownWorld ? since : (double?)null;
             if (error.Code == ErrorCode.SessionExpired)
             {
                 nonce = NewNonce();
@@ -207,7 +205,8 @@ namespace Reprise
             else if (error.Code == ErrorCode.UnknownWorld)
             {
                 // One node may not have heard of a world that the others serve.
-                var hasWaited = Identity == null || Now - since >= Limits.WorldAwaited;
+                missingSince = missingSince ?? Now;
+                var hasWaited = Identity == null || Now - missingSince >= Limits.WorldAwaited;
                 if (hasWaited && nodes.HaveAllFailed(1, Now)) Close(error);
             }
             else if (!error.IsTransient)

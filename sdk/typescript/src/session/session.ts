@@ -55,7 +55,7 @@ export class Session {
   /** How many links there have been. Each one's number is its attachment to the session. */
   #links = 0;
   #claim = newClaim();
-  /** Since when every node that has answered has said that there is no such world. */
+  /** When a node first said that there is no such world, if none has welcomed the client since. */
   #missingSince: number | undefined;
   /** Why the client has stopped for good, if it has. */
   #ended: RepriseError | undefined;
@@ -232,14 +232,13 @@ export class Session {
 
   #turnedAway(error: RepriseError, now: number): void {
     this.#leave(error);
-    const since = this.#missingSince ?? now;
-    this.#missingSince = error.code === "unknown_world" ? since : undefined;
     if (error.code === "session_expired") {
       this.#claim = newClaim();
       this.view.sessionExpired();
       this.calls.giveUpSent(error);
     } else if (error.code === "unknown_world") {
       // One node may not have heard of a world that the others serve.
+      const since = (this.#missingSince ??= now);
       const hasWaited = this.identity === undefined || now - since >= WORLD_AWAITED_MS;
       if (hasWaited && this.#nodes.haveAllFailed(1, now)) this.close(error);
     } else if (!error.isTransient) {
