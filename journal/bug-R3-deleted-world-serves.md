@@ -16,3 +16,6 @@ deleted world says from its clients, until another world takes the name.
 
 **Cost.** Availability: a world with no primary is deleted only with `--force`. A deletion takes one more commit. A new kind of
 check in the log, and two messages between nodes.
+
+**Found on review.** A deletion that was cut short was never finished if the primary could not reach the directory, so the world neither
+served nor went. Any voter now finishes it after a while. Test: the scenario `ended_far_from_the_directory`. What `--force` leaves open is N10.

@@ -7,7 +7,8 @@
 //! 2. It is then ordered to log the end, which no copy runs or gets past. Once that is committed, no
 //!    voters that have missed the deletion can answer a call or a fresh query.
 //! 3. It archives all that came before, and says so. If no one is listening by then, it tells the
-//!    directory itself, so a deletion that is cut short is still finished.
+//!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
+//!    the directory, so in time the other voters do so too.
 //!
 //! None of this waits for an executor, which may have stopped or be stuck.
 
@@ -110,6 +111,8 @@ pub(super) struct Finisher {
     owed: Option<LogIndex>,
     proposed_in: Option<Epoch>,
     tell_directory_at: Moment,
+    /// When a replica stops leaving that to the primary.
+    step_in_at: Option<Moment>,
 }
 
 impl Finisher {
@@ -136,6 +139,11 @@ impl Finisher {
         !self.askers.is_empty()
     }
 
+    fn is_in_charge(&mut self, group: &Group, turn: &mut Turn<'_>) -> bool {
+        let later = turn.now() + turn.tuning().node_lost;
+        group.is_primary() || turn.votes() && turn.has_come(*self.step_in_at.get_or_insert(later))
+    }
+
     /// `last` is the last entry that the archive must have, if the world has ended.
     pub(super) fn advance(
         &mut self,
@@ -149,7 +157,10 @@ impl Finisher {
         if !self.is_asked() {
             self.owed = None;
             let is_complete = last.is_some_and(|it| is_archived(it, archivist, turn).is_ok());
-            if is_complete && group.is_primary() && turn.has_come(self.tell_directory_at) {
+            if is_complete
+                && self.is_in_charge(group, turn)
+                && turn.has_come(self.tell_directory_at)
+            {
                 reached("node: a world finishes its own deletion");
                 turn.host
                     .call_directory(calls::delete_world(turn.world, reach));

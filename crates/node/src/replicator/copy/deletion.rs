@@ -12,9 +12,11 @@ impl WorldCopy {
         if !self.fence.has_ended() && !self.finisher.is_asked() {
             return;
         }
-        let last = self.last_entry(turn);
         let stop = poison::stop(&self.keeper, &self.fence, &self.group, turn);
         let limit = self.fence.limit(self.group.commit());
+        // The primary may have run an input at which a replica has stopped.
+        let last =
+            (self.last_entry(turn)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
         (self.finisher).advance(&self.group, last, reach, &self.archivist, turn);
     }

@@ -46,6 +46,19 @@ impl Simulation {
         self.finish()
     }
 
+    /// No one asks again once the end is committed, and the primary cannot reach the directory.
+    pub(super) fn ended_far_from_the_directory(&mut self) -> Checked {
+        let (world, [primary, ..]) = self.play_apart_from_the_directory()?;
+        let stewards = self.cast(WorldId::DIRECTORY);
+        self.order_deletion(world, false);
+        self.until("the world to end", |it| it.fleet.deletions.has_ended(world))?;
+        self.sever(primary, &stewards);
+        stewards.into_iter().for_each(|it| self.reboot(it, ms(300)));
+        self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.mend(primary, &stewards);
+        self.finish()
+    }
+
     /// Nor may a restart bring it back.
     fn until_forgotten(&mut self, world: WorldId) -> Checked {
         let is_forgotten =
