@@ -317,6 +317,7 @@ impl WorldCopy {
             }
             self.intake.submit(group, &self.delivery, turn);
         }
+        self.departures.forget_the_departed(group, turn);
         if self.service.is_serving() {
             self.departures.lead(group, &self.delivery, turn);
         }
