@@ -12,3 +12,6 @@ and is as long as a session is kept.
 real clock, and were checked by hand with the wait shortened.
 
 **Cost.** A game must connect again by itself if its world is away for longer.
+
+**Found on review.** The C# client waited 100 minutes under Mono 6.8, which reads `600_000` as 6000000. Test:
+`names::the_csharp_clients_limits_have_no_digit_separators_which_mono_misreads`.

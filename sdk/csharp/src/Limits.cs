@@ -32,7 +32,7 @@ namespace Reprise
         /// <summary>How long other nodes are preferred to one that went silent.</summary>
         public const double SilentNodeShunned = 1000;
         /// <summary>How long a world that has welcomed the client may be unknown, as while it is restored.</summary>
-        public const double WorldAwaited = 600_000;
+        public const double WorldAwaited = 600000;
         /// <summary>How long a node's failure counts toward every node seeming slow.</summary>
         public const double FailureRemembered = 6000;
         /// <summary>How long a node's invitations are declined after one that came to nothing. It then doubles.</summary>

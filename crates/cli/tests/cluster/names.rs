@@ -11,8 +11,8 @@ use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::rig::{
-    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw,
-    wait_until,
+    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, repository,
+    send_raw, wait_until,
 };
 
 fn command(stage: &Stage, words: &str) -> Command {
@@ -279,4 +279,17 @@ fn a_fork_refuses_another_clusters_folder() {
         "another world of that name",
     );
     fork(stage.data(0)).unwrap();
+}
+
+/// Its wait for a deleted world is too long to sit through, and was once ten times what it should be.
+#[test]
+fn the_csharp_clients_limits_have_no_digit_separators_which_mono_misreads() {
+    let limits = fs::read_to_string(repository("sdk/csharp/src/Limits.cs")).unwrap();
+    let values = limits
+        .lines()
+        .filter_map(|it| Some(it.split_once(" = ")?.1));
+    assert_eq!(
+        Vec::from_iter(values.filter(|it| it.contains('_'))),
+        [""; 0]
+    );
 }
