@@ -84,7 +84,7 @@ impl Cluster {
         self.requests.0 += 1;
         let (id, world, token) = (self.requests, WORLD.into(), Some(token.into()));
         let request = Box::new(Request {
-nonce: None,
+            nonce: None,
             world,
             token,
             address: None,

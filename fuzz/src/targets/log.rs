@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use reprise_disk::{Entry, Folder, Log, LogOptions, Owner, Record, RecordBody};
 use reprise_node::Tuning;
-use reprise_types::{Bytes, ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use reprise_types::{Bytes, ClusterId, Epoch, LogIndex, NodeId, WorldId, seal};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::rig::cluster::Cluster;
@@ -123,7 +123,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let write = |mut records: Vec<Record>| {
         for record in &mut records {
             if let RecordBody::Entries { entries, .. } = &mut record.body {
-                entries.iter_mut().for_each(|entry| entry.data.truncate(8));
+                // Without its seal, since what is left would not match it.
+                for entry in entries {
+                    entry.data = seal::contents(&entry.data)
+                        .iter()
+                        .take(8)
+                        .copied()
+                        .collect();
+                }
             }
         }
         log.append(records);
