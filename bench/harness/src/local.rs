@@ -8,7 +8,8 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, fadvise};
@@ -19,7 +20,7 @@ use tempfile::TempDir;
 use crate::firewall::{Cut, Firewall, Ports};
 use crate::janitor::Janitor;
 use crate::slow_disk::SlowDisk;
-use crate::usage::has_ended;
+use crate::usage::{has_ended, has_stopped};
 use crate::{Cluster, Usage, raise_file_limit, run, wait_for};
 
 /// The least that a flush takes in the standard set-up.
@@ -238,7 +239,14 @@ impl LocalCluster {
 
     /// Freezes a node. Its sockets stay open.
     pub fn pause(&self, node: usize) -> Result<()> {
-        self.signal(node, Signal::STOP)
+        self.signal(node, Signal::STOP)?;
+        // The process runs on until one of its threads is scheduled and takes the signal.
+        let (pid, deadline) = (self.pid(node)?, Instant::now() + PROCESS_TIMEOUT);
+        while !has_stopped(pid) {
+            ensure!(Instant::now() < deadline, "node {node} does not pause");
+            thread::sleep(Duration::from_micros(100));
+        }
+        Ok(())
     }
 
     /// Ends a pause.

@@ -92,6 +92,16 @@ pub(crate) fn has_ended(pid: u32) -> bool {
     stat(pid).is_none_or(|fields| fields[state] == "Z" && fields[threads] == "1")
 }
 
+/// Once one thread has stopped, no other runs any more of the program.
+pub(crate) fn has_stopped(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten();
+    let mut stats =
+        threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("stat")).ok());
+    has_ended(pid) || stats.any(|it| fields(&it).is_some_and(|it| it[0] == "T"))
+}
+
 fn stat(pid: u32) -> Option<Vec<String>> {
     fields(&std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)
 }
