@@ -9,4 +9,7 @@ never ran.
 
 **Test.** `conformance::races::a_callback_that_throws_stops_neither_the_client_nor_the_other_callbacks`.
 
+**Found later.** A panic in the closure of Rust's `Client::read` ended the client in the same way. It is now passed to whoever awaits
+the read: `conformance::untyped::a_panic_in_a_read_is_its_callers_and_leaves_the_client_running`.
+
 **Cost.** C# makes a few small allocations for each event that has handlers.

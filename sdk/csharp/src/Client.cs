@@ -101,13 +101,21 @@ namespace Reprise
         public LiveResult Result(string sql) => cache.Result(sql).CallingBackThrough(callbacks);
 
         /// <summary>Runs a query once.</summary>
-        public Task<IReadOnlyList<TRow>> Query<TRow, TColumns>(
-            Query<TRow, TColumns> query, Freshness freshness = Freshness.Latest) where TColumns : new() =>
-            Ask(query.ToString(), freshness, query.Unpack);
+        public async Task<IReadOnlyList<TRow>> Query<TRow, TColumns>(
+            Query<TRow, TColumns> query, Freshness freshness = Freshness.Latest) where TColumns : new()
+        {
+            var found = new TaskCompletionSource<PackedRows>();
+            Fetch(query, query, freshness, found);
+            return query.Unpack(await found.Task);
+        }
 
         /// <summary>Runs any <c>SELECT</c> once.</summary>
-        public Task<Rows> Sql(string sql, Freshness freshness = Freshness.Latest) =>
-            Ask(sql, freshness, found => new Rows(found));
+        public async Task<Rows> Sql(string sql, Freshness freshness = Freshness.Latest)
+        {
+            var found = new TaskCompletionSource<PackedRows>();
+            Ask(sql, freshness, result => callbacks.Finish(found, result.Value, result.Error));
+            return new Rows(await found.Task);
+        }
 
         /// <summary>For bindings: runs a reducer once, after this client's earlier calls.</summary>
         public Call<T> Call<T>(string reducer, string signature, Writer arguments, Func<Reader, T> read)
@@ -185,17 +193,22 @@ namespace Reprise
             return done.Task;
         }
 
-        private async Task<T> Ask<T>(string sql, Freshness freshness, Func<PackedRows, T> unpack)
+        /// <summary>Asks again from a pump, since an <c>await</c> might go on in another thread.</summary>
+        private void Fetch<TRow, TColumns>(Query<TRow, TColumns> query, Query<TRow, TColumns> asked,
+            Freshness freshness, TaskCompletionSource<PackedRows> found) where TColumns : new()
         {
-            var found = new TaskCompletionSource<PackedRows>();
-            session.Queries.Add(new Question
+            Ask(asked.ToString(), freshness, result =>
             {
-                Sql = sql,
-                Freshness = freshness,
-                Answer = result => callbacks.Finish(found, result.Value, result.Error),
+                var wider = result.Error == null ? query.Widened(asked, result.Value) : null;
+                if (wider == null) callbacks.Finish(found, result.Value, result.Error);
+                else callbacks.Add(() => Fetch(query, wider, freshness, found));
             });
+        }
+
+        private void Ask(string sql, Freshness freshness, Action<Result<PackedRows>> answer)
+        {
+            session.Queries.Add(new Question { Sql = sql, Freshness = freshness, Answer = answer });
             session.SendRequests();
-            return unpack(await found.Task);
         }
     }
 }

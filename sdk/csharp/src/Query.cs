@@ -33,6 +33,9 @@ namespace Reprise
     /// <summary>Whole rows of one table. A query never changes: each method returns another.</summary>
     public class Query<TRow, TColumns> : Query where TColumns : new()
     {
+        /// <summary>How many times as many rows a join is asked for again.</summary>
+        private const int LimitGrowth = 4;
+
         private static readonly TColumns Columns = new TColumns();
 
         private readonly Shape shape;
@@ -94,10 +97,25 @@ namespace Reprise
             return $"SELECT {columns} FROM \"{shape.Table}\" a{clauses.Join}{filter}{clauses.Order}{limit}";
         }
 
+        /// <summary>What to ask next if repeated rows have used up the limit, or else null.</summary>
+        internal Query<TRow, TColumns> Widened(Query<TRow, TColumns> asked, PackedRows found)
+        {
+            var isShort = found.Rows.Count == asked.clauses.Limit && EachOnce(found).Count() < clauses.Limit;
+            return isShort ? Limit(found.Rows.Count * LimitGrowth) : null;
+        }
+
+        /// <summary>SQL gives a row once for each of its partners, and counts every one against the limit.</summary>
+        private IEnumerable<Slice> EachOnce(PackedRows found)
+        {
+            if (clauses.Join == null) return found.Rows;
+            var seen = new HashSet<Slice>();
+            return found.Rows.Where(seen.Add).Take(clauses.Limit ?? int.MaxValue).ToList();
+        }
+
         internal IReadOnlyList<TRow> Unpack(PackedRows found)
         {
             var layout = shape.Within(found.Columns);
-            var rows = found.Rows.Select(row => layout.Project(Layout.Split(found.Columns, row)));
+            var rows = EachOnce(found).Select(row => layout.Project(Layout.Split(found.Columns, row)));
             return rows.Select(row => read(new Reader(row))).ToList();
         }
 

@@ -114,6 +114,8 @@ export declare class Query<Row> {
 	#private;
 	readonly table: string;
 	constructor(table: string, parts?: Parts);
+	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
+	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Row[]>): Promise<Row[]>;
 	/** Keeps the rows for which a condition holds. */
 	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
 	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */

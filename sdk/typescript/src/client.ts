@@ -3,7 +3,7 @@
 import { Cache } from "./cache.js";
 import { CallError, RepriseError, type Verdict } from "./errors.js";
 import { CONNECT_TIMEOUT_MS } from "./limits.js";
-import type { Query } from "./query.js";
+import { Query } from "./query.js";
 import { outdated, type RowSet } from "./rows.js";
 import { type Options, Session } from "./session/session.js";
 import type { Update } from "./session/view.js";
@@ -116,10 +116,12 @@ export class Client {
   }
 
   /** Runs a query once. It sees every write that was acknowledged before, unless it is `local`. */
-  async query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
-    const { columns, rows } = await this.sql(String(query), freshness);
-    this.#cache.table(query.table).checkFit(columns);
-    return rows as Row[];
+  query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
+    return Query.fetch(query, async (sql) => {
+      const { columns, rows } = await this.sql(sql, freshness);
+      this.#cache.table(query.table).checkFit(columns);
+      return rows as Row[];
+    });
   }
 
   /** The same for any `SELECT`. */

@@ -2,6 +2,9 @@
 
 import { hex } from "./wire/bytes.js";
 
+/** How many times as many rows a join is asked for again, when repeated rows have used up its limit. */
+const LIMIT_GROWTH = 4;
+
 /** Stands for the identity of whoever is asking. */
 export const CALLER: unique symbol = Symbol("caller");
 
@@ -24,6 +27,15 @@ export function literal(value: unknown): string {
     return `'${String(value).replace("Infinity", "inf")}'`;
   }
   return String(value);
+}
+
+/** The same for two values only if they are equal all the way down, whatever their fields' order. */
+export function valueText(value: unknown): string {
+  if (typeof value !== "object" || !value || value instanceof Uint8Array) return literal(value);
+  if (Array.isArray(value)) return `[${value.map(valueText).join()}]`;
+  const fields = Object.entries(value).filter(([, part]) => part !== undefined);
+  const parts = fields.map(([name, part]) => `${literal(name)}:${valueText(part)}`);
+  return `{${parts.sort().join()}}`;
 }
 
 /** Something that is true of some rows. */
@@ -92,6 +104,17 @@ export class Query<Row> {
   constructor(table: string, parts: Parts = { conditions: [], order: [] }) {
     this.table = table;
     this.#parts = parts;
+  }
+
+  /** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
+  static async fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Row[]>): Promise<Row[]> {
+    const { join, limit: wanted = Infinity } = query.#parts;
+    if (!join) return ask(String(query));
+    for (let asked = wanted; ; asked *= LIMIT_GROWTH) {
+      const found = await ask(String(asked === wanted ? query : query.limit(asked)));
+      const rows = [...new Map(found.map((row) => [valueText(row), row])).values()];
+      if (found.length < asked || rows.length >= wanted) return rows.slice(0, wanted);
+    }
   }
 
   /** Keeps the rows for which a condition holds. */

@@ -1,7 +1,7 @@
 // One table's rows as the game sees them: each once, as of one position, with indexes and callbacks.
 
 import { RepriseError } from "./errors.js";
-import { literal } from "./query.js";
+import { valueText } from "./query.js";
 import { Signal } from "./signal.js";
 import { describe, type Field } from "./wire/schema.js";
 import type { Fields } from "./wire/values.js";
@@ -34,15 +34,6 @@ class Index {
   #key(values: Fields): string {
     return this.#columns.map((column) => valueText(values[column])).join();
   }
-}
-
-/** The same for two values only if they are equal all the way down, whatever their fields' order. */
-function valueText(value: unknown): string {
-  if (typeof value !== "object" || !value || value instanceof Uint8Array) return literal(value);
-  if (Array.isArray(value)) return `[${value.map(valueText).join()}]`;
-  const fields = Object.entries(value).filter(([, part]) => part !== undefined);
-  const parts = fields.map(([name, part]) => `${literal(name)}:${valueText(part)}`);
-  return `{${parts.sort().join()}}`;
 }
 
 export class RowSet {

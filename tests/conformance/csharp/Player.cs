@@ -96,6 +96,10 @@ internal static class Player
                 world.Tables.Piece.Inserted += row => Say($"heard {Show(row)}");
                 break;
             case "richest": return await Richest();
+            case "occupied":
+                var labels = world.Tables.Label.Join(world.Tables.Piece, it => it.Tag, it => it.Zone).OrderBy(it => it.Tag);
+                if (words.Length > 0) labels = labels.Limit((int)number(0));
+                return (await world.Query(labels)).Select(it => it.Text);
             case "results": return Results();
             case "count": return (await world.Sql(Counting)).Select(row => row["pieces"].ToString());
             default: world.Dispose(); break;

@@ -194,6 +194,11 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return void world.tables.piece.onInsert((row) => console.log(`heard ${show(row)}`));
     case "richest":
       return (await world.query(world.tables.piece.orderBy("worth", "desc").limit(2))).map(show);
+    case "occupied": {
+      const { label, piece } = world.tables;
+      const all = label.join(piece, (label, piece) => [label.tag, piece.zone]).orderBy("tag");
+      return (await world.query(words.length > 0 ? all.limit(first) : all)).map((it) => it.text);
+    }
     case "results":
       return results();
     case "count":

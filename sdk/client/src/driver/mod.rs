@@ -134,11 +134,15 @@ impl Client {
     }
 
     /// Looks at the cache, the identity, the token or the position, between two updates.
+    /// If `look` panics, so does the future, and the client goes on.
     pub fn read<T: Send + 'static, Look: FnOnce(&Core) -> T + Send + 'static>(
         &self,
         look: Look,
     ) -> impl Future<Output = Result<T, Error>> + use<T, Look> {
-        self.ask(|task, answer| drop(answer.send(look(&task.core))))
+        let seen = self.ask(|task, answer| {
+            drop(answer.send(panic::catch_unwind(AssertUnwindSafe(|| look(&task.core)))));
+        });
+        async { Ok(seen.await?.unwrap_or_else(|it| panic::resume_unwind(it))) }
     }
 
     /// Calls back for each insert, update, delete and event of a table, once the whole update that

@@ -9,6 +9,7 @@ mod query;
 mod table;
 
 use std::any::Any;
+use std::collections::HashSet;
 use std::ops::Deref;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
@@ -22,6 +23,9 @@ pub use call::{Argument, Call, CallError, Caller};
 pub use query::{Column, Condition, Literal, Query};
 use table::{Follower, Layout};
 pub use table::{Row, Table, Update, key};
+
+/// How many times as many rows a join is asked for again, when repeated rows have used up its limit.
+const LIMIT_GROWTH: u64 = 4;
 
 /// A world's tables, as generated.
 pub trait Bindings: Default + Send + Sync + 'static {
@@ -86,10 +90,27 @@ impl<Tables: Bindings> World<Tables> {
     }
 
     /// Runs a query once. It sees every write that was acknowledged before it began.
-    pub async fn fetch<R: Row>(&self, query: Query<R>) -> Result<Vec<R>, Error> {
-        let found = self.client.query(&query.to_string()).await?;
-        let layout = Layout::of::<R>(&found.columns)?;
-        found.rows.iter().map(|row| layout.unpack(row)).collect()
+    pub async fn fetch<R: Row>(&self, mut query: Query<R>) -> Result<Vec<R>, Error> {
+        let wanted = query.limit.unwrap_or(u64::MAX);
+        loop {
+            let found = self.client.query(&query.to_string()).await?;
+            let mut rows = Vec::from_iter(&found.rows);
+            // SQL gives a row once for each of its partners, and counts every one against the limit.
+            if query.join.is_some() {
+                let mut seen = HashSet::new();
+                rows.retain(|row| seen.insert(*row));
+            }
+            match query.limit {
+                Some(asked) if found.rows.len() as u64 == asked && (rows.len() as u64) < wanted => {
+                    query.limit = Some(asked * LIMIT_GROWTH);
+                }
+                _ => {
+                    let layout = Layout::of::<R>(&found.columns)?;
+                    rows.truncate(usize::try_from(wanted).unwrap_or(usize::MAX));
+                    return rows.into_iter().map(|row| layout.unpack(row)).collect();
+                }
+            }
+        }
     }
 
     fn listener(&self) -> impl FnMut(&Event, &Cache) + Send + use<Tables> {

@@ -144,10 +144,10 @@ impl<R> Not for Condition<R> {
 /// Whole rows of one table. Its `Display` is the SQL.
 #[derive(Clone, Debug)]
 pub struct Query<R> {
-    join: Option<String>,
+    pub(super) join: Option<String>,
     tests: Vec<(char, Test)>,
     order: Vec<String>,
-    limit: Option<u64>,
+    pub(super) limit: Option<u64>,
     row: PhantomData<fn(R)>,
 }
 

@@ -174,6 +174,15 @@ impl Player {
                 let richest = Piece::all().order_by_descending(Piece::WORTH).limit(2);
                 return Ok(world.fetch(richest).await?.iter().map(show).collect());
             }
+            "occupied" => {
+                let labels = Label::all().join(Piece::all(), Label::TAG, Piece::ZONE);
+                let mut labels = labels.order_by(Label::TAG);
+                if !words.is_empty() {
+                    labels = labels.limit(number(0).into());
+                }
+                let found = world.fetch(labels).await?;
+                return Ok(found.into_iter().map(|it| it.text).collect());
+            }
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;

@@ -4,9 +4,10 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use reprise_builder::bundled_module;
-use reprise_client::{Event, RowChange};
+use reprise_client::{Client, Config, Event, RowChange};
 use reprise_types::ErrorCode;
 use serde_json::Value as Json;
+use tokio::runtime::Runtime;
 
 use super::views::place;
 use crate::rig::{Player, Stage, run, wait_until};
@@ -89,4 +90,19 @@ fn subscribe_tells_what_became_of_each_row_in_a_reload_across_an_upgrade() {
     told.retain(|it| it != "update 3");
     told.sort();
     assert_eq!(told, ["delete 3", "update 1"]);
+}
+
+#[test]
+fn a_panic_in_a_read_is_its_callers_and_leaves_the_client_running() {
+    let stage = Stage::with("gamut");
+    Runtime::new().unwrap().block_on(async {
+        let config = Config::new([&stage.urls[0]]);
+        let client = Client::connect(config, stage.world()).await.unwrap();
+
+        let read = tokio::spawn(client.read(|_| panic!("a sulk"))).await;
+
+        let is_running = client.read(|core| core.identity().is_some()).await;
+        assert_eq!(is_running, Ok(true));
+        assert!(read.is_err_and(|it| it.is_panic()));
+    });
 }

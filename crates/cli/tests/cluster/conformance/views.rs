@@ -126,3 +126,25 @@ fn a_join_keeps_to_its_partners_order_and_limit() {
         wait_until("a new champion", || player.ask("labels") == "no.1 no.2");
     }
 }
+
+#[test]
+fn a_join_that_is_asked_once_gives_each_row_once_however_many_partners_it_has() {
+    let stage = Stage::with("gamut");
+    for (tag, zone) in (1..).zip([1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 4]) {
+        place(&stage, tag, zone, 0);
+    }
+    for tag in 1..=4 {
+        stage.run("label", json!({"tag": tag, "text": format!("no.{tag}")}));
+    }
+    let mut players = Player::all_at(&stage, 0, "zone:9");
+    for (command, labels) in [
+        ("occupied", "no.1 no.2 no.4"),
+        ("occupied 1", "no.1"),
+        ("occupied 2", "no.1 no.2"),
+        ("occupied 4", "no.1 no.2 no.4"),
+        ("occupied 0", ""),
+    ] {
+        let found = Vec::from_iter(players.iter_mut().map(|it| it.ask(command)));
+        assert_eq!(found, vec![labels; found.len()], "{command}");
+    }
+}
