@@ -106,6 +106,7 @@ namespace Reprise
         {
             var found = new TaskCompletionSource<PackedRows>();
             Fetch(query, query, freshness, found);
+            session.SendRequests();
             return query.Unpack(await found.Task);
         }
 
@@ -114,6 +115,7 @@ namespace Reprise
         {
             var found = new TaskCompletionSource<PackedRows>();
             Ask(sql, freshness, result => callbacks.Finish(found, result.Value, result.Error));
+            session.SendRequests();
             return new Rows(await found.Task);
         }
 
@@ -193,7 +195,7 @@ namespace Reprise
             return done.Task;
         }
 
-        /// <summary>Asks again from a pump, since an <c>await</c> might go on in another thread.</summary>
+        /// <summary>Asks again within the pump that hears the answer, so that a close settles that request too.</summary>
         private void Fetch<TRow, TColumns>(Query<TRow, TColumns> query, Query<TRow, TColumns> asked,
             Freshness freshness, TaskCompletionSource<PackedRows> found) where TColumns : new()
         {
@@ -201,14 +203,11 @@ namespace Reprise
             {
                 var wider = result.Error == null ? query.Widened(asked, result.Value) : null;
                 if (wider == null) callbacks.Finish(found, result.Value, result.Error);
-                else callbacks.Add(() => Fetch(query, wider, freshness, found));
+                else Fetch(query, wider, freshness, found);
             });
         }
 
-        private void Ask(string sql, Freshness freshness, Action<Result<PackedRows>> answer)
-        {
+        private void Ask(string sql, Freshness freshness, Action<Result<PackedRows>> answer) =>
             session.Queries.Add(new Question { Sql = sql, Freshness = freshness, Answer = answer });
-            session.SendRequests();
-        }
     }
 }
