@@ -24,7 +24,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Need, Request, RequestKind};
 use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode, Identity};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, wire};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
@@ -182,6 +182,7 @@ impl Front {
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
                 let (world, kind) = routes::read(&mut request, bearer.identity).await?;
+                body.grow(decoded_bytes(&kind))?;
                 (world, Some(token), kind, Some(body))
             }
         };
@@ -321,6 +322,14 @@ impl Front {
     fn next_gateway(&self) -> &Mailbox<Mail> {
         let gateways = &self.threads.gateways;
         &gateways[self.requests.fetch_add(1, Ordering::Relaxed) % gateways.len()]
+    }
+}
+
+/// What a request holds beside its body. Only a step of a restore is decoded before a gateway has it.
+fn decoded_bytes(kind: &RequestKind) -> usize {
+    match kind {
+        RequestKind::Restore { step, .. } => wire::Size::of(step).decoded_bytes(),
+        _ => 0,
     }
 }
 

@@ -35,6 +35,8 @@ use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
 pub(super) struct Archivist {
     /// Whether this copy is meant to archive.
     is_on_duty: bool,
+    /// Whether a deletion was waiting at the last turn.
+    is_urgent: bool,
     /// `None` until the directory has said which world this is.
     archive: Option<Archive>,
     log: LogSender,
@@ -91,6 +93,10 @@ impl Archivist {
         self.find_life(settings, copy, turn);
 
         self.log.note(copy, turn.votes());
+        // An idle world may not have looked for days, and after a deletion the archive is all that there is.
+        if !std::mem::replace(&mut self.is_urgent, copy.is_urgent) && copy.is_urgent {
+            self.log.want_survey();
+        }
         let pressure = self.weigh(settings, copy, turn);
         if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {
             let brief = Brief {
@@ -139,6 +145,8 @@ impl Archivist {
                 let next = Life { branch, ..life };
                 let flaw = format!("the world leaves life {life} for {next}, since {reason}");
                 self.move_to(next, LogSender::after(flaw));
+                // The operator must hear of it, even if the alarm is ringing already.
+                self.alarm.reason = None;
             }
         }
         turn.again();
@@ -210,7 +218,7 @@ impl Archivist {
 
     /// The latest entry that the archive is owed so far.
     pub(super) fn cleared(&self) -> LogIndex {
-        self.log.cleared()
+        self.log.owed()
     }
 
     /// Fails, and says why, unless the archive could do without this copy up to `last`.
@@ -218,7 +226,7 @@ impl Archivist {
         match &self.alarm.reason {
             _ if turn.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
-            None if self.archive.is_some() && self.log.settled() >= last => Ok(()),
+            None if self.log.has_just_found(last) => Ok(()),
             None => Err("its archive has yet to catch up".to_owned()),
         }
     }
