@@ -9,7 +9,7 @@ mod query;
 mod table;
 
 use std::any::Any;
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
@@ -97,7 +97,7 @@ impl<Tables: Bindings> World<Tables> {
             let mut rows = Vec::from_iter(&found.rows);
             // SQL gives a row once for each of its partners, and counts every one against the limit.
             if query.join.is_some() {
-                let mut seen = HashSet::new();
+                let mut seen = BTreeSet::new();
                 rows.retain(|row| seen.insert(*row));
             }
             match query.limit {
