@@ -116,6 +116,16 @@ impl Player {
         Ok(vec![identity.unwrap().to_string(), token.unwrap()])
     }
 
+    async fn occupied(&self, limit: Option<u32>) -> Answer {
+        let labels = Label::all().join(Piece::all(), Label::TAG, Piece::ZONE);
+        let mut labels = labels.order_by(Label::TAG);
+        if let Some(rows) = limit {
+            labels = labels.limit(rows.into());
+        }
+        let found = self.world.fetch(labels).await?;
+        Ok(found.into_iter().map(|it| it.text).collect())
+    }
+
     async fn obey(&self, command: &str, words: &[&str]) -> Answer {
         let (world, number) = (&self.world, |place: usize| {
             words[place].parse::<u32>().unwrap()
@@ -174,15 +184,7 @@ impl Player {
                 let richest = Piece::all().order_by_descending(Piece::WORTH).limit(2);
                 return Ok(world.fetch(richest).await?.iter().map(show).collect());
             }
-            "occupied" => {
-                let labels = Label::all().join(Piece::all(), Label::TAG, Piece::ZONE);
-                let mut labels = labels.order_by(Label::TAG);
-                if !words.is_empty() {
-                    labels = labels.limit(number(0).into());
-                }
-                let found = world.fetch(labels).await?;
-                return Ok(found.into_iter().map(|it| it.text).collect());
-            }
+            "occupied" => return self.occupied(words.first().map(|_| number(0))).await,
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
