@@ -45,8 +45,9 @@ start(), c.await_health(), c.notes("ember"), c.kill("a")
 
 open(name, "wb").write(abandoned[:list(frames(abandoned))[-1]].ljust(len(abandoned), b"\0"))
 start()
-has_diverged = lambda: "differs from the majority in table `note`" in c.log("a")
+# The directory has entries in that file too.
+has_diverged = lambda: "differs from the majority" in c.log("a")
 read = lambda: c.http("a", "POST", "worlds/ember/sql", "SELECT * FROM note", timeout=3)[1].get("rows")
 rows = until(None, lambda: has_diverged() or read(), 30)
 print(*[it for it in c.log("a").splitlines() if "ERROR" in it], sep="\n")
-verdict(has_diverged() or "abandoned" in str(rows), "the node ran the abandoned write as its own, which only a later hash can notice", "the file was not used")
+verdict(has_diverged() or "abandoned" in str(rows), "the node ran abandoned entries as its own, which only a later hash can notice", "no abandoned entry was seen to run")
