@@ -16,3 +16,115 @@ Most were written on a machine that was busy with other work, and say so. The fi
 | Too much work | [The scheduler](scheduler.md), [the throttling that it replaced](throttling.md), [overload](overload.md), [deep pipelines](deep-pipelines.md), [a share for timers](timers-share.md), [neighbours and idle worlds](neighbours.md), [players and tenants who spoil it for others](tenants.md), [ten more attacks](ten-attacks.md) |
 | Running it | [Security](security.md), [metrics](metrics.md), [the console](console.md), [the archive](archive.md), [time travel](time-travel.md), [upgrading Reprise](rolling-upgrades.md), [PostgreSQL's protocol](postgres.md) |
 | Proof | [The simulator](simulator.md), [what it found](simulator-bugs.md), [checking lives](checking-lives.md), [auditing the directory](auditing-the-directory.md), [the fault test](fault-test.md), [real processes](real-processes.md), [fuzzing](fuzzing.md), [the peers](peers.md) |
+
+## Bugs
+
+One file for each: how it showed, its cause, its fix, its test and what it cost. Those that are still open, wholly or in part, are in the
+[known issues](../README.md#known-issues).
+
+| Id | What happened |
+|---|---|
+| [C1](bug-C1-old-session-in-a-new-world.md) | In a new world of an old name, a client got another's session |
+| [C2](bug-C2-view-resumed-in-another-history.md) | A view was resumed in another history, and kept wrong rows |
+| [C4](bug-C4-floats-change-in-json.md) | One `f64` in ten changed on its way through JSON |
+| [C12](bug-C12-new-primary-key.md) | After a change of key no client reported an error, and Rust's tables lost rows |
+| [C13](bug-C13-join-ignores-limit.md) | A typed join ignored its partner's limit and order |
+| [C14](bug-C14-seeded-nonce.md) | A game that seeded `Math.random` got an old session's receipts |
+| [C15](bug-C15-untyped-misses-changes.md) | Rust without bindings, and `reprise subscribe`, missed changes after a column was added |
+| [C18](bug-C18-filter-by-struct.md) | TypeScript's filter on a struct matched every row |
+| [C19](bug-C19-throwing-callback.md) | A callback that threw ended the Rust client in silence, and skipped C#'s other handlers |
+| [C20](bug-C20-values-changed-not-refused.md) | Half a surrogate pair, or a number too large for an `f32`, was changed and not refused |
+| [C22](bug-C22-clients-of-a-deleted-world.md) | The clients of a deleted world never found out |
+| [C23](bug-C23-awkward-names.md) | Some names gave C# bindings that did not compile, and one closed the TypeScript client |
+| [D1](bug-D1-two-histories-in-one-life.md) | The archive kept the history that was given up, and dropped the new one |
+| [D3](bug-D3-no-snapshot-arrives.md) | A busy world never got a snapshot into the archive, and no alarm rang |
+| [D5](bug-D5-another-clusters-folder.md) | A rewind or a fork took another cluster's folder for the world's own |
+| [D10](bug-D10-deleted-worlds-pile-up.md) | Every deleted world cost every node 41 KB for ever |
+| [D11](bug-D11-delete-drops-the-backlog.md) | A delete dropped all that the archive was still owed |
+| [D12](bug-D12-no-archive-without-the-directory.md) | Voters that restarted while the directory was down stopped archiving, with no alarm |
+| [D13](bug-D13-import-claims-an-outcome.md) | `import` said "nothing was imported" when it did not know |
+| [D15](bug-D15-offset-ignored.md) | `--at` ignored a time's offset if the time had a fraction |
+| [D16](bug-D16-wrong-moment-or-life.md) | With two lives of a name, `--at` answered from the wrong moment or the wrong life |
+| [D17](bug-D17-restore-cannot-be-run-again.md) | A restore that was cut short could not simply be run again |
+| [D18](bug-D18-wrong-calendars-prune.md) | Calendars that were ahead for a moment deleted the week's backups |
+| [D19](bug-D19-position-goes-down.md) | A restored world's position and time could go down |
+| [D20](bug-D20-restore-settles-for-less.md) | A restore settled for less than was asked, without a word |
+| [D21](bug-D21-moves-leave-a-gap.md) | Moving a world's voters while the archive failed left a gap, and no `ArchiveGap` |
+| [D22](bug-D22-folder-sync-forgotten.md) | An archive in a folder counted a file as safe whose sync had failed |
+| [D23](bug-D23-fork-races-the-node.md) | `fork --data` raced a running node |
+| [D24](bug-D24-restored-under-old-rules.md) | A world that was restored while a node was down ran under revision 1 |
+| [D25](bug-D25-bisect-of-a-maximum.md) | `bisect --until 'SELECT max(name) …'` said that it never held |
+| [D26](bug-D26-too-many-open-files.md) | `rewind` and `--data` could run out of open files on a large world |
+| [K6](bug-K6-revoked-socket.md) | A revoked token's socket lived for as long as its node could not hear the directory |
+| [K8](bug-K8-rewind-past-a-removed-copy.md) | A rewind undid acknowledged calls if the copy that ran them had been removed |
+| [K13](bug-K13-a-tie-went-to-a-copy-that-would-not-stand.md) | A tie went to a copy that would not stand |
+| [K16](bug-K16-key-runs-twice-across-a-restore.md) | A keyed call ran twice across a restore or a rewind |
+| [K18](bug-K18-gateway-keeps-a-wrong-listing.md) | A gateway went on answering from a directory that had been caught wrong |
+| [K19](bug-K19-a-forced-election-seated-a-retired-founder.md) | A forced election seated a retired founder, and left out a real voter |
+| [K21](bug-K21-two-forced-elections.md) | Two forced elections could both be won |
+| [K37](bug-K37-a-read-copy-gave-wrong-advice.md) | A read copy could advise accepting a loss when only one copy was harmed |
+| [K38](bug-K38-stalled-voter-blocks-an-election.md) | A voter with a stalled or full disk kept the other two from electing a primary |
+| [N1](bug-N1-client-of-an-earlier-founding.md) | After a cluster was founded again, a client resumed another's session or a dead world's view |
+| [N2](bug-N2-join-repeats-rows.md) | A typed join that was asked once gave a row for each of its partners |
+| [N3](bug-N3-forged-receipt.md) | A forged receipt in a restore took a node down |
+| [N4](bug-N4-publish-retried-after-an-upgrade.md) | A publish that had gone live was told, on a retry, that it had not |
+| [N5](bug-N5-hidden-values-by-closing.md) | Many live queries can tell a value of a hidden row that keeps changing |
+| [N6](bug-N6-free-rules.md) | A costly rule is tried for nothing on hidden rows that are looked up |
+| [N7](bug-N7-uncaught-copy-leaves-wrong-views.md) | A view keeps the wrong rows of a copy that ended before it was caught |
+| [N9](bug-N9-rewind-after-a-loss.md) | After a loss in the directory, `rewind` said that a new world may have run further |
+| [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
+| [P13](bug-P13-fork-of-an-earlier-world.md) | A fork could be of an earlier world of the same name |
+| [Q1](bug-Q1-nested-between.md) | One frame from a guest killed a node |
+| [Q2](bug-Q2-free-patterns.md) | `LIKE` was free on a row that is looked up, so one query stopped a world |
+| [Q3](bug-Q3-hidden-values-by-timing.md) | A guest read any column of a hidden row, by timing |
+| [Q12](bug-Q12-explain-reads-a-private-table.md) | `EXPLAIN` read out a private table |
+| [R1](bug-R1-late-delete.md) | A late delete destroyed the next world of the name |
+| [R2](bug-R2-stale-machines-erased-a-sound-world.md) | Accepting a loss on three stale machines erased a world whose copies were sound |
+| [R3](bug-R3-deleted-world-serves.md) | A deleted world went on acknowledging writes beside its successor |
+| [R4](bug-R4-disk-of-another-founding.md) | One disk from before a cluster was founded again stopped it |
+| [R5](bug-R5-a-new-world-got-anothers-rows.md) | Once the directory had gone back, a new world got another's id and rows |
+| [R6](bug-R6-gateways-kept-the-old-listing.md) | Once the directory had gone back, gateways kept the old listing |
+| [R7](bug-R7-a-given-up-snapshot-was-loaded.md) | A snapshot of the history that was given up was loaded afterwards |
+| [R9](bug-R9-node-lost-chose-a-retired-founder.md) | `node lost` chose a retired founder of the same name |
+| [R11](bug-R11-the-best-log-could-not-be-run.md) | If the best log had a hole or no state, the world stayed down |
+| [R12](bug-R12-a-world-waited-for-a-retired-node.md) | A world that waited for a retired node could not be revived |
+| [R16](bug-R16-mark-restored-with-its-folder.md) | A mark that was restored with the data folder vouched for an old disk |
+| [R18](bug-R18-recover-said-that-no-world-had-stopped.md) | A world asked for `recover`, which said that no world had stopped |
+| [S2](bug-S2-one-entry-fills-memory.md) | One log entry took gigabytes on every node, and again at every restart |
+| [S4](bug-S4-long-alias.md) | A guest's HTTP queries built gigabytes of JSON at once |
+| [S5](bug-S5-bodies-as-trees.md) | Bodies were counted as they arrived, and not as they were parsed |
+| [S7](bug-S7-calls-never-answered.md) | One guest had an idle world refuse every call |
+| [S8](bug-S8-planning-is-free.md) | One guest stalled a gateway, or a view actor, with queries that were only planned |
+| [S9](bug-S9-revoked-history.md) | A revoked token read a world's history from a node that had not heard |
+| [S10](bug-S10-token-takes-every-thread.md) | A token for a few worlds took every executor's thread for minutes |
+| [S11](bug-S11-gateways-keep-deleted-worlds.md) | Gateways never forgot a deleted world |
+| [S12](bug-S12-wide-types.md) | Wide types were copied for each query and import |
+| [S13](bug-S13-history-page.md) | One page of history killed a node |
+| [S14](bug-S14-restored-sessions.md) | A restore gave a world of 1 MB a million sessions |
+| [S18](bug-S18-first-module-holds-threads.md) | A first module's compile held up other worlds, and compilers were not counted |
+| [S20](bug-S20-archive-readable-by-all.md) | Any local user could read an archive in a folder |
+| [S21](bug-S21-planted-defaults.md) | Another user's `.reprise/dev.json` set a node's flags |
+| [S22](bug-S22-fuzzing-did-not-start.md) | `./x fuzz` panicked before it fuzzed anything, and then raised a false alarm |
+| [T2](bug-T2-hang-counted-late.md) | The fault test missed a hang of 60 s |
+| [U1](bug-U1-flipped-entry-outvotes.md) | A bit that flipped in the primary's log changed an acknowledged payment on all three copies |
+| [U2](bug-U2-flipped-entry-is-archived.md) | A bit that flipped in a committed entry went into the archive |
+| [U3](bug-U3-view-keeps-wrong-rows.md) | A client resumed its view after its copy was caught wrong, and kept the wrong rows |
+| [U4](bug-U4-mirror-is-never-audited.md) | The view actor's own copy of the rows was never audited |
+| [U5](bug-U5-soak-misses-panics.md) | A staged publish missed its canary's panics |
+| [U6](bug-U6-replay-ignores-renames.md) | `replay --expect-same` ignored whatever was renamed |
+| [U7](bug-U7-quota-kills-timers.md) | A world over its quota lost every timer that set itself again |
+| [U10](bug-U10-absent-session-is-not-ended.md) | `end_sessions` spared a session that had been offline for five seconds |
+| [U13](bug-U13-flipped-input-stops-the-world.md) | A bit that flipped in a waiting call committed an entry that no copy could read |
+| [U14](bug-U14-flipped-time.md) | Under random flips a world's time once ran 36 minutes ahead |
+| [X1](bug-X1-arguments-across-an-upgrade.md) | A call that met an upgrade ran with its arguments misread |
+| [X2](bug-X2-call-holds-a-thread.md) | A call that was metered as 10 ms held a thread for up to 40 minutes |
+| [X4](bug-X4-spare-instances.md) | Spare instances used up a node's address space |
+| [X5](bug-X5-native-stack.md) | A module of 3 KB overflowed the native stack, and one call stopped all three copies |
+| [X6](bug-X6-restore-of-empty-rows.md) | One restore request of 20 MB took 4.5 GB |
+| [X7](bug-X7-audit-covers-only-tables.md) | A bit that flipped in the module or a receipt was never caught, and spoiled every later snapshot |
+| [X8](bug-X8-retry-across-an-upgrade.md) | After an upgrade a keyed retry got a garbled value, or was told to choose a new key |
+| [X9](bug-X9-paused-world-runs-connect.md) | A paused world still ran `connect` |
+| [X10](bug-X10-timer-starves-the-rest.md) | A timer that wrote its own row back starved every other |
+| [X11](bug-X11-job-across-a-new-key.md) | A job ended early when an upgrade changed its table's key |
+| [X12](bug-X12-stale-rows-in-a-scan.md) | A scan gave rows that the same reducer had already changed |
+| [X15](bug-X15-upgrade-reducer-runs-again.md) | Changing a world's ceiling ran its upgrade reducer again |

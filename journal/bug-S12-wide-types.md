@@ -14,3 +14,16 @@ would not have been enough, since each result's type is also written out for the
 
 **On a second reading.** All shared one room, so a token that kept slow queries waiting had another world's imports refused. A world's queries, its calls, and each token now take only while they
 hold less than is free, of 128 MiB, and the owner is not counted. The test is `one_worlds_queries_leave_room_for_its_calls_and_for_other_worlds` in `errand/room.rs`.
+
+## Empty imports
+
+**How it showed.** Imports of no rows, 80 at once on each node, took the nodes to 2.5 GB, broke their links and killed one.
+
+**Cause.** Each import carried its table's columns, here 1 MB, and counted as no bytes. Encoding a type also cloned it.
+
+**Fix.** An input counts as its encoded length ([X6](bug-X6-restore-of-empty-rows.md)). Columns that take over 4 KiB are logged as their hash, in one column
+whose name no table can have, so old imports read as they did. A type is encoded without being cloned.
+
+**Tests.** `cluster/tenants/entries.rs`, and `world/tests/scenarios/bulk.rs` for an import that meets other columns.
+
+**Cost.** A new form of an import in the log, which an older binary would refuse.
