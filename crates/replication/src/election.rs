@@ -201,11 +201,11 @@ impl Group {
     /// Whether a message should reach Raft.
     pub(crate) fn heeds(&self, from: NodeId, message: &eraftpb::Message, host: &impl Host) -> bool {
         match message.msg_type {
-            // A stalled disk could not flush the vote itself, and the candidate would raise the epoch in vain.
+            // A disk that is stuck on one epoch would have the candidate raise another in vain. One that
+            // is only slow counts as stalled too, and may be all that the world has.
             MessageType::MsgRequestPreVote => {
-                self.primary().is_none()
-                    && !host.is_disk_stalled()
-                    && self.may_consider(from, message, host)
+                let is_stuck = host.is_disk_stalled() && !self.has_flushed_hard_state(host);
+                self.primary().is_none() && !is_stuck && self.may_consider(from, message, host)
             }
             MessageType::MsgRequestVote => self.may_consider(from, message, host),
             MessageType::MsgTimeoutNow => {

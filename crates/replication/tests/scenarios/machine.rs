@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub now: Moment,
     pub disk: WorldLog,
     pub is_stalled: bool,
+    /// Its disk flushes, but is always so far behind the others that it counts as stalled.
+    pub is_slow: bool,
     pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
@@ -136,7 +138,7 @@ impl Host for Node {
     }
 
     fn is_disk_stalled(&self) -> bool {
-        self.is_stalled
+        self.is_stalled || self.is_slow
     }
 
     fn send(&mut self, node: NodeId, message: Message) {
