@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::{NodeId, Position, Timestamp, WorldId};
 
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::faults::{Rot, Stray};
@@ -59,16 +59,14 @@ impl Simulation {
     /// A world's time never goes back, so whatever the storm did to it is still there to be seen.
     fn review_time(&self) -> Checked {
         for (world, realm) in self.checker.worlds() {
-            let voters = self.checker.ledger.past_voters(world).into_iter();
-            let machines = voters.filter_map(|node| self.machines.get(node.0 as usize - 1));
-            let mut bounds: Vec<_> = machines
-                .map(|it| it.clock.beyond_any_reading(self.now()))
-                .collect();
-            bounds.sort_unstable();
-            let (bound, history) = (
-                bounds[bounds.len().saturating_sub(2)],
-                &self.checker.histories[realm],
-            );
+            let history = &self.checker.histories[realm];
+            // A restore brings the old world's time, which other calendars may have set.
+            let restored = self.restored_from(&history.name);
+            let source = (restored.and_then(|it| self.checker.world(it).ok()))
+                .or_else(|| self.rewound_from(&history.name));
+            let bound = self
+                .latest_time(world)
+                .max(self.latest_time(source.unwrap_or(world)));
             require!(
                 Promise::SoundTime,
                 history.time() <= bound,
@@ -78,6 +76,17 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    /// Beyond anything that two of a world's voters have read in their calendars.
+    fn latest_time(&self, world: WorldId) -> Timestamp {
+        let voters = self.checker.ledger.past_voters(world).into_iter();
+        let machines = voters.filter_map(|node| self.machines.get(node.0 as usize - 1));
+        let mut bounds: Vec<_> = machines
+            .map(|it| it.clock.beyond_any_reading(self.now()))
+            .collect();
+        bounds.sort_unstable();
+        bounds[bounds.len().saturating_sub(2)]
     }
 
     fn unhealed(&self) -> Option<String> {

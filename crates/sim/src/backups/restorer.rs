@@ -10,7 +10,7 @@ use reprise_types::{Error, Moment, RequestId};
 use serde_json::Value as Json;
 
 use super::steps::{Headway, Steps};
-use crate::checks::Checked;
+use crate::checks::{Checked, Realm};
 use crate::cluster::Mail;
 use crate::settings::ADMIN_TOKEN;
 use crate::simulation::{Event, Simulation};
@@ -25,6 +25,7 @@ const MOST_TABLES: u64 = reprise_types::limits::MAX_TABLES as u64;
 const PATIENCE: Duration = Duration::from_millis(400);
 
 pub(super) struct Restorer {
+    source: Realm,
     steps: Steps,
     retry_at: Moment,
 }
@@ -55,6 +56,12 @@ impl Simulation {
         }
     }
 
+    /// The world whose state this one was given, if it is the restored one.
+    pub(crate) fn restored_from(&self, name: &str) -> Option<Realm> {
+        let restorer = self.backups.as_ref()?.restorer.as_ref()?;
+        (name == NAME).then_some(restorer.source)
+    }
+
     fn plan_restore(&mut self) -> Option<Restorer> {
         let realm = self.dice.within(1..=self.settings.worlds);
         let archive = self
@@ -64,6 +71,7 @@ impl Simulation {
         let world = self.past(archive).state_at(Point::End).ok()?.world;
         let step_bytes = world.tables().logical_bytes() / self.dice.within(1..=MOST_STEPS) + 1;
         Some(Restorer {
+            source: realm,
             steps: Steps {
                 name: NAME,
                 hash: world.hashes().state,
