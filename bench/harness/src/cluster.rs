@@ -141,6 +141,13 @@ impl Cluster {
         self.send(request.body(body)?, REQUEST_TIMEOUT)
     }
 
+    /// Posts a body as the owner, with an idempotency key.
+    pub fn post_once(&self, node: usize, path: &str, key: &str, body: &[u8]) -> Result<Response> {
+        let request = self.request_as(&self.token, "POST", node, path);
+        let request = request.header("Idempotency-Key", key);
+        self.send(request.body(body)?, REQUEST_TIMEOUT)
+    }
+
     /// What the nodes at its URLs say that they have used, together.
     pub fn reported_usage(&self) -> Result<Usage> {
         let of_node = |node| Usage::from_metrics(&self.metrics(node, &self.token)?);

@@ -3,12 +3,13 @@
 
 use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Position, Revision, SessionId, Timestamp, whereabouts};
+use reprise_types::{Identity, Position, Revision, SessionId, Timestamp, whereabouts};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::inputs::Spent;
 use crate::limits::{
-    EXPIRY_STEP, MAX_COUNTED_POSITION, MAX_LEAP_POSITION, MAX_SESSION_OFFSET, UNKNOWN_POSITIONS,
+    EXPIRY_STEP, MAX_COUNTED_POSITION, MAX_LEAP_POSITION, MAX_OWNERS_POSITION, MAX_SESSION_OFFSET,
+    UNKNOWN_POSITIONS,
 };
 
 /// Hands out positions. Every input takes at least one, and no two transactions share one.
@@ -113,9 +114,13 @@ impl Clock {
 
     /// Leaps, and goes on from where an older world stood even if the calendars have gone back since.
     /// That is the word of whoever restores it, so it is believed only within bounds.
-    pub(crate) fn leap_beyond(&mut self, position: Position, time: Timestamp) {
+    pub(crate) fn leap_beyond(&mut self, position: Position, time: Timestamp, caller: Identity) {
+        let furthest = match caller {
+            Identity::OWNER => MAX_OWNERS_POSITION,
+            _ => MAX_LEAP_POSITION.unsigned_abs(),
+        };
         let beyond = position.0.saturating_add(UNKNOWN_POSITIONS);
-        let beyond = Position(beyond.min(MAX_LEAP_POSITION.unsigned_abs()));
+        let beyond = Position(beyond.min(furthest));
         self.position = self.position.max(beyond);
         self.raise_time(time.min(Timestamp(MAX_LEAP_POSITION)));
         self.leap();

@@ -14,8 +14,8 @@ use reprise_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS,
-    PLAYER_RECEIPTS_ONE_IN,
+    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES,
+    MAX_TICK_EXPIRED_KEYS, PLAYER_RECEIPTS_ONE_IN,
 };
 
 const RECEIPTS: TableId = TableId(0);
@@ -84,6 +84,13 @@ impl KeyedReceipt {
             receipt.sent = Some(wire::decode(bytes)?);
         }
         Ok(receipt)
+    }
+
+    /// A refusal settles nothing, and is a gateway's cue to make another attempt.
+    fn could_have_been_kept(&self) -> bool {
+        let returns = self.sent.as_ref().and_then(|it| it.returns.as_ref());
+        !matches!(self.answer, Answer::Refused(_))
+            && returns.is_none_or(|it| it.len() <= MAX_KEPT_TYPE_BYTES)
     }
 }
 
@@ -190,8 +197,10 @@ impl Keys {
         let result = rows.iter().try_for_each(|row| {
             let malformed = |problem| format!("a receipt is malformed: {problem}");
             let (key, _, blob) = <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
-            KeyedReceipt::decode(&blob.0).map_err(malformed)?;
-            if self.tables().get(RECEIPTS, &key.to_packed()).is_none() {
+            let receipt = KeyedReceipt::decode(&blob.0).map_err(malformed)?;
+            if receipt.could_have_been_kept()
+                && self.tables().get(RECEIPTS, &key.to_packed()).is_none()
+            {
                 let row = (key, expires, blob).to_packed();
                 (self.store.insert(RECEIPTS, &row)).map_err(|it| it.to_string())?;
             }

@@ -61,6 +61,9 @@ pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// The highest position that a restored world opens at, which JSON can still count on from.
 pub const MAX_LEAP_POSITION: i64 = 1 << 52;
+/// The owner is believed further. Names share the row that holds a deleted world's last position, so a
+/// tenant's world can have made another begin beyond [`MAX_LEAP_POSITION`].
+pub const MAX_OWNERS_POSITION: u64 = 3 << 51;
 /// How far a history may have gone beyond the last position that is known of it: half an hour of a busy
 /// world. It matters only if the calendars have gone back, and the time overtakes it in about a minute.
 pub const UNKNOWN_POSITIONS: u64 = 1 << 26;

@@ -22,6 +22,7 @@ mod durability;
 mod failover;
 mod fleet;
 mod folders;
+mod forged_receipts;
 mod forgetting;
 mod foundings;
 mod histories;

@@ -312,7 +312,9 @@ impl Gateway {
         self.venues
             .get(from)
             .on_answer(self.now.since(*proposed_at));
-        let returns = recalled.unwrap_or(returns);
+        // A restore may have forged the receipt, and only a call's value is written within a limit.
+        let is_call = matches!(errand.kind, RequestKind::Call { .. });
+        let returns = recalled.filter(|_| is_call).unwrap_or(returns);
         if matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient) {
             return self.call_again(from, errand);
         }

@@ -97,7 +97,7 @@ impl World {
                 time,
                 receipts,
             } => self.game.complete(counters, *state).and_then(|()| {
-                self.clock.leap_beyond(*position, *time);
+                self.clock.leap_beyond(*position, *time, caller);
                 out.has_leapt = true;
                 self.carry_receipts(receipts, caller)
             }),

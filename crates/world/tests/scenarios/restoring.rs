@@ -1,7 +1,7 @@
 //! A new world is given the state that another had.
 
-use reprise_types::input::{Action, Input, Restoration};
-use reprise_types::{Answer, ErrorCode, Identity, Position};
+use reprise_types::input::{Action, Beginning, Input, Restoration};
+use reprise_types::{Answer, ErrorCode, Identity, Position, Revision};
 use reprise_world::World;
 
 use crate::recorder;
@@ -221,4 +221,20 @@ fn receipts_are_refused_if_they_are_malformed_or_of_another_state() {
         assert_eq!(never_runs(restored.ask(step)), ErrorCode::BadArguments);
     }
     value(restored.ask(open));
+}
+
+#[test]
+fn a_world_that_began_beyond_a_tenants_furthest_leap_is_restored_further_still() {
+    let mut original = Stage::unpublished();
+    original.apply([Input::Begin(Beginning {
+        era: 0,
+        revision: Revision::NEWEST,
+        predecessors: Some(Position((1 << 52) + 1000)),
+    })]);
+    value(original.ask(publish(recorder::module(), None)));
+
+    let mut restored = Stage::unpublished();
+    (steps(&original).into_iter()).for_each(|step| drop(value(restored.ask(step))));
+
+    assert!(restored.world.position() > original.world.position());
 }
