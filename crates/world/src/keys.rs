@@ -86,11 +86,16 @@ impl KeyedReceipt {
         Ok(receipt)
     }
 
-    /// A refusal settles nothing, and is a gateway's cue to make another attempt.
-    fn could_have_been_kept(&self) -> bool {
+    /// Refuses what no world would have kept, since a restore's receipts are its caller's word.
+    fn check(&self) -> Result<(), Malformed> {
         let returns = self.sent.as_ref().and_then(|it| it.returns.as_ref());
-        !matches!(self.answer, Answer::Refused(_))
-            && returns.is_none_or(|it| it.len() <= MAX_KEPT_TYPE_BYTES)
+        match self.answer {
+            Answer::Refused(_) => Err(Malformed("it settles nothing")),
+            _ if returns.is_some_and(|it| it.len() > MAX_KEPT_TYPE_BYTES) => {
+                Err(Malformed("its type is too long"))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -197,10 +202,8 @@ impl Keys {
         let result = rows.iter().try_for_each(|row| {
             let malformed = |problem| format!("a receipt is malformed: {problem}");
             let (key, _, blob) = <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
-            let receipt = KeyedReceipt::decode(&blob.0).map_err(malformed)?;
-            if receipt.could_have_been_kept()
-                && self.tables().get(RECEIPTS, &key.to_packed()).is_none()
-            {
+            (KeyedReceipt::decode(&blob.0).and_then(|it| it.check())).map_err(malformed)?;
+            if self.tables().get(RECEIPTS, &key.to_packed()).is_none() {
                 let row = (key, expires, blob).to_packed();
                 (self.store.insert(RECEIPTS, &row)).map_err(|it| it.to_string())?;
             }

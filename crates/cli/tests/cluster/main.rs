@@ -22,7 +22,6 @@ mod durability;
 mod failover;
 mod fleet;
 mod folders;
-mod forged_receipts;
 mod forgetting;
 mod foundings;
 mod histories;

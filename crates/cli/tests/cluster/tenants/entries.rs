@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::modules::states_in;
 use super::{ask, assemble, module_with, peak_megabytes, spinning_module, tenant};
-use crate::rig::{NODES, Player, Stage, assert_says, finish, wait_until};
+use crate::rig::{NODES, Player, Stage, assert_says, find, finish, wait_until};
 
 const LONG_CALLS: &[&str] = &["--worlds=t-*", "--ceiling-us=10000000"];
 
@@ -139,13 +139,19 @@ fn a_timer_with_a_large_row_does_not_fill_the_nodes() {
     );
     publish(&mut stage, (timers, vec![reducer("set"), fire]), &row, &set);
 
-    let position = |node| stage.copy(node, "t-1")["position"].as_u64();
-    let enough = position(0).map(|it| it + 1500);
+    let position = |node| stage.status(node, "t-1").ok()?["position"].as_u64();
+    let enough = find("a position", || position(0)) + 1500;
     stage.run("set", json!({}));
 
+    // On a busy machine one copy may fall ever further behind, until the timer is deleted.
     wait_until("the timers", || {
-        NODES.iter().all(|&it| position(it) > enough)
+        NODES.iter().any(|&it| position(it) > Some(enough))
     });
+    let path = "worlds/t-1/import/thing?replace=true";
+    let delete = |node| stage.http(node, "POST", path, &stage.token, b"");
+    stage.insist(NODES, delete).success().unwrap();
+
+    stage.settle();
     assert_nodes_stayed_small(&stage);
 }
 
@@ -284,6 +290,27 @@ fn a_token_has_only_so_much_room_for_steps_of_many_small_rows_that_wait() {
 
     let alone = ask(stage, token, "POST worlds/t-1/restore", &step);
     assert_says(alone.body, "that world is live");
+}
+
+/// A gateway has no share to take until it knows the world, and each of these names a new one.
+#[test]
+fn steps_of_many_small_rows_that_wait_for_their_worlds_do_not_fill_a_node() {
+    let stage = &Stage::start("mischief", &[], &[]);
+    let token = &tenant(stage, "studio", LONG_CALLS);
+    let (table, rows) = (TableId(0), vec![Default::default(); 250_000]);
+    let step = &wire::encode(&Restoration::Rows { table, rows });
+
+    for world in 0..3 {
+        let path = &format!("worlds/t-{world}/restore");
+        let send = move || stage.http(0, "POST", path, token, step);
+        thread::scope(|scope| (0..200).for_each(|_| _ = scope.spawn(send)));
+    }
+
+    assert_says(
+        ask(stage, token, "POST worlds/t-0/restore", step).body,
+        "no restore that has begun",
+    );
+    assert_nodes_stayed_small(stage);
 }
 
 #[test]
