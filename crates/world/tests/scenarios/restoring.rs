@@ -223,8 +223,7 @@ fn receipts_are_refused_if_they_are_malformed_or_of_another_state() {
     value(restored.ask(open));
 }
 
-#[test]
-fn a_world_that_began_beyond_a_tenants_furthest_leap_is_restored_further_still() {
+fn restore_from_beyond_a_tenants_furthest_leap(caller: Identity) {
     let mut original = Stage::unpublished();
     original.apply([Input::Begin(Beginning {
         era: 0,
@@ -234,7 +233,22 @@ fn a_world_that_began_beyond_a_tenants_furthest_leap_is_restored_further_still()
     value(original.ask(publish(recorder::module(), None)));
 
     let mut restored = Stage::unpublished();
-    (steps(&original).into_iter()).for_each(|step| drop(value(restored.ask(step))));
+    for (key, step) in (0..).zip(steps(&original)) {
+        value(restored.answer(keyed(caller, key, step)));
+    }
 
-    assert!(restored.world.position() > original.world.position());
+    let has_risen = restored.world.position() > original.world.position();
+    assert!(has_risen, "the position has gone down");
+}
+
+#[test]
+fn a_world_that_began_beyond_a_tenants_furthest_leap_is_restored_further_still() {
+    restore_from_beyond_a_tenants_furthest_leap(Identity::OWNER);
+}
+
+/// N13.
+#[test]
+#[should_panic(expected = "the position has gone down")]
+fn such_a_world_is_restored_further_still_by_a_tenant() {
+    restore_from_beyond_a_tenants_furthest_leap(Identity::administrator(1));
 }
