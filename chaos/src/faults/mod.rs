@@ -7,6 +7,8 @@
 mod directory;
 mod episodes;
 mod folders;
+mod keeper;
+mod lives;
 mod machines;
 mod network;
 mod nodes;
@@ -14,6 +16,7 @@ mod proxy;
 mod upheavals;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,8 +28,11 @@ use reprise_harness::wait_for;
 
 use crate::http::{Http, PATIENCE};
 use crate::limits::{PROGRESS, RECOVERY};
-use crate::record::{Note, Role, now};
+use crate::record::{Note, Role, Time, now};
 use episodes::EPISODES;
+pub(crate) use keeper::Keeper;
+use lives::LIVES;
+pub(crate) use lives::SABOTAGE;
 use machines::MACHINES;
 pub(crate) use network::{Links, Network};
 pub(crate) use nodes::Nodes;
@@ -42,6 +48,10 @@ pub(crate) struct Nemesis<'a> {
     module: &'a [u8],
     random: ChaCha8Rng,
     episode: &'static str,
+    /// When the last fault was mended.
+    pub mended: Time,
+    /// If the world under test is the ledger.
+    pub keeper: Option<Arc<Keeper>>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -53,6 +63,8 @@ impl<'a> Nemesis<'a> {
             module,
             random: ChaCha8Rng::seed_from_u64(seed),
             episode: "",
+            mended: now(),
+            keeper: None,
         }
     }
 
@@ -61,7 +73,9 @@ impl<'a> Nemesis<'a> {
     pub(crate) fn rage(&mut self, duration: Duration, only: &str) -> Result<()> {
         let started = Instant::now();
         let mut dealer = self.random.clone();
-        let episodes = if self.nodes.target.is_fleet {
+        let episodes = if self.keeper.is_some() {
+            LIVES
+        } else if self.nodes.target.is_fleet {
             UPHEAVALS
         } else {
             EPISODES
@@ -69,6 +83,8 @@ impl<'a> Nemesis<'a> {
         let more = MACHINES.iter().filter(|_| self.nodes.target.twin.is_some());
         let mut deck = Vec::from_iter(episodes.iter().chain(more));
         deck.retain(|it| it.0.contains(only));
+        // Only a build with debug assertions has a poison input.
+        deck.retain(|it| !it.0.starts_with("rewind") || cfg!(debug_assertions));
         anyhow::ensure!(!deck.is_empty(), "no episode's name contains `{only}`");
         loop {
             deck.shuffle(&mut dealer);
@@ -80,7 +96,9 @@ impl<'a> Nemesis<'a> {
                 self.episode = name;
                 self.nodes.recorder.note(Note::Episode((*name).into()));
                 episode(self)?;
-                if !self.recover()? || started.elapsed() > duration {
+                let has_recovered =
+                    self.recover()? && (self.keeper.is_none() || self.audit().is_some());
+                if !has_recovered || started.elapsed() > duration {
                     return Ok(());
                 }
             }
@@ -96,6 +114,7 @@ impl<'a> Nemesis<'a> {
     fn recover(&mut self) -> Result<bool> {
         self.nodes.network.heal()?;
         (0..self.nodes.count()).try_for_each(|node| self.nodes.revive(node))?;
+        self.mended = now();
         let directory = self.nodes.target.is_fleet.then(|| self.directory());
         let last = self.worlds.last().map(|it| it.name().to_owned());
         let came = self.await_each("every copy to catch up after", RECOVERY, |world| {
