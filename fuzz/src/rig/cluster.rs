@@ -8,7 +8,9 @@ use reprise_disk::{Record, Recovered};
 use reprise_node::*;
 use reprise_types::membership::Life;
 use reprise_types::whereabouts::Place;
-use reprise_types::{ClusterId, DiskId, Error, Moment, NodeId, RequestId, Revision, WorldId};
+use reprise_types::{
+    ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
+};
 use serde_json::Value as Json;
 
 use super::folder::Memory;
@@ -231,6 +233,7 @@ impl Process {
             incarnation: 0,
         };
         let recovered = Recovered {
+            founding: Some(FoundingId(1)),
             life,
             ..Recovered::default()
         };
