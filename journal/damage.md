@@ -89,7 +89,6 @@ lost end. The simulator's fault was wrong too, since it was meant to take only e
 
 ## Left undone
 
-- A sector that gives an error, and not wrong bytes, still keeps a node from starting. A running node's scrub does mend it.
 - An idle world's last entries are not known on disk to be committed, so damage to them harms that copy.
 - A copy with a snapshot beyond its hole does not fill it. If all three do that before the archive has those entries, the
   archive has a gap.

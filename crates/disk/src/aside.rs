@@ -10,7 +10,7 @@ use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, WorldId};
 
 use crate::snapshot::{self, Snapshot};
-use crate::{File, Folder, Log, LogOptions, Owner, Record, RecordBody, WorldLog};
+use crate::{File, Folder, Log, LogOptions, Owner, Record, RecordBody, WorldLog, sectors};
 
 /// About how much is written at once.
 const PIECE_BYTES: usize = 1 << 20;
@@ -61,7 +61,7 @@ impl Aside {
         for pack in snapshot.pack_names() {
             match self.folder.open(&pack) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                from => copy(&*from?, &*self.create(&pack)?)?,
+                from => _ = sectors::copy(self, &*from?, &*self.create(&pack)?)?,
             }
         }
         self.folder.sync()?;
@@ -113,16 +113,6 @@ impl Aside {
     fn name(&self, name: &str) -> String {
         prefix(self.world, self.last) + name
     }
-}
-
-fn copy(from: &dyn File, to: &dyn File) -> io::Result<()> {
-    let (length, mut buffer) = (from.len()?, vec![0; PIECE_BYTES]);
-    for offset in (0..length).step_by(PIECE_BYTES) {
-        let piece = &mut buffer[..(length - offset).min(PIECE_BYTES as u64) as usize];
-        from.read_at(offset, piece)?;
-        to.write_at(offset, piece)?;
-    }
-    to.sync()
 }
 
 impl Folder for Aside {

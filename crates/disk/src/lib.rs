@@ -7,6 +7,7 @@ pub mod aside;
 mod log;
 mod record;
 mod seam;
+mod sectors;
 pub mod snapshot;
 
 pub use log::{Flaw, Log, LogError, LogOptions, OpenError, Scrub};

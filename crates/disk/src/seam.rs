@@ -7,6 +7,7 @@
 //! - A write may start beyond the end of a file. The gap may then hold anything.
 //! - After a failed sync, what was written may still be read back, but will never become durable
 //!   unless it is written again.
+//! - A bad sector fails every read with `EIO`, and may fail writes too.
 //! - A full disk fails with [`io::ErrorKind::StorageFull`], perhaps part way through a write.
 //!   Overwriting and removing need no room.
 

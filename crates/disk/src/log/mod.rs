@@ -93,6 +93,7 @@ impl Log {
         options: LogOptions,
     ) -> Result<(Self, Recovered), OpenError> {
         let mut found = Found::in_folder(&*folder, owner)?;
+        found.confirm_bad_sectors(&*folder)?;
         let (mut contents, damage) = found.replay()?;
         let marked = mark.as_ref().and_then(|it| Link::from_bytes(&it.load()?));
         let doubt = found.doubt(marked);

@@ -17,7 +17,10 @@ use super::format::{Frame, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
 use super::replay::Replay;
 use super::scan::{Scanned, read_file};
-use crate::{Damage, Doubt, Folder, Owner};
+use crate::{Damage, Doubt, Folder, Owner, sectors};
+
+/// A file that is written only to see that the disk works.
+const TRIAL: &str = "trial";
 
 /// What a folder holds.
 pub(super) struct Found {
@@ -31,6 +34,8 @@ pub(super) struct Found {
     cut: Option<u64>,
     /// The first that has bytes beyond the log's end.
     tail: Option<u64>,
+    /// Where the bad sectors begin, in each segment that was read.
+    bad: BTreeMap<u64, Vec<u64>>,
 }
 
 impl Found {
@@ -41,6 +46,7 @@ impl Found {
             damaged: BTreeSet::new(),
             cut: None,
             tail: None,
+            bad: BTreeMap::new(),
         };
         found.find_head(folder, owner)?;
         found.follow_back(folder, owner)?;
@@ -49,12 +55,18 @@ impl Found {
         Ok(found)
     }
 
-    /// What lies beyond the last frame is a torn tail, unless a frame there says that more was durable.
+    /// What lies beyond the last frame is a torn tail, unless a frame there says that more was durable,
+    /// or a bad sector may hide one that does.
     fn find_head(&mut self, folder: &dyn Folder, owner: Owner) -> Result<(), OpenError> {
         let mut witnesses = Vec::new();
         for &number in self.files.iter().rev() {
             let mut segment = Scanned::read(folder, owner, number)?;
+            self.bad.insert(number, segment.bad.clone());
             witnesses.push((segment.end_as_head(), number));
+            let end = segment.frames.last().map_or(0, |_| segment.end());
+            if segment.hides(end..segment.bytes.len()) {
+                witnesses.push((u64::MAX, number));
+            }
             if segment.end() < segment.bytes.len() {
                 probe::reached("disk: torn tail");
                 self.tail = Some(number);
@@ -77,6 +89,7 @@ impl Found {
                 continue;
             }
             let mut segment = Scanned::read(folder, owner, number)?;
+            self.bad.insert(number, segment.bad.clone());
             if !segment.end_at(next.frames[0].header.previous) && next.has_its_start() {
                 self.damaged.extend(next.previous);
             }
@@ -89,6 +102,33 @@ impl Found {
             // A segment is removed only once the frame that frees it is durable. If there is a tail, that
             // frame may be in it.
             self.cut = self.cut.or(self.tail);
+        }
+        Ok(())
+    }
+
+    /// A disk that was away for a moment must cost nothing. So before anything is given up, the disk
+    /// has to take a write, and each bad sector has to fail again after that.
+    pub(super) fn confirm_bad_sectors(&self, folder: &dyn Folder) -> io::Result<()> {
+        if self.bad.values().all(Vec::is_empty) {
+            return Ok(());
+        }
+        let written = folder.create(TRIAL).and_then(|file| {
+            file.write_at(0, &[0])?;
+            file.sync()
+        });
+        _ = folder.remove(TRIAL);
+        match written {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+            written => written?,
+        }
+        for (&number, bad) in &self.bad {
+            let file = folder.open(&segment_name(number))?;
+            for &at in bad {
+                if sectors::bad_among(folder, &*file, at, 1)?.is_empty() {
+                    let problem = "reads failed and then succeeded; start the node again";
+                    return Err(io::Error::other(problem));
+                }
+            }
         }
         Ok(())
     }
@@ -125,6 +165,9 @@ impl Found {
         match mark {
             _ if self.chain.is_empty() => Some(Doubt::Empty),
             _ if self.chain[0].bytes[VERDICT] == CONDEMNED => Some(Doubt::Old),
+            None if self.chain[0].hides(VERDICT) => Some(Doubt::Damaged {
+                file: segment_name(self.head()),
+            }),
             None => Some(Doubt::NoMark),
             Some(mark) if self.agrees_with(mark) => None,
             Some(_) => Some(Doubt::Old),
@@ -143,9 +186,9 @@ impl Found {
     }
 
     /// Records that the log lacks something, so that a reboot cannot hide it. This overwrites, and so
-    /// works on a full disk.
+    /// works on a full disk. A verdict in a bad sector already counts against the log.
     pub(super) fn condemn(&mut self, folder: &dyn Folder) -> io::Result<()> {
-        let Some(head) = self.chain.first_mut() else {
+        let Some(head) = self.chain.first_mut().filter(|it| !it.hides(VERDICT)) else {
             return Ok(());
         };
         head.bytes[VERDICT].copy_from_slice(&CONDEMNED);
@@ -168,7 +211,9 @@ impl Found {
         let start = durable.map_or(0, |frame| frame.items.end);
 
         let file = folder.open(&segment_name(head.number))?;
-        file.write_at(start as u64, &head.bytes[start..head.end()])?;
+        for range in head.readable(start..head.end()) {
+            file.write_at(range.start as u64, &head.bytes[range])?;
+        }
         file.sync()
     }
 
@@ -186,7 +231,7 @@ impl Found {
 
         let name = segment_name(number);
         let copy = format!("damaged-{name}");
-        let bytes = read_file(folder, &name)?;
+        let (bytes, _) = read_file(folder, &name)?;
         let copied = folder.create(&copy).and_then(|file| {
             file.write_at(0, &bytes)?;
             file.sync()
@@ -220,12 +265,17 @@ impl Found {
 
 /// Whoever the newest segment with a sound header belongs to.
 pub(super) fn find_owner(folder: &dyn Folder) -> io::Result<Option<Owner>> {
+    let mut otherwise = Ok(None);
     for &number in list_segments(folder)?.iter().rev() {
-        if let Some(header) = SegmentHeader::read(&read_file(folder, &segment_name(number))?) {
+        let (bytes, bad) = read_file(folder, &segment_name(number))?;
+        if let Some(header) = SegmentHeader::read(&bytes) {
             return Ok(Some(header.owner));
         }
+        if bad.contains(&0) {
+            otherwise = Err(sectors::error());
+        }
     }
-    Ok(None)
+    otherwise
 }
 
 fn list_segments(folder: &dyn Folder) -> io::Result<BTreeSet<u64>> {

@@ -3,11 +3,13 @@
 //! A *gap* is one or more frames that cannot be read, with a readable one after them.
 
 use std::io;
+use std::ops::Range;
 
 use super::OpenError;
 use super::format::{
     self, Frame, Link, OLDEST_VERSION, SEGMENT_HEADER_BYTES, SegmentHeader, VERSION,
 };
+use crate::sectors::{self, SECTOR_BYTES};
 use crate::{Folder, Owner};
 
 pub(super) struct Scanned {
@@ -17,13 +19,15 @@ pub(super) struct Scanned {
     /// Whether it was written before a log named its founding.
     pub(super) is_unnamed: bool,
     pub(super) bytes: Vec<u8>,
+    /// Where the bad sectors begin. `bytes` has zeros for them.
+    pub(super) bad: Vec<u64>,
     /// In order, with any gaps.
     pub(super) frames: Vec<Frame>,
 }
 
 impl Scanned {
     pub(super) fn read(folder: &dyn Folder, owner: Owner, number: u64) -> Result<Self, OpenError> {
-        let bytes = read_file(folder, &format::segment_name(number))?;
+        let (bytes, bad) = read_file(folder, &format::segment_name(number))?;
         let header = SegmentHeader::read(&bytes);
         let previous = match header {
             Some(it) if it.version < OLDEST_VERSION => {
@@ -40,6 +44,7 @@ impl Scanned {
             is_unnamed: header.is_some_and(|it| it.version == OLDEST_VERSION),
             frames: find_frames(&bytes, format::seed(owner, number)),
             bytes,
+            bad,
         })
     }
 
@@ -49,9 +54,25 @@ impl Scanned {
         last.map_or(SEGMENT_HEADER_BYTES, |frame| frame.items.end)
     }
 
-    /// Whether the header or a gap lies unread before the last frame.
+    /// Whether it has a bad sector, or the header or a gap lies unread before the last frame.
     pub(super) fn is_broken(&self) -> bool {
-        self.unbroken() < self.frames.len() || self.previous.is_none()
+        self.unbroken() < self.frames.len() || self.previous.is_none() || !self.bad.is_empty()
+    }
+
+    /// Whether a bad sector hides any of these bytes.
+    pub(super) fn hides(&self, range: Range<usize>) -> bool {
+        let (start, end) = (range.start as u64, range.end as u64);
+        (self.bad.iter()).any(|&at| at.max(start) < end.min(at + SECTOR_BYTES))
+    }
+
+    /// The stretches of `range` that lie between bad sectors.
+    pub(super) fn readable(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        let after = self.bad.iter().map(|&at| (at + SECTOR_BYTES) as usize);
+        let starts = [0].into_iter().chain(after);
+        let ends = self.bad.iter().map(|&at| at as usize).chain([usize::MAX]);
+        (starts.zip(ends))
+            .map(move |(start, end)| start.max(range.start)..end.min(range.end))
+            .filter(|it| !it.is_empty())
     }
 
     pub(super) fn has_its_start(&self) -> bool {
@@ -121,12 +142,13 @@ fn find_frames(bytes: &[u8], seed: u64) -> Vec<Frame> {
     frames
 }
 
-pub(super) fn read_file(folder: &dyn Folder, name: &str) -> io::Result<Vec<u8>> {
+/// Also gives where the bad sectors begin.
+pub(super) fn read_file(folder: &dyn Folder, name: &str) -> io::Result<(Vec<u8>, Vec<u64>)> {
     let file = folder.open(name)?;
     let length = usize::try_from(file.len()?).map_err(io::Error::other)?;
     let mut bytes = Vec::new();
     bytes.try_reserve_exact(length)?;
     bytes.resize(length, 0);
-    file.read_at(0, &mut bytes)?;
-    Ok(bytes)
+    let bad = sectors::salvage(folder, &*file, 0, &mut bytes)?;
+    Ok((bytes, bad))
 }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::Decompressor;
 
 use super::error::at;
-use super::files::pack_name;
+use super::files::{self, pack_name};
 use super::limits::MAX_RESERVED_BYTES;
 use super::{Result, SnapshotError};
 use crate::{File, Folder};
@@ -81,7 +81,7 @@ impl<'a> BlockReader<'a> {
         }
 
         self.stored.resize(block.stored_bytes as usize, 0);
-        (file.read_at(block.offset, &mut self.stored)).map_err(at(&name))?;
+        files::read(self.folder, &name, &**file, block.offset, &mut self.stored)?;
         if !block.matches(&self.stored) {
             let problem = format!("the block at byte {} fails its checksum", block.offset);
             return Err(SnapshotError::damaged(&name, problem));

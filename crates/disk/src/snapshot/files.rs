@@ -10,7 +10,7 @@ use super::error::at;
 use super::limits::MAX_MANIFEST_BYTES;
 use super::manifest::Manifest;
 use super::{Proof, Result, Snapshot, SnapshotError};
-use crate::Folder;
+use crate::{File, Folder, sectors};
 
 const FOLDER: &str = "the data folder";
 const MANIFEST: &str = ".manifest";
@@ -161,6 +161,21 @@ pub(super) fn read_manifest(folder: &dyn Folder, name: &str) -> Result<Option<By
         return Err(SnapshotError::damaged(name, "it is too large"));
     }
     let mut bytes = vec![0; size as usize];
-    file.read_at(0, &mut bytes).map_err(at(name))?;
+    read(folder, name, &*file, 0, &mut bytes)?;
     Ok(Some(bytes.into()))
+}
+
+/// Fills `buffer` from the file that has this name. A bad sector is damage.
+pub(super) fn read(
+    folder: &dyn Folder,
+    name: &str,
+    file: &dyn File,
+    offset: u64,
+    buffer: &mut [u8],
+) -> Result<()> {
+    let bad = sectors::salvage(folder, file, offset, buffer).map_err(at(name))?;
+    bad.first().map_or(Ok(()), |start| {
+        let problem = format!("the sector at byte {start} cannot be read");
+        Err(SnapshotError::damaged(name, problem))
+    })
 }

@@ -19,6 +19,7 @@ use super::limits::{MAX_PIECE_BYTES, RECEIVER_SYNC_BYTES};
 use super::manifest::Manifest;
 use super::repair::Neighbours;
 use super::{Proof, Result, Snapshot, SnapshotError};
+use crate::sectors::{self, SECTOR_BYTES};
 use crate::{File, Folder};
 
 /// Blocks that lie end to end in one pack.
@@ -165,7 +166,8 @@ impl Receiver {
             };
             neighbours.withdraw_damaged(&*self.folder, piece)?;
 
-            let stored = self.store(&name, first, bytes);
+            let stored = (self.leave_bad_sectors(&name, first, bytes.len() as u64))
+                .and_then(|()| self.store(&name, first, bytes));
             self.has_failed |= stored.is_err();
             stored.map_err(at(&name))?;
             self.missing.remove(&number);
@@ -188,6 +190,36 @@ impl Receiver {
         synced.map_err(at(&self.snapshot.name()))?;
         files::publish(&*self.folder, &self.snapshot)?;
         Ok(self.snapshot)
+    }
+
+    /// If a piece would land on a bad sector, its pack is replaced by a copy of all that can be read.
+    /// Any piece that the copy lacks a part of is wanted again.
+    fn leave_bad_sectors(&mut self, name: &str, first: Block, length: u64) -> io::Result<()> {
+        let folder = self.folder.clone();
+        let worn = match folder.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
+        if sectors::bad_among(&*folder, &*worn, first.offset, length)?.is_empty() {
+            return Ok(());
+        }
+        self.sync()?;
+        self.open = None;
+        let draft = format!("{name}.draft");
+        let bad = sectors::copy(&*folder, &*worn, &*folder.create(&draft)?)?;
+        folder.rename(&draft, name)?;
+        folder.sync()?;
+
+        let is_lost = |block: &Block| {
+            let overlaps = |&at: &u64| at < block.end() && block.offset < at + SECTOR_BYTES;
+            block.pack == first.pack && bad.iter().any(overlaps)
+        };
+        for (number, piece) in (0..).zip(self.snapshot.pieces.iter()) {
+            if piece.iter().any(is_lost) && self.missing.insert(number) {
+                self.next = self.next.min(number);
+            }
+        }
+        Ok(())
     }
 
     fn store(&mut self, name: &str, first: Block, bytes: &[u8]) -> io::Result<()> {

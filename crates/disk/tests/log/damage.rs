@@ -4,7 +4,7 @@ use reprise_disk::{Damage, Doubt, Folder, Log, Record, RecordBody, Recovered, Wo
 use reprise_types::membership::Life;
 use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, EIO, SECTOR};
 use crate::stories::{BUSY, IDLE, append};
 use crate::{OWNER, open_as};
 
@@ -247,4 +247,55 @@ fn a_log_keeps_its_founding_when_the_frame_that_named_it_is_damaged() {
     flip_in(&disk, 201);
 
     assert_eq!(open(&disk).1.founding, Some(FoundingId(9)));
+}
+
+#[test]
+fn a_bad_sector_anywhere_is_damage_and_its_file_is_left_behind() {
+    let (disk, _, life) = logged(200);
+    let size = disk.files(FIRST_SEGMENT)[0].1;
+    let image = disk.state().clone();
+    let last = (size - 1) / SECTOR;
+    for (sector, is_rebooted) in (0..=last).flat_map(|it| [(it, false), (it, true)]) {
+        *disk.state() = image.clone();
+        disk.wear_out(FIRST_SEGMENT, sector * SECTOR);
+        if is_rebooted {
+            disk.cut_power(0);
+        }
+        let (mut log, found) = open(&disk);
+        assert_eq!(found.damage.unwrap().files, [FIRST_SEGMENT]);
+        // The end may have held promises, and the header a verdict.
+        if sector == last || (sector == 0 && is_rebooted) {
+            assert!(!found.life.continues(life), "sector {sector}");
+        } else if sector + 2 < last {
+            assert!(found.life.continues(life), "sector {sector}");
+            assert_eq!(stretches(&found.worlds[&BUSY]).last().unwrap().1, 200);
+        }
+        while log.needs_upkeep() {
+            log.upkeep().unwrap();
+        }
+        assert_eq!(disk.files(FIRST_SEGMENT), []);
+    }
+}
+
+#[test]
+fn a_failure_that_is_not_damage_costs_nothing() {
+    const ENOMEM: i32 = 12;
+    let (disk, _, life) = logged(200);
+    let whole = Log::inspect(&disk).unwrap().unwrap().1.worlds;
+    let image = disk.state().clone();
+    for (reads, opens) in [
+        ((3, EIO), true),
+        ((999, EIO), false),
+        ((999, ENOMEM), false),
+    ] {
+        *disk.state() = image.clone();
+        disk.state().failing_reads = reads;
+        disk.state().recovers_at_sync = true;
+        assert_eq!(open_as(&disk, OWNER, 1 << 20).is_ok(), opens);
+
+        disk.state().failing_reads.0 = 0;
+        let (_, found) = open(&disk);
+        assert_eq!((found.life, found.damage), (life, None));
+        assert_eq!(found.worlds, whole);
+    }
 }

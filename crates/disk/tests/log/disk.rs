@@ -20,13 +20,31 @@ pub(crate) struct State {
     pub(crate) steps_left: Option<u32>,
     pub(crate) room: Option<usize>,
     pub(crate) flushes: u32,
+    /// So many reads fail next, with this error number.
+    pub(crate) failing_reads: (u32, i32),
+    /// Whether those end once a file has been synced.
+    pub(crate) recovers_at_sync: bool,
 }
+
+pub(crate) const EIO: i32 = 5;
+pub(crate) const SECTOR: usize = 4096;
 
 #[derive(Clone, Default)]
 struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
     dirty: Vec<(usize, Vec<u8>)>,
+    bad_sectors: Vec<usize>,
+}
+
+impl Inode {
+    fn touch(&self, at: usize, length: usize) -> io::Result<()> {
+        let is_hit = |&bad: &usize| at < (bad + 1) * SECTOR && bad * SECTOR < at + length;
+        match self.bad_sectors.iter().any(is_hit) {
+            true => Err(io::Error::from_raw_os_error(EIO)),
+            false => Ok(()),
+        }
+    }
 }
 
 fn put(file: &mut Vec<u8>, at: usize, bytes: &[u8]) {
@@ -114,6 +132,12 @@ impl Disk {
         }
     }
 
+    /// The sector that has this byte can no longer be read or written.
+    pub(crate) fn wear_out(&self, name: &str, byte: usize) {
+        let state = &mut *self.state();
+        (state.inodes[state.names[name]].bad_sectors).push(byte / SECTOR);
+    }
+
     pub(crate) fn flip(&self, name: &str, bit: usize) {
         let state = &mut *self.state();
         let inode = &mut state.inodes[state.names[name]];
@@ -178,7 +202,13 @@ impl File for Handle {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let cached = &self.0.state().inodes[self.1].cached;
+        let state = &mut *self.0.state();
+        if let (left @ 1.., number) = &mut state.failing_reads {
+            *left -= 1;
+            return Err(io::Error::from_raw_os_error(*number));
+        }
+        state.inodes[self.1].touch(offset as usize, buffer.len())?;
+        let cached = &state.inodes[self.1].cached;
         buffer.copy_from_slice(&cached[offset as usize..][..buffer.len()]);
         Ok(())
     }
@@ -187,6 +217,7 @@ impl File for Handle {
         let state = &mut *self.0.state();
         state.step()?;
         let (inode, at) = (&mut state.inodes[self.1], offset as usize);
+        inode.touch(at, bytes.len())?;
         let before = inode.cached.len();
         let room = state.room.map_or(usize::MAX, |room| before + room - at);
         let taken = &bytes[..bytes.len().min(room)];
@@ -203,6 +234,9 @@ impl File for Handle {
         let dirty = std::mem::take(&mut state.inodes[self.1].dirty);
         state.step()?;
         state.flushes += 1;
+        if state.recovers_at_sync {
+            state.failing_reads.0 = 0;
+        }
         for (at, bytes) in dirty {
             put(&mut state.inodes[self.1].durable, at, &bytes);
         }

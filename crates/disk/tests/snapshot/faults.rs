@@ -4,7 +4,7 @@ use reprise_disk::Folder;
 use reprise_disk::snapshot::*;
 use reprise_types::probe;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, EIO, SECTOR};
 use crate::rig::*;
 
 fn churn(rig: &mut Rig, round: u32) {
@@ -136,6 +136,45 @@ fn a_lost_or_emptied_file_is_named_and_a_peer_repairs_it() {
             assert!(transfer(&snapshot, &rig.disk, &disk).unwrap() < snapshot.piece_count());
             assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
         }
+    }
+}
+
+#[test]
+fn a_bad_sector_anywhere_is_damage_and_a_peer_repairs_it() {
+    let mut rig = seasoned(6);
+    let snapshot = rig.snapshot();
+    let mut noticed = 0;
+    for (name, size) in rig.disk.files("snapshot-") {
+        for byte in (0..size).step_by(SECTOR) {
+            let disk = copy_of(&rig.disk);
+            disk.wear_out(&name, byte);
+            if let Err(error) = load_newest(&disk) {
+                assert!(error.to_string().starts_with(&format!("{name} is damaged")));
+                noticed += 1;
+            }
+            remove_unused(&disk, WORLD, std::slice::from_ref(&snapshot)).unwrap();
+            transfer(&snapshot, &rig.disk, &disk).unwrap();
+            disk.cut_power(0);
+            assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
+        }
+    }
+    assert!(noticed > 1);
+}
+
+#[test]
+fn a_failure_that_is_not_damage_is_not_called_that() {
+    const ENOMEM: i32 = 12;
+    let mut rig = Rig::with_items(50);
+    rig.snapshot();
+    rig.disk.state().failing_reads = (3, EIO);
+    load_newest(&rig.disk).unwrap();
+
+    // In the second case the whole disk is away.
+    for (number, steps_left) in [(ENOMEM, None), (EIO, Some(0))] {
+        rig.disk.state().failing_reads = (999, number);
+        rig.disk.state().steps_left = steps_left;
+        let loaded = load_newest(&rig.disk);
+        assert!(matches!(loaded, Err(SnapshotError::Io { .. })));
     }
 }
 
