@@ -1,5 +1,6 @@
 //! Each check can fail: an honest record passes them all, and each lie told in it is caught.
 
+mod ledger;
 mod story;
 
 use witness::{Deed, Ending};
@@ -24,11 +25,18 @@ fn is_caught(check: Check, lie: impl FnOnce(&mut Story)) {
 }
 
 #[test]
-fn an_honest_record_tests_every_check_and_fails_none() {
+fn an_honest_record_tests_every_check_but_the_ledgers_own_and_fails_none() {
     let report = Story::honest().check();
     assert_eq!(
         (report.broken(), report.untested()),
-        (vec![], vec![]),
+        (
+            vec![],
+            vec![
+                Check::ArgumentsExact,
+                Check::FloatsExact,
+                Check::GuestsKeptOut
+            ]
+        ),
         "{report}"
     );
 }
@@ -269,5 +277,16 @@ fn nonsense_a_crash_and_a_wait_in_vain_are_caught() {
     });
     is_caught(Check::Liveness, |story| {
         *last!(story, Note::Awaited { came, .. } => came) = false
+    });
+}
+
+#[test]
+fn an_answer_that_comes_a_minute_after_the_mending_is_caught() {
+    is_caught(Check::Liveness, |story| {
+        let (what, since, came) = ("a restore".into(), SECOND, true);
+        story.faults.push(Line {
+            at: since + 60 * SECOND,
+            note: Note::Awaited { what, since, came },
+        });
     });
 }

@@ -7,7 +7,8 @@
 //! 2. It is then ordered to log the end, which no copy runs or gets past. Once that is committed, no
 //!    voters that have missed the deletion can answer a call or a fresh query.
 //! 3. It archives all that came before, and says so. If no one is listening by then, it tells the
-//!    directory itself, so a deletion that is cut short is still finished.
+//!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
+//!    the directory, so in time the other voters do so too.
 //!
 //! None of this waits for an executor, which may have stopped or be stuck.
 
@@ -38,6 +39,15 @@ pub(super) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> 
     let (index, position) = stop.unwrap_or((progress.index, progress.position));
     let unknown = last.0.saturating_sub(index.0);
     Position((position.0).saturating_add(unknown.saturating_mul(POSITIONS_PER_ENTRY)))
+}
+
+/// While an archive is being given to one node after another, only a primary that has it can answer for it.
+fn is_archived(last: LogIndex, archivist: &Archivist, turn: &Turn<'_>) -> Result<(), String> {
+    let has_archive = |voter| turn.host.peers.archives(voter);
+    if turn.config().archiving.is_none() && turn.other_voters().any(has_archive) {
+        return Err("its primary's node has no `--archive`, though another voter's has".to_owned());
+    }
+    archivist.holds(last, turn)
 }
 
 /// The requests that this node's gateways are making, and until when each stands.
@@ -101,6 +111,8 @@ pub(super) struct Finisher {
     owed: Option<LogIndex>,
     proposed_in: Option<Epoch>,
     tell_directory_at: Moment,
+    /// When a replica stops leaving that to the primary.
+    step_in_at: Option<Moment>,
 }
 
 impl Finisher {
@@ -127,6 +139,11 @@ impl Finisher {
         !self.askers.is_empty()
     }
 
+    fn is_in_charge(&mut self, group: &Group, turn: &mut Turn<'_>) -> bool {
+        let later = turn.now() + turn.tuning().node_lost;
+        group.is_primary() || turn.votes() && turn.has_come(*self.step_in_at.get_or_insert(later))
+    }
+
     /// `last` is the last entry that the archive must have, if the world has ended.
     pub(super) fn advance(
         &mut self,
@@ -139,8 +156,11 @@ impl Finisher {
         (self.askers).retain(|_, until| group.is_primary() && !turn.has_come(*until));
         if !self.is_asked() {
             self.owed = None;
-            let is_complete = last.is_some_and(|it| archivist.holds(it, turn).is_ok());
-            if is_complete && group.is_primary() && turn.has_come(self.tell_directory_at) {
+            let is_complete = last.is_some_and(|it| is_archived(it, archivist, turn).is_ok());
+            if is_complete
+                && self.is_in_charge(group, turn)
+                && turn.has_come(self.tell_directory_at)
+            {
                 reached("node: a world finishes its own deletion");
                 turn.host
                     .call_directory(calls::delete_world(turn.world, reach));
@@ -150,7 +170,7 @@ impl Finisher {
         }
 
         let owed = *self.owed.get_or_insert(archivist.cleared());
-        let ending = match (last, archivist.holds(last.unwrap_or(owed), turn)) {
+        let ending = match (last, is_archived(last.unwrap_or(owed), archivist, turn)) {
             (Some(_), Ok(())) => Ending::Complete,
             (Some(_), Err(reason)) => Ending::Unarchived(reason),
             _ if !turn.reaches_majority() || turn.is_out_of_room() => {
