@@ -46,6 +46,8 @@ pub(crate) fn salvage(
 }
 
 /// Copies all that can be read, durably. Returns where the bad sectors begin.
+///
+/// The copy will stand for the original, so each of those has to fail again once the copy is written.
 pub(crate) fn copy(folder: &dyn Folder, from: &dyn File, to: &dyn File) -> io::Result<Vec<u64>> {
     let (length, mut buffer, mut bad) = (from.len()?, vec![0; COPY_BYTES as usize], Vec::new());
     for offset in (0..length).step_by(COPY_BYTES as usize) {
@@ -53,7 +55,20 @@ pub(crate) fn copy(folder: &dyn Folder, from: &dyn File, to: &dyn File) -> io::R
         bad.extend(salvage(folder, from, offset, piece)?);
         to.write_at(offset, piece)?;
     }
-    to.sync().map(|()| bad)
+    to.sync()?;
+    confirm(folder, from, &bad).map(|()| bad)
+}
+
+/// Fails unless each of these sectors is still bad.
+pub(crate) fn confirm(folder: &dyn Folder, file: &dyn File, bad: &[u64]) -> io::Result<()> {
+    for &at in bad {
+        if bad_among(folder, file, at, 1)?.is_empty() {
+            return Err(io::Error::other(
+                "reads failed and then succeeded; try again",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Which of the sectors that these bytes lie in are bad.

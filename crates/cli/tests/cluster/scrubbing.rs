@@ -3,11 +3,12 @@
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::json;
 
 use crate::rig::files::files;
-use crate::rig::{NODES, Stage, wait_until};
+use crate::rig::{NODES, Stage, repository, run, wait_until};
 
 const JUNK: u8 = 0xAA;
 const EAGER: &[&str] = &["--snapshot-log-bytes=20000", "--snapshot-scrub-ms=200"];
@@ -62,4 +63,37 @@ fn a_damaged_pack_is_found_and_replaced() {
 #[test]
 fn a_damaged_manifest_is_found_and_replaced() {
     is_replaced_without_a_restart_or_a_write(".manifest");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_snapshot_outlasts_a_spell_of_failed_reads() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [shim, spell] = ["shim.so", "spell"].map(|it| scratch.path().join(it));
+    let source = repository("crates/cli/tests/cluster/rig/failing_reads.c");
+    run(Command::new("cc")
+        .args(["-shared", "-fPIC", "-o"])
+        .args([&shim, &source]));
+
+    let mut stage = Stage::start("mischief", &["amber"], EAGER);
+    stage.run("write", json!({"text": "kept"}));
+    wait_until("a proven snapshot", || {
+        !snapshot_files(&stage, ".proven.manifest").is_empty()
+    });
+    stage.kill(0).unwrap();
+    stage.set_variable(0, "LD_PRELOAD", shim.to_str().unwrap());
+    stage.set_variable(0, "FAILING_READS", spell.to_str().unwrap());
+    stage.restart(0).unwrap();
+    stage.wait_to_serve(0);
+    stage.settle();
+
+    fs::write(&spell, "").unwrap();
+    // The scrub fails, then a new snapshot, and then the folder is tidied before the next attempt.
+    wait_until("three failures", || {
+        stage.log(0).unwrap().matches("cannot be read").count() >= 3
+    });
+    stage.kill_together(&NODES);
+    fs::remove_file(&spell).unwrap();
+    assert!(!snapshot_files(&stage, ".proven.manifest").is_empty());
+    assert!(stage.verify(0).1);
 }

@@ -122,13 +122,7 @@ impl Found {
             written => written?,
         }
         for (&number, bad) in &self.bad {
-            let file = folder.open(&segment_name(number))?;
-            for &at in bad {
-                if sectors::bad_among(folder, &*file, at, 1)?.is_empty() {
-                    let problem = "reads failed and then succeeded; start the node again";
-                    return Err(io::Error::other(problem));
-                }
-            }
+            sectors::confirm(folder, &*folder.open(&segment_name(number))?, bad)?;
         }
         Ok(())
     }

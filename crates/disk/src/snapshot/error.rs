@@ -13,6 +13,14 @@ pub enum SnapshotError {
         /// What is wrong with it.
         problem: String,
     },
+    /// A file has a bad sector. It needs replacing, but may yet be read again, so it should not be removed first.
+    #[error("{file} is damaged: the sector at byte {start} cannot be read")]
+    Unreadable {
+        /// Its name.
+        file: String,
+        /// Where the sector begins.
+        start: u64,
+    },
     /// A manifest was written by a later release.
     #[error("{file} is in format {version}, which this program does not read")]
     OtherFormat {
@@ -35,6 +43,11 @@ impl SnapshotError {
     /// Whether the same work may succeed once there is room.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::StorageFull)
+    }
+
+    /// Whether a file has to be replaced.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. } | Self::Unreadable { .. })
     }
 
     pub(super) fn damaged(file: &str, problem: impl ToString) -> Self {

@@ -84,7 +84,11 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
         // Under any of its names, since its proof may be being recorded.
         let stem = stem(world, snapshot.label().index);
         unused.retain(|name| !name.starts_with(&stem));
-        let mut packs = packs_named_at(folder, world, snapshot.label().index)?;
+        let mut packs = match packs_named_at(folder, world, snapshot.label().index) {
+            // It may name any of them.
+            Err(SnapshotError::Unreadable { .. }) => return Ok(()),
+            packs => packs?,
+        };
         packs.extend(snapshot.manifest.packs.keys());
         for pack in packs {
             unused.remove(&pack_name(world, pack));
@@ -174,8 +178,8 @@ pub(super) fn read(
     buffer: &mut [u8],
 ) -> Result<()> {
     let bad = sectors::salvage(folder, file, offset, buffer).map_err(at(name))?;
-    bad.first().map_or(Ok(()), |start| {
-        let problem = format!("the sector at byte {start} cannot be read");
-        Err(SnapshotError::damaged(name, problem))
+    bad.first().map_or(Ok(()), |&start| {
+        let file = name.into();
+        Err(SnapshotError::Unreadable { file, start })
     })
 }

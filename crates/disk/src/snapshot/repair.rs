@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use reprise_types::probe;
 
 use super::block::{Block, BlockReader};
-use super::{Result, Snapshot, SnapshotError, files};
+use super::{Result, Snapshot, files};
 use crate::Folder;
 
 /// The snapshots on this disk that share blocks with one that is coming, and those blocks.
@@ -31,7 +31,7 @@ impl Neighbours {
                         .collect();
                     neighbours.push((snapshot, blocks));
                 }
-                Err(SnapshotError::Damaged { .. }) => {}
+                Err(error) if error.is_damage() => {}
                 Err(error) => return Err(error),
             }
         }
@@ -45,7 +45,7 @@ impl Neighbours {
             let mut needed = blocks.iter().filter(|block| shared.contains(block));
             match needed.try_for_each(|block| reader.stored(block).map(drop)) {
                 Ok(()) => {}
-                Err(SnapshotError::Damaged { .. }) => {
+                Err(error) if error.is_damage() => {
                     probe::reached("snapshot: a damaged one is withdrawn for its repair");
                     files::withdraw(folder, snapshot)?;
                     shared.clear();

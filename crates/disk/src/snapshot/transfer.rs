@@ -134,7 +134,7 @@ impl Receiver {
                 probe::reached("snapshot: a transfer found a piece on disk");
                 self.accept(number, &bytes).map(|()| Need::Found)
             }
-            Err(SnapshotError::Damaged { .. }) => Ok(Need::Fetch(number)),
+            Err(error) if error.is_damage() => Ok(Need::Fetch(number)),
             Err(error) => Err(error),
         }
     }

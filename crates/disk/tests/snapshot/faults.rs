@@ -1,8 +1,11 @@
 //! A power cut at every step, and damage in every place.
 
-use reprise_disk::Folder;
+use std::sync::Arc;
+
+use reprise_disk::aside::Aside;
 use reprise_disk::snapshot::*;
-use reprise_types::probe;
+use reprise_disk::{Folder, Owner};
+use reprise_types::{ClusterId, NodeId, probe};
 
 use crate::disk::{Disk, EIO, SECTOR};
 use crate::rig::*;
@@ -176,6 +179,38 @@ fn a_failure_that_is_not_damage_is_not_called_that() {
         let loaded = load_newest(&rig.disk);
         assert!(matches!(loaded, Err(SnapshotError::Io { .. })));
     }
+}
+
+/// The shelf forgets a snapshot that is `Damaged`, and its files are then removed.
+#[test]
+fn a_burst_of_failed_reads_does_not_condemn_a_snapshot() {
+    let mut rig = Rig::with_items(50);
+    let snapshot = rig.snapshot();
+    for part in 0..snapshot.part_count() {
+        rig.disk.state().failing_reads = (999, EIO);
+        let error = snapshot.scrub(&rig.disk, part).unwrap_err();
+        assert!(!matches!(error, SnapshotError::Damaged { .. }), "{error}");
+    }
+}
+
+#[test]
+fn a_burst_of_failed_reads_puts_no_zeros_in_a_snapshot_that_is_set_aside() {
+    let mut rig = Rig::with_items(50);
+    let snapshot = rig.snapshot();
+    let place = Aside {
+        folder: folder(&rig.disk),
+        owner: Owner {
+            cluster: ClusterId(7),
+            node: NodeId(1),
+        },
+        world: WORLD,
+        last: snapshot.label().into(),
+    };
+    rig.disk.state().failing_reads = (4, EIO);
+    if place.take_snapshot(&snapshot).is_err() {
+        place.take_snapshot(&snapshot).unwrap();
+    }
+    Check::run(Arc::new(place), snapshot).unwrap();
 }
 
 #[test]

@@ -17,7 +17,7 @@ mod snapshots;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
 use reprise_archive::{Archive, Life};
-use reprise_disk::snapshot::Snapshot;
+use reprise_disk::snapshot::{Snapshot, SnapshotError};
 use reprise_replication::Log;
 use reprise_replication::rules::era;
 use reprise_types::probe::{planted, reached};
@@ -212,7 +212,7 @@ impl Archivist {
     }
 
     /// The snapshot that was found damaged on this node's own disk, if one has been, and how.
-    pub(super) fn take_damage(&mut self) -> Option<(LogIndex, String)> {
+    pub(super) fn take_damage(&mut self) -> Option<(LogIndex, SnapshotError)> {
         self.snapshots.damage.take()
     }
 

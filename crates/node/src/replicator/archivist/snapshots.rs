@@ -20,7 +20,7 @@ pub(super) struct SnapshotSender {
     sent_at: Moment,
     rest_until: Option<Moment>,
     errand: Errand<Option<Upload>>,
-    pub damage: Option<(LogIndex, String)>,
+    pub damage: Option<(LogIndex, SnapshotError)>,
 }
 
 impl SnapshotSender {
@@ -81,8 +81,12 @@ impl SnapshotSender {
             Some(Err(ArchiveError::Snapshot(_))) if proven != Some(offered) => {
                 reached("node: a snapshot is replaced while it is being archived");
             }
-            Some(Err(ArchiveError::Snapshot(damage @ SnapshotError::Damaged { .. }))) => {
-                self.damage = Some((offered, damage.to_string()));
+            Some(Err(ArchiveError::Snapshot(damage))) if damage.is_damage() => {
+                // This one is not forgotten, and would be offered again at once.
+                if let SnapshotError::Unreadable { .. } = damage {
+                    self.rest_until = Some(now + interval);
+                }
+                self.damage = Some((offered, damage));
             }
             Some(Err(error)) => {
                 self.errand.fail(&error);

@@ -273,8 +273,8 @@ impl WorldCopy {
         };
         let dispensable = self.archivist.advance(&holdings, turn);
         self.keeper.hold(self.archivist.upload(), turn);
-        if let Some((index, problem)) = self.archivist.take_damage() {
-            self.keeper.on_damaged(index, problem, turn);
+        if let Some((index, error)) = self.archivist.take_damage() {
+            self.keeper.on_damaged(index, &error, turn);
         }
         dispensable
     }

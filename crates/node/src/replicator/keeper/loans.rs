@@ -89,7 +89,7 @@ impl Loans {
     }
 
     /// Sends the pieces that have been read. Returns the snapshots that turned out to be damaged.
-    pub(super) fn send_pieces(&mut self, turn: &mut Turn<'_>) -> Vec<LogIndex> {
+    pub(super) fn send_pieces(&mut self, turn: &mut Turn<'_>) -> Vec<(LogIndex, SnapshotError)> {
         let mut damaged = Vec::new();
         for read in std::mem::take(&mut self.reads) {
             let Read {
@@ -113,7 +113,7 @@ impl Loans {
                 Some(Err(error)) if self.end(index) => {
                     let (world, problem) = (turn.world, error.to_string());
                     turn.report(Report::SnapshotFailed { world, problem });
-                    damaged.extend(matches!(error, SnapshotError::Damaged { .. }).then_some(index));
+                    damaged.extend(error.is_damage().then_some((index, error)));
                 }
                 Some(Err(_)) => {}
             }

@@ -24,7 +24,7 @@ mod shelf;
 
 use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
-use reprise_disk::snapshot::{Label, Proof, Snapshot};
+use reprise_disk::snapshot::{Label, Proof, Snapshot, SnapshotError};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
 use reprise_types::membership::EntryId;
@@ -152,10 +152,15 @@ impl Keeper {
     }
 
     /// Someone could not read the snapshot at this entry, so another is made.
-    pub(super) fn on_damaged(&mut self, index: LogIndex, problem: String, turn: &mut Turn<'_>) {
-        let world = turn.world;
+    pub(super) fn on_damaged(
+        &mut self,
+        index: LogIndex,
+        error: &SnapshotError,
+        turn: &mut Turn<'_>,
+    ) {
+        let (world, problem) = (turn.world, error.to_string());
         turn.report(Report::SnapshotFailed { world, problem });
-        self.shelf.forget_damaged(index);
+        self.shelf.on_failed_read(index, error);
         turn.again();
     }
 

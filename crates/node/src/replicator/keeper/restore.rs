@@ -349,7 +349,7 @@ impl Stock {
         for index in indexes.into_iter().rev() {
             match Snapshot::open(folder, world, index) {
                 Ok(snapshot) => stock.snapshots.push(snapshot),
-                Err(damage @ SnapshotError::Damaged { .. }) => stock.damaged.push(damage),
+                Err(damage) if damage.is_damage() => stock.damaged.push(damage),
                 Err(error) => return Err(error),
             }
         }

@@ -123,7 +123,7 @@ impl Saver {
                     world: turn.world,
                     problem: error.to_string(),
                 });
-                if let SnapshotError::Damaged { .. } = error {
+                if error.is_damage() {
                     (self.previous, self.has_doubt) = (None, true);
                 }
                 shelf.clutter();

@@ -128,6 +128,10 @@ impl Shelf {
         };
         let (world, problem) = (turn.world, error.to_string());
         turn.report(Report::SnapshotFailed { world, problem });
+        self.on_failed_read(index, &error);
+    }
+
+    pub(super) fn on_failed_read(&mut self, index: LogIndex, error: &SnapshotError) {
         match error {
             SnapshotError::Damaged { .. } => self.forget_damaged(index),
             // The next read may succeed, so it stays the anchor until there is another.
@@ -219,8 +223,8 @@ impl Shelf {
         self.judge_fresh(progress, is_forced, turn);
         self.record_proof(turn);
         self.is_cluttered |= self.loans.expire(turn);
-        for index in self.loans.send_pieces(turn) {
-            self.forget_damaged(index);
+        for (index, error) in self.loans.send_pieces(turn) {
+            self.on_failed_read(index, &error);
         }
     }
 
@@ -304,7 +308,7 @@ impl Shelf {
         }
     }
 
-    pub(super) fn forget_damaged(&mut self, index: LogIndex) {
+    fn forget_damaged(&mut self, index: LogIndex) {
         let is_it = |snapshot: &Snapshot| snapshot.label().index == index;
         if self.anchor.snapshot().is_some_and(is_it) {
             self.anchor = Anchor::Lost;
