@@ -10,7 +10,7 @@ use reprise_disk::snapshot::Snapshot;
 use reprise_types::probe::{planted, reached};
 
 use crate::names::{PieceName, SnapshotName};
-use crate::{Archive, Policy, Result};
+use crate::{Archive, ArchiveError, Policy, Result};
 
 /// A snapshot that is on its way to the archive.
 pub struct Upload {
@@ -21,16 +21,19 @@ pub struct Upload {
     name: SnapshotName,
     /// The numbers of the pieces that are still to go.
     missing: Vec<u32>,
+    /// Whether the archive is known to have had another snapshot.
+    is_sequel: bool,
 }
 
 impl Upload {
     /// Finds what the archive lacks of a snapshot, unless it can do without it. A majority must have
-    /// borne the snapshot out.
+    /// borne the snapshot out. The caller says whether it has seen another there.
     pub fn plan(
         archive: Archive,
         policy: Policy,
         folder: Arc<dyn Folder>,
         snapshot: Snapshot,
+        is_sequel: bool,
     ) -> Result<Option<Self>> {
         let time = snapshot.read_header(&*folder)?.time;
         let name = SnapshotName {
@@ -39,16 +42,12 @@ impl Upload {
             time,
             period: policy.period_of(time),
         };
-        if !is_needed(&archive, policy, name)? {
+        let newest = archive.snapshots()?.pop();
+        if !is_needed(&archive, policy, newest, name)? {
             return Ok(None);
         }
 
-        let present = archive.pieces(name.period)?;
-        let mut missing = Vec::new();
-        for number in 0..snapshot.piece_count() {
-            let (pack, bytes) = snapshot.piece_extent(number)?;
-            missing.extend((!present.cover(&pack, &bytes)).then_some(number));
-        }
+        let missing = missing_pieces(&archive, &snapshot, name)?;
         if missing.len() < snapshot.piece_count() as usize {
             reached("archive: a snapshot shares pieces with an earlier one");
         }
@@ -59,6 +58,7 @@ impl Upload {
             snapshot,
             name,
             missing,
+            is_sequel: is_sequel || newest.is_some(),
         }))
     }
 
@@ -78,7 +78,21 @@ impl Upload {
             return Ok(Some(self));
         }
         self.archive.put(&self.name, self.snapshot.manifest())?;
+        self.confirm()?;
         self.archive.prune(self.policy).map(|()| None)
+    }
+
+    /// A survey trusts the newest manifest, so this one must not hide that files have gone meanwhile.
+    fn confirm(&self) -> Result<()> {
+        let loss = if !missing_pieces(&self.archive, &self.snapshot, self.name)?.is_empty() {
+            self.archive.remove([self.name].into_iter())?;
+            "pieces of a snapshot went while it was being sent"
+        } else if self.is_sequel && self.archive.snapshots()? == [self.name] {
+            "its earlier snapshots have gone"
+        } else {
+            return Ok(());
+        };
+        Err(ArchiveError::Incomplete(loss.to_owned()))
     }
 
     fn send(&self, number: u32) -> Result<()> {
@@ -94,9 +108,24 @@ impl Upload {
     }
 }
 
+fn missing_pieces(archive: &Archive, snapshot: &Snapshot, name: SnapshotName) -> Result<Vec<u32>> {
+    let present = archive.pieces(name.period)?;
+    let mut missing = Vec::new();
+    for number in 0..snapshot.piece_count() {
+        let (pack, bytes) = snapshot.piece_extent(number)?;
+        missing.extend((!present.cover(&pack, &bytes)).then_some(number));
+    }
+    Ok(missing)
+}
+
 /// A snapshot shortens replays. After a gap in the log, it is also the only way past.
-fn is_needed(archive: &Archive, policy: Policy, offered: SnapshotName) -> Result<bool> {
-    let Some(newest) = archive.snapshots()?.pop() else {
+fn is_needed(
+    archive: &Archive,
+    policy: Policy,
+    newest: Option<SnapshotName>,
+    offered: SnapshotName,
+) -> Result<bool> {
+    let Some(newest) = newest else {
         return Ok(true);
     };
     if newest.index >= offered.index {

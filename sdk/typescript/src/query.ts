@@ -108,6 +108,8 @@ export class Query<Row> {
 
   /** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
   static async fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Row[]>): Promise<Row[]> {
+    // Plain JavaScript may pass text, or a query that another copy of this library has built.
+    if (!(query instanceof Query)) return ask(String(query));
     const { join, limit: wanted = Infinity } = query.#parts;
     if (!join) return ask(String(query));
     for (let asked = wanted; ; asked *= LIMIT_GROWTH) {

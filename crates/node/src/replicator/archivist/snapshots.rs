@@ -13,6 +13,8 @@ use crate::replicator::turn::Turn;
 pub(super) struct SnapshotSender {
     /// The last snapshot that was taken or found needless.
     done: LogIndex,
+    /// Whether the archive had a snapshot then, and no loss has been reported since.
+    has_one: bool,
     /// The one that is being offered or sent.
     pub offered: Option<Snapshot>,
     /// An upload between two of its jobs, and when the last job began.
@@ -30,7 +32,7 @@ impl SnapshotSender {
 
     /// The archive lacks something, so it may now need a snapshot that it has had or declined.
     pub(super) fn offer_again(&mut self) {
-        self.done = LogIndex(0);
+        (self.done, self.has_one) = (LogIndex(0), false);
     }
 
     /// The log is `settled` up to some entry. Only then can a gap before a snapshot be told.
@@ -59,7 +61,8 @@ impl SnapshotSender {
             self.offered = Some(snapshot.clone());
             let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
             let (folder, snapshot) = (turn.folder(), snapshot.clone());
-            let plan = move || Upload::plan(archive, policy, folder, snapshot);
+            let is_sequel = self.has_one;
+            let plan = move || Upload::plan(archive, policy, folder, snapshot, is_sequel);
             self.errand.send("offer the archive a snapshot", turn, plan);
         }
     }
@@ -72,7 +75,9 @@ impl SnapshotSender {
         };
         match self.errand.take(turn) {
             None => {}
-            Some(Ok(None)) => (self.done, self.errand.problem) = (offered, None),
+            Some(Ok(None)) => {
+                (self.done, self.has_one, self.errand.problem) = (offered, true, None)
+            }
             // Resting as long as it worked leaves the disk and the network to the log half of the time.
             Some(Ok(upload)) => {
                 self.resting = upload;
@@ -89,6 +94,7 @@ impl SnapshotSender {
                 self.damage = Some((offered, damage));
             }
             Some(Err(error)) => {
+                self.has_one &= !matches!(error, ArchiveError::Incomplete(_));
                 self.errand.fail(&error);
                 self.rest_until = Some(now + interval);
             }

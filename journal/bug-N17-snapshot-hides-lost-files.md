@@ -1,0 +1,14 @@
+# N17. A new snapshot hid that the archive had lost its files
+
+**How it showed.** `archiving::an_archive_that_loses_its_files_…` failed now and then: the archive was taken away just as the world
+saved a snapshot, and no alarm rang.
+
+**Cause.** A survey starts from the newest manifest and trusts it. One that arrived before the next survey hid that all the past had
+gone. If the files went during its upload, it was even listed without its first pieces.
+
+**Fix.** An upload ends by looking at what is there. If pieces are missing, it takes its manifest back and is tried again. If the archive
+had snapshots and now has only this one, that is reported. Both ring the alarm until the next try.
+
+**Test.** Both tests of `crates/archive/tests/upload.rs`, and the one above, which is unchanged.
+
+**Cost.** Two more listings for each archived snapshot.
