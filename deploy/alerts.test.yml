@@ -41,3 +41,45 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, world: busy, instance: a }
             exp_annotations: { summary: Nothing bears out the hashes of busy on a }
+
+  - name: a world is down when the nodes of all its copies are, and every world is when no node is left
+    interval: 1m
+    input_series:
+      - { series: 'reprise_world_serving{world="ember", instance="a"}', values: 1x2 stale }
+      - { series: 'reprise_world_listed{world="ember", instance="a"}', values: 1x2 stale }
+      - { series: 'reprise_world_listed{world="ember", instance="b"}', values: 1x6 stale }
+      - { series: 'reprise_world_serving{world="deleted", instance="b"}', values: 1x2 stale }
+      - { series: 'reprise_world_listed{world="deleted", instance="b"}', values: 1x2 stale }
+      - { series: 'up{job="reprise", instance="a"}', values: 1x2 0x8 }
+      - { series: 'up{job="reprise", instance="b"}', values: 1x6 0x4 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: WorldDown }
+      - eval_time: 5m
+        alertname: WorldDown
+        exp_alerts:
+          - exp_labels: { severity: critical, world: ember }
+            exp_annotations: { summary: No copy of ember is serving }
+      - eval_time: 9m
+        alertname: WorldDown
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: No copy of any world is serving }
+
+  - name: a read copy does not make up for a voter
+    interval: 1m
+    input_series:
+      - { series: 'reprise_world_serving{world="ember", instance="a"}', values: 1x30 }
+      - { series: 'reprise_world_serving{world="ember", instance="b"}', values: 1x30 }
+      - { series: 'reprise_world_serving{world="ember", instance="c"}', values: 1x14 0x15 }
+      - { series: 'reprise_world_serving{world="ember", instance="d"}', values: 1x30 }
+      - { series: 'reprise_world_votes{world="ember", instance="a"}', values: 1x30 }
+      - { series: 'reprise_world_votes{world="ember", instance="b"}', values: 1x30 }
+      - { series: 'reprise_world_votes{world="ember", instance="c"}', values: 1x30 }
+      - { series: 'reprise_world_votes{world="ember", instance="d"}', values: 0x30 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: WorldShortOfCopies }
+      - eval_time: 28m
+        alertname: WorldShortOfCopies
+        exp_alerts:
+          - exp_labels: { severity: warning, world: ember }
+            exp_annotations: { summary: Only 2 voters of ember are serving }

@@ -9,16 +9,19 @@ groups:
         annotations: { summary: "{{ $labels.instance }} does not answer" }
 
       - alert: WorldDown
-        expr: max by (world) (reprise_world_serving) == 0
+        # A dead node exports nothing, so the living say which worlds there are.
+        expr: |
+          max by (world) (reprise_world_serving or 0 * reprise_world_listed) == 0
+            or max(up{job="reprise"}) == 0
         for: 15s
         labels: { severity: critical }
-        annotations: { summary: "No copy of {{ $labels.world }} is serving" }
+        annotations: { summary: 'No copy of {{ or $labels.world "any world" }} is serving' }
 
       - alert: WorldShortOfCopies
-        expr: sum by (world) (reprise_world_serving) < 3
+        expr: sum by (world) (reprise_world_serving * reprise_world_votes) < 3
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "Only {{ $value }} copies of {{ $labels.world }} are serving" }
+        annotations: { summary: "Only {{ $value }} voters of {{ $labels.world }} are serving" }
 
       - alert: CopyStopped
         expr: reprise_world_role{role="stopped"} == 1

@@ -18,6 +18,7 @@ const REVISION: Family = Family(
     "The rules that this copy runs under.",
 );
 const SERVING: Family = Family("reprise_world_serving", "Whether this copy takes clients.");
+const VOTES: Family = Family("reprise_world_votes", "Whether this copy is a voter.");
 const OUT_OF_ROOM: Family = Family(
     "reprise_world_out_of_room",
     "Whether writes are refused because too many disks are full.",
@@ -146,6 +147,7 @@ impl CopyMeter {
             page.add(REVISION, labels, revision);
         }
         page.add_flag(SERVING, labels, status.refusal.is_none());
+        page.add_flag(VOTES, labels, status.votes);
         page.add_flag(OUT_OF_ROOM, labels, status.is_out_of_room);
         if let Some(archive) = &status.archive {
             page.add(ARCHIVED, labels, archive.position.unwrap_or_default());

@@ -25,6 +25,11 @@ use crate::{Bearer, Config, Listing, Need, unknown_world};
 /// The name under which the directory is shown. No world can have it.
 const DIRECTORY: &str = "(directory)";
 
+const LISTED: Family = Family(
+    "reprise_world_listed",
+    "1 for each world in the directory, wherever its copies are.",
+);
+
 /// The figures of one node's actors.
 #[derive(Default)]
 pub struct Metrics {
@@ -95,8 +100,13 @@ impl Metrics {
         }
     }
 
-    /// Adds the figures of every copy.
+    /// Adds the figures of every copy, and the name of every world.
     pub fn write(&self, page: &mut Page, now: Moment) {
+        if let Some(listing) = self.listing() {
+            for world in directory::worlds(listing.tables()) {
+                page.add_flag(LISTED, &[("world", &world.name)], true);
+            }
+        }
         for (world, copy) in self.copies() {
             if let Some(name) = self.name(world) {
                 copy.write(&name, page, now);

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::{Value as Json, json};
 
-use crate::rig::{NODES, Player, Stage, assert_says, finish, others, output, wait_until};
+use crate::rig::{NODES, Newcomer, Player, Stage, assert_says, finish, others, output, wait_until};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -88,6 +88,24 @@ fn the_metrics_count_what_players_did_and_name_the_one_who_abuses_a_reducer() {
 fn the_alert_rules_are_valid_and_fire_when_they_should() {
     output(&mut promtool(&["check", "rules", "alerts.yml"])).unwrap();
     output(&mut promtool(&["test", "rules", "alerts.test.yml"])).unwrap();
+}
+
+#[test]
+fn a_node_names_a_world_that_it_has_no_copy_of_and_says_that_a_read_copy_has_no_vote() {
+    let stage = Stage::with("bank");
+    let reader = Newcomer::join(&stage, "d", &["--reader"]);
+    let page = || reader.api.metrics(0, &stage.token).unwrap_or_default();
+    wait_until("the world to be named", || {
+        sample(&page(), &["world_listed", "bank"]) == 1.0
+    });
+    assert_eq!(sample(&page(), &["world_serving", "bank"]), 0.0);
+
+    stage.order("copy add d --world bank");
+    wait_until("the read copy to serve", || {
+        sample(&page(), &["world_serving", "bank"]) == 1.0
+    });
+    assert_says(page(), r#"reprise_world_votes{world="bank"} 0"#);
+    assert_eq!(sample(&scrape(&stage, 0), &["world_votes", "bank"]), 1.0);
 }
 
 #[test]
