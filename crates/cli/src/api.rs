@@ -15,6 +15,8 @@ use ureq::http::{self, Method};
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that takes longer to say that it is alive is passed over, if another says so in time.
+const ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node answers within seconds, unless it is compiling a large module.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -244,7 +246,11 @@ impl Cluster {
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
         let give_up_at = Instant::now() + PATIENCE;
         let mut unsettled = None;
-        for url in self.urls.iter().cycle() {
+        let mut turn = 0;
+        loop {
+            turn = self.next_alive(turn);
+            let url = &self.urls[turn % self.urls.len()];
+            turn += 1;
             let answer = match self.send_to(url, request) {
                 Err(Refusal {
                     location: Some(location),
@@ -257,9 +263,14 @@ impl Cluster {
                 Err(refusal) => refusal,
             };
             let has_time = Instant::now() < give_up_at;
+            // One slow node must not use up the others' turns. But a setting that it still holds
+            // could land after a later one, so such a request ends in doubt.
+            let is_any_left = turn < self.urls.len();
+            let is_setting = matches!(request.method, Method::PUT | Method::DELETE);
+            let may_repeat = request.is_repeatable && (has_time || is_any_left && !is_setting);
             match refusal.status {
-                307 | 503 if has_time => {}
-                504 if has_time && request.is_repeatable => unsettled = Some(refusal),
+                307 | 503 if has_time || is_any_left => {}
+                504 if may_repeat => unsettled = Some(refusal),
                 // A refusal speaks only for its own attempt.
                 status if status != 422 && request.key.is_some() => {
                     return Err(unsettled.unwrap_or(refusal));
@@ -271,7 +282,22 @@ impl Cluster {
             }
             thread::sleep(RETRY_PAUSE);
         }
-        unreachable!("there is at least one URL")
+    }
+
+    /// The first turn from this one whose node is alive, or this one if none is. A paused node takes
+    /// connections, and a request that it has been sent can be neither taken back nor always repeated.
+    fn next_alive(&self, turn: usize) -> usize {
+        let count = self.urls.len();
+        let is_alive = |turn: &usize| {
+            let url = self.urls[turn % count].trim_end_matches('/');
+            let probe = http::Request::get(format!("{url}/v1/alive"));
+            let answer = exchange(url, self.authority.as_deref(), probe, &[], ALIVE_TIMEOUT);
+            !answer.is_err_and(|it| matches!(it.status, 503 | 504))
+        };
+        match count {
+            1 => turn,
+            _ => (turn..turn + count).find(is_alive).unwrap_or(turn),
+        }
     }
 
     /// Asks one node, once, and follows no redirect.

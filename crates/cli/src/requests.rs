@@ -11,6 +11,8 @@ use crate::api::{Refusal, Request, Target, path_step};
 use crate::output::{Output, list, plain, table};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+/// Twice what a node allows itself. One that is paused is then shown as silent.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -117,7 +119,8 @@ pub(crate) struct Status {
 impl Status {
     /// Fails only if no node answers: one that is down is part of the picture.
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let ask = |url: &String| self.target.send_to(url, Request::get("status"));
+        let request = || Request::get("status").within(STATUS_TIMEOUT);
+        let ask = |url: &String| self.target.send_to(url, request());
         let urls = self.holders();
         let mut answers: Vec<_> = urls.iter().map(ask).collect();
         if answers.iter().all(Result::is_err) {

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::thread;
 
-use crate::rig::{assert_says, output};
+use crate::rig::{Stage, assert_says, output};
 
 const UNKNOWN: (u16, &str) = (
     504,
@@ -61,4 +61,30 @@ fn an_import_says_that_nothing_went_in_only_if_it_knows() {
 fn a_call_whose_outcome_is_unknown_shows_the_key_that_repeats_it() {
     let error = error_after(UNKNOWN, &["call", "transfer"]);
     assert_says(error, "may or may not have run; repeat it with --key ");
+}
+
+#[test]
+fn a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later() {
+    let stage = Stage::with("bank");
+    // Like a paused node, it takes connections and answers none.
+    let paused = TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = format!(
+        "http://{},{}",
+        paused.local_addr().unwrap(),
+        stage.urls.join(",")
+    );
+    for words in [
+        "call open first=1 count=2 balance=100 --world=bank",
+        "token issue unrepeatable --worlds=bank",
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+        command.env("REPRISE_TOKEN", &stage.token);
+        output(command.args(words.split(' ')).args(["--url", &urls])).unwrap();
+    }
+
+    paused.set_nonblocking(true).unwrap();
+    let held = paused.incoming().map_while(Result::ok);
+    let held = Vec::from_iter(held.map(|it| std::io::read_to_string(it).unwrap()));
+    assert!(!held.is_empty());
+    assert!(held.iter().all(|it| it.starts_with("GET /v1/alive ")));
 }

@@ -1,0 +1,13 @@
+# C17. The command line waited a minute for a paused node, and tried no other
+
+**How it showed.** With the first node of `REPRISE_URL` stopped by SIGSTOP, `call` and `sql` failed after 60 s, although the other two served.
+
+**Cause.** A paused node takes connections. One attempt may last 60 s, and the patience for all of them was 10 s.
+
+**Fix.** Given several nodes, the command line asks `/v1/alive` first, and passes over a node that is silent for 2 s. So the paused node is never sent the request,
+and that works for requests that cannot be repeated too. If a node pauses after it has answered, a read or a keyed request goes on to the others once its attempt is over.
+Anything else ends as `unknown`, as before. `status` waits 10 s for each node.
+
+**Test.** `in_doubt::a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later`.
+
+**Cost.** One more small request for each attempt, and 2 s for each while a node that comes earlier in the list is paused.
