@@ -190,7 +190,11 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
             format!(", and matched its copies' logged hashes through {position}")
         });
         let ending = new.zip(opened).map_or_else(String::new, |(new, position)| {
-            format!("\n{} has that hash, and is open from position {position}", new.world)
+            format!(
+                "\n{} has that hash, and is open from position {position}\n\
+                 it runs the module of that moment, so publish any later fix to it too",
+                new.world
+            )
         });
         format!(
             "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{ending}",

@@ -153,9 +153,8 @@ fn a_duplicated_item_is_traced_to_one_call_which_the_fix_refuses_and_a_restore_u
     the_fix_refuses(theft, fix.to_str().unwrap(), &operator);
 
     // Go back to just before it, and put the fix live.
-    operator
-        .reads(&["restore", "--at", &before_theft, "--as", "mended"])
-        .unwrap();
+    let said = operator.reads(&["restore", "--at", &before_theft, "--as", "mended"]);
+    assert_says(said.unwrap(), "publish any later fix to it too");
     operator
         .reads(&["publish", "-w", "mended", fix.to_str().unwrap()])
         .unwrap();
