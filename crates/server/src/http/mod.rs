@@ -5,6 +5,7 @@ mod answers;
 mod bodies;
 mod console;
 mod probes;
+mod restoration;
 mod routes;
 mod seats;
 pub(crate) mod stream;

@@ -9,21 +9,20 @@ use reprise_node::{
     TokenRequest, Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
-use reprise_types::input::Restoration;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
 use reprise_types::{
-    Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, WorldNonce, wire,
+    Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, WorldNonce,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::HttpRequest;
 use super::bodies::Collector;
+use super::restoration::restoration;
 use crate::limits::{
-    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, MAX_RESTORE_PARTS,
-    SMALL_BODY_BYTES,
+    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
 };
 
 /// What anyone may ask for, with no token.
@@ -236,17 +235,6 @@ fn freshness(http: &HttpRequest) -> Result<Freshness, Error> {
         Some("local") => Ok(Freshness::Local),
         Some(_) => Err(malformed("`freshness` must be `latest` or `local`")),
     }
-}
-
-fn restoration(body: &[u8]) -> Result<Restoration, Error> {
-    wire::decode_within(body, MAX_RESTORE_PARTS).map_err(|why| match why {
-        wire::Undecoded::TooManyParts => {
-            ErrorCode::TooLarge.because("that step has too many rows or counters; send fewer")
-        }
-        wire::Undecoded::Malformed => {
-            malformed("that is no step of a restore; use `reprise restore`")
-        }
-    })
 }
 
 fn until(http: &HttpRequest) -> Result<Until, Error> {
