@@ -7,6 +7,7 @@ mod client;
 mod copies;
 mod frontier;
 mod history;
+mod ledger;
 mod model;
 mod report;
 mod restores;
@@ -15,9 +16,12 @@ mod tests;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::ledger::LEDGER;
+use crate::limits::RECOVERY;
 use crate::record::{FAULTS_FILE, Line, Log, Note, Time, world_folder};
 use client::World;
 use copies::Copies;
@@ -29,6 +33,14 @@ pub(crate) use report::{Check, Report};
 pub(crate) fn check(folder: &Path) -> Result<Report> {
     let mut report = Report::default();
     let faults = check_faults(&Log::read(&folder.join(FAULTS_FILE))?, &mut report);
+
+    if folder.join(LEDGER).exists() {
+        let clients = list(&folder.join(LEDGER), "")?;
+        let files = [folder.join(FAULTS_FILE)].into_iter().chain(clients);
+        let logs = files.map(|file| Log::read(&file));
+        ledger::check(&logs.collect::<Result<Vec<_>>>()?, &mut report);
+        return Ok(report);
+    }
 
     let worlds = list(folder, "world-")?;
     ensure!(!worlds.is_empty(), "{} holds no worlds", folder.display());
@@ -95,11 +107,16 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
         Note::Nonsense(_) => report.expect(Check::Protocol, false, story),
         Note::Ended { complaint, .. } => report.expect(Check::NoCrash, complaint.is_none(), story),
         Note::Awaited { since, came, .. } => {
-            report.expect(Check::Liveness, *came, story);
+            // What a client was blocked on may come in the end, and too late.
+            let is_in_time = Duration::from_micros(at - since) <= RECOVERY;
+            report.expect(Check::Liveness, *came && is_in_time, story);
             report.keep_longest("ms, the longest wait for progress or rest", at - since);
         }
         Note::TriedRevoked { was_accepted, .. } => {
             report.expect(Check::Revocations, !was_accepted, story);
+        }
+        Note::Intruded { was_let_in, .. } => {
+            report.expect(Check::GuestsKeptOut, !was_let_in, story)
         }
         Note::Archived { is_whole } => report.expect(Check::Restores, *is_whole, story),
         Note::Upgraded { .. } => report.count("editions published", 1),

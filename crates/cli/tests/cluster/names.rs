@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::thread;
 use std::time::Duration;
 
 use reprise_builder::bundled_module;
@@ -10,8 +11,8 @@ use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::rig::{
-    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw,
-    wait_until,
+    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, repository,
+    send_raw, wait_until,
 };
 
 fn command(stage: &Stage, words: &str) -> Command {
@@ -102,6 +103,37 @@ fn a_bare_delete_that_waited_in_a_paused_node_spares_a_later_world() {
 }
 
 #[test]
+fn a_bare_publish_that_was_being_compiled_in_a_paused_node_spares_a_later_world() {
+    let stage = Stage::with("bank");
+    let publish = |mark| {
+        let mut module = bundled_module("bank").unwrap().to_vec();
+        // An empty custom section makes it a module that no node has compiled.
+        module.extend([0, 2, 1, mark]);
+        let head = format!(
+            "POST /v1/worlds/bank/publish HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
+            stage.token,
+            module.len()
+        );
+        send_raw(&stage.urls[2], &[head.as_bytes(), &module].concat())
+    };
+    let publishes = b"abcd".map(publish);
+    // By the time that these are answered, the node has most likely read them.
+    (0..3).for_each(|_| drop(stage.copy(2, "bank")));
+    stage.pause(2).unwrap();
+    // Only a pause of some length can be noticed.
+    thread::sleep(Duration::from_secs(2));
+
+    replace_bank(&stage, &[0, 1]);
+    stage.resume(2).unwrap();
+
+    for waiting in publishes {
+        read_status(&waiting).unwrap();
+    }
+    stage.settle();
+    assert_eq!(stage.copy(0, "bank")["upgrade"], Json::Null);
+}
+
+#[test]
 fn a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced() {
     let mut stage = Stage::fleet(6, &["ash", "elm"], &[], 600_000);
     let (world, away) = find("two voters that the directory can spare", || {
@@ -187,6 +219,36 @@ fn a_world_is_not_deleted_while_its_archive_fails() {
 }
 
 #[test]
+fn a_primary_that_has_yet_to_be_given_the_archive_does_not_delete_a_world_that_others_archive() {
+    let (mut stage, folder) = (Stage::with("bank"), TempDir::new().unwrap());
+    let place = folder.path().display().to_string();
+    let give_archive = |stage: &mut Stage, node| {
+        stage.terminate(node).unwrap();
+        stage.set_variable(node, "REPRISE_ARCHIVE", &place);
+        stage.restart(node).unwrap();
+        stage.settle();
+    };
+    (1..3).for_each(|node| give_archive(&mut stage, node));
+    wait_until("the node with no archive to lead", || {
+        stage.leader() == 0 || {
+            drop(output(&mut command(&stage, "failover -w bank")));
+            false
+        }
+    });
+    open_account(&stage, 1);
+
+    // Another node may have come to lead by now, and then the deletion is safe.
+    if let Err(refusal) = output(&mut command(&stage, "world delete bank --yes")) {
+        assert_says(&refusal, "--force");
+        give_archive(&mut stage, 0);
+        stage.order("world delete bank --yes");
+    }
+
+    stage.order(&format!("restore -w bank --archive={place}"));
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}]));
+}
+
+#[test]
 fn a_fork_through_a_read_copy_is_of_the_live_world_and_not_of_an_earlier_one() {
     let (_folder, archive, stage) = archiving("50ms");
     open_account(&stage, 1);
@@ -217,4 +279,17 @@ fn a_fork_refuses_another_clusters_folder() {
         "another world of that name",
     );
     fork(stage.data(0)).unwrap();
+}
+
+/// Its wait for a deleted world is too long to sit through, and was once ten times what it should be.
+#[test]
+fn the_csharp_clients_limits_have_no_digit_separators_which_mono_misreads() {
+    let limits = fs::read_to_string(repository("sdk/csharp/src/Limits.cs")).unwrap();
+    let values = limits
+        .lines()
+        .filter_map(|it| Some(it.split_once(" = ")?.1));
+    assert_eq!(
+        Vec::from_iter(values.filter(|it| it.contains('_'))),
+        [""; 0]
+    );
 }

@@ -72,6 +72,8 @@ impl WorldCopy {
     ) {
         if message.leads().is_some() {
             self.last_primary = Some(from);
+        } else if self.departures.shuts_out(from, &self.group, turn) {
+            return;
         }
         match self.group.on_message(message, turn) {
             Some(Need::Snapshot(first)) => {
