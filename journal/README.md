@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [C13](bug-C13-join-ignores-limit.md) | A typed join ignored its partner's limit and order |
 | [C14](bug-C14-seeded-nonce.md) | A game that seeded `Math.random` got an old session's receipts |
 | [C15](bug-C15-untyped-misses-changes.md) | Rust without bindings, and `reprise subscribe`, missed changes after a column was added |
+| [C17](bug-C17-waiting-for-a-paused-node.md) | The command line waited a minute for a paused node, and tried no other |
 | [C18](bug-C18-filter-by-struct.md) | TypeScript's filter on a struct matched every row |
 | [C19](bug-C19-throwing-callback.md) | A callback that threw ended the Rust client in silence, and skipped C#'s other handlers |
 | [C20](bug-C20-values-changed-not-refused.md) | Half a surrogate pair, or a number too large for an `f32`, was changed and not refused |
@@ -39,6 +40,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D1](bug-D1-two-histories-in-one-life.md) | The archive kept the history that was given up, and dropped the new one |
 | [D3](bug-D3-no-snapshot-arrives.md) | A busy world never got a snapshot into the archive, and no alarm rang |
 | [D5](bug-D5-another-clusters-folder.md) | A rewind or a fork took another cluster's folder for the world's own |
+| [D6](bug-D6-old-restore-with-a-player.md) | The documented upgrade from d455708 failed for any world that had a player in it |
 | [D10](bug-D10-deleted-worlds-pile-up.md) | Every deleted world cost every node 41 KB for ever |
 | [D11](bug-D11-delete-drops-the-backlog.md) | A delete dropped all that the archive was still owed |
 | [D12](bug-D12-no-archive-without-the-directory.md) | Voters that restarted while the directory was down stopped archiving, with no alarm |
@@ -55,6 +57,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D24](bug-D24-restored-under-old-rules.md) | A world that was restored while a node was down ran under revision 1 |
 | [D25](bug-D25-bisect-of-a-maximum.md) | `bisect --until 'SELECT max(name) …'` said that it never held |
 | [D26](bug-D26-too-many-open-files.md) | `rewind` and `--data` could run out of open files on a large world |
+| [F2](bug-F2-mended-world-had-the-bug.md) | The story of time travel ended with a "mended" world that still had the bug |
 | [K6](bug-K6-revoked-socket.md) | A revoked token's socket lived for as long as its node could not hear the directory |
 | [K8](bug-K8-rewind-past-a-removed-copy.md) | A rewind undid acknowledged calls if the copy that ran them had been removed |
 | [K13](bug-K13-a-tie-went-to-a-copy-that-would-not-stand.md) | A tie went to a copy that would not stand |
@@ -113,6 +116,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [U5](bug-U5-soak-misses-panics.md) | A staged publish missed its canary's panics |
 | [U6](bug-U6-replay-ignores-renames.md) | `replay --expect-same` ignored whatever was renamed |
 | [U7](bug-U7-quota-kills-timers.md) | A world over its quota lost every timer that set itself again |
+| [U8](bug-U8-world-down-was-silent.md) | `WorldDown` was silent when every copy was down |
 | [U10](bug-U10-absent-session-is-not-ended.md) | `end_sessions` spared a session that had been offline for five seconds |
 | [U13](bug-U13-flipped-input-stops-the-world.md) | A bit that flipped in a waiting call committed an entry that no copy could read |
 | [U14](bug-U14-flipped-time.md) | Under random flips a world's time once ran 36 minutes ahead |

@@ -6,8 +6,13 @@
 
 **Fix.** Given several nodes, the command line asks `/v1/alive` first, and passes over a node that is silent for 2 s. So the paused node is never sent the request,
 and that works for requests that cannot be repeated too. If a node pauses after it has answered, a read or a keyed request goes on to the others once its attempt is over.
-Anything else ends as `unknown`, as before. `status` waits 10 s for each node.
+Anything else ends as `unknown`, as before. `status` waits 10 s at a time for each node, and asks twice.
 
-**Test.** `in_doubt::a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later`.
+The first form of this fix had two faults. A node that was only slow was never asked while another was quick to refuse: it now gets a last turn, if it says within 10 s that it is alive.
+And asking before every request tripled a long command's arrivals, which are rationed by address: a node that has just served is no longer asked.
 
-**Cost.** One more small request for each attempt, and 2 s for each while a node that comes earlier in the list is paused.
+**Test.** `in_doubt::a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later`, and the two after it.
+
+**Cost.** One more small request for each command and each retry, and 2 s for each request while a node that comes earlier in the list is paused.
+
+**Left.** A paused node still costs a minute if another node redirects to it, or if it pauses in the middle of a command.

@@ -1,5 +1,6 @@
 //! The HTTP API from a client's side, with the retries that its errors ask for.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
@@ -19,6 +20,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node answers within seconds, unless it is compiling a large module.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+
+thread_local! {
+    /// The node that served the last request, and when. It is not asked whether it is alive, since
+    /// asking before every step of a long command would use up this address's arrivals.
+    static LAST_SERVED: RefCell<Option<(String, Instant)>> = const { RefCell::new(None) };
+}
 
 /// A world of a cluster.
 #[derive(Clone, clap::Args)]
@@ -246,11 +253,11 @@ impl Cluster {
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
         let give_up_at = Instant::now() + PATIENCE;
         let mut unsettled = None;
-        let mut turn = 0;
+        let mut unasked = Vec::from_iter(&self.urls);
+        let mut turn = self.next_alive(0);
         loop {
-            turn = self.next_alive(turn);
-            let url = &self.urls[turn % self.urls.len()];
-            turn += 1;
+            let url = &self.urls[turn];
+            unasked.retain(|&it| it != url);
             let answer = match self.send_to(url, request) {
                 Err(Refusal {
                     location: Some(location),
@@ -258,19 +265,30 @@ impl Cluster {
                 }) => self.attempt(&location, &location, request),
                 answer => answer,
             };
+            LAST_SERVED.set(answer.is_ok().then(|| (url.clone(), Instant::now())));
             let refusal = match answer {
                 Ok(answer) => return Ok(answer),
                 Err(refusal) => refusal,
             };
             let has_time = Instant::now() < give_up_at;
-            // One slow node must not use up the others' turns. But a setting that it still holds
-            // could land after a later one, so such a request ends in doubt.
-            let is_any_left = turn < self.urls.len();
+            // A setting that a slow node still holds could land after a later one, so it ends in doubt.
             let is_setting = matches!(request.method, Method::PUT | Method::DELETE);
-            let may_repeat = request.is_repeatable && (has_time || is_any_left && !is_setting);
+            let may_repeat = match refusal.status {
+                307 | 503 => true,
+                504 => request.is_repeatable && (has_time || !is_setting),
+                _ => false,
+            };
+            // However late it is, a node that has had no turn gets one, even if it is slow.
+            let is_owed = |url| unasked.contains(&url) && self.is_alive(url, PATIENCE);
+            let next = match (may_repeat, has_time) {
+                (true, true) => Some(self.next_alive(turn + 1)),
+                (true, false) => self.urls.iter().position(is_owed),
+                (false, _) => None,
+            };
+            turn = next.unwrap_or(turn);
             match refusal.status {
-                307 | 503 if has_time || is_any_left => {}
-                504 if may_repeat => unsettled = Some(refusal),
+                307 | 503 if next.is_some() => {}
+                504 if next.is_some() => unsettled = Some(refusal),
                 // A refusal speaks only for its own attempt.
                 status if status != 422 && request.key.is_some() => {
                     return Err(unsettled.unwrap_or(refusal));
@@ -288,16 +306,19 @@ impl Cluster {
     /// connections, and a request that it has been sent can be neither taken back nor always repeated.
     fn next_alive(&self, turn: usize) -> usize {
         let count = self.urls.len();
-        let is_alive = |turn: &usize| {
-            let url = self.urls[turn % count].trim_end_matches('/');
-            let probe = http::Request::get(format!("{url}/v1/alive"));
-            let answer = exchange(url, self.authority.as_deref(), probe, &[], ALIVE_TIMEOUT);
-            !answer.is_err_and(|it| matches!(it.status, 503 | 504))
-        };
-        match count {
-            1 => turn,
-            _ => (turn..turn + count).find(is_alive).unwrap_or(turn),
+        let is_alive = |&turn: &usize| count == 1 || self.is_alive(&self.urls[turn], ALIVE_TIMEOUT);
+        let mut turns = (turn..turn + count).map(|it| it % count);
+        turns.find(is_alive).unwrap_or(turn % count)
+    }
+
+    fn is_alive(&self, url: &str, timeout: Duration) -> bool {
+        let last = LAST_SERVED.with_borrow(Clone::clone);
+        if last.is_some_and(|(last, at)| last == url && at.elapsed() < PATIENCE) {
+            return true;
         }
+        let probe = http::Request::get(format!("{}/v1/alive", url.trim_end_matches('/')));
+        let answer = exchange(url, self.authority.as_deref(), probe, &[], timeout);
+        !answer.is_err_and(|it| matches!(it.status, 503 | 504))
     }
 
     /// Asks one node, once, and follows no redirect.

@@ -119,8 +119,7 @@ pub(crate) struct Status {
 impl Status {
     /// Fails only if no node answers: one that is down is part of the picture.
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let request = || Request::get("status").within(STATUS_TIMEOUT);
-        let ask = |url: &String| self.target.send_to(url, request());
+        let ask = |url: &String| self.ask(url);
         let urls = self.holders();
         let mut answers: Vec<_> = urls.iter().map(ask).collect();
         if answers.iter().all(Result::is_err) {
@@ -148,12 +147,15 @@ impl Status {
         })
     }
 
+    fn ask(&self, url: &str) -> Result<Value, Refusal> {
+        let request = Request::get("status").within(STATUS_TIMEOUT);
+        self.target.send_to(url, request)
+    }
+
     /// The nodes that were named. If one of them has no copy, it is asked which nodes do.
     fn holders(&self) -> Vec<String> {
         let (target, named) = (&self.target, &self.target.cluster.urls);
-        let is_elsewhere = |url: &&String| {
-            (target.send_to(url, Request::get("status"))).is_err_and(|it| it.is_redirect())
-        };
+        let is_elsewhere = |url: &&String| self.ask(url).is_err_and(|it| it.is_redirect());
         let guide = named.iter().find(is_elsewhere);
         let listed = guide.and_then(|url| target.send_to(url, Request::get("copies")).ok());
         listed.map_or_else(

@@ -1,9 +1,11 @@
 //! A command that does not know what came of its request says so.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
+use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use crate::rig::{Stage, assert_says, output};
 
@@ -87,4 +89,64 @@ fn a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later() {
     let held = Vec::from_iter(held.map(|it| std::io::read_to_string(it).unwrap()));
     assert!(!held.is_empty());
     assert!(held.iter().all(|it| it.starts_with("GET /v1/alive ")));
+}
+
+/// The URL of a node that answers each request according to its first line.
+fn pretend(answer: impl Fn(&str) -> (u16, &'static str) + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let answer = answer.clone();
+            thread::spawn(move || {
+                let mut line = String::new();
+                _ = BufReader::new(&stream).read_line(&mut line);
+                let (status, body) = answer(&line);
+                let head = format!("HTTP/1.1 {status} No\r\nContent-Length: {}", body.len());
+                _ = write!(stream, "{head}\r\n\r\n{body}");
+                _ = stream.read_to_end(&mut Vec::new());
+            });
+        }
+    });
+    url
+}
+
+fn error_from(urls: [&str; 2], arguments: &[&str]) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command.args(arguments).arg("--world=bank");
+    output(command.args(["--url", &urls.join(",")])).unwrap_err()
+}
+
+#[test]
+fn a_node_that_is_only_slow_is_asked_in_the_end_if_no_other_can_serve() {
+    let slow = pretend(|_| {
+        thread::sleep(Duration::from_secs(3));
+        FORBIDDEN
+    });
+    let cut_off = pretend(|line| match line.contains("/v1/alive") {
+        true => (200, "{}"),
+        false => (503, r#"{"error":{"code":"unavailable","message":"no"}}"#),
+    });
+    let error = error_from([&slow, &cut_off], &["sql", "SELECT 1"]);
+    assert_says(error, "(forbidden)");
+}
+
+#[test]
+fn a_node_that_has_just_served_is_not_asked_again_whether_it_is_alive() {
+    let (note, heard) = mpsc::channel();
+    let node = pretend(move |line| {
+        _ = note.send(line.to_owned());
+        match line.starts_with("GET") {
+            true => (200, r#"{"nonce":"0000000000000001"}"#),
+            false => FORBIDDEN,
+        }
+    });
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    writeln!(file, "{{}}").unwrap();
+    let import = ["import", "account", file.path().to_str().unwrap()];
+    error_from([&node, &node], &import);
+
+    let is_probe = |line: &String| line.contains("/v1/alive");
+    let later = Vec::from_iter(heard.try_iter().skip_while(is_probe));
+    assert!(later.len() > 1 && !later.iter().any(is_probe), "{later:?}");
 }
