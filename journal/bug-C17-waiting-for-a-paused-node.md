@@ -15,4 +15,4 @@ And asking before every request tripled a long command's arrivals, which are rat
 
 **Cost.** One more small request for each command and each retry, and 2 s for each request while a node that comes earlier in the list is paused.
 
-**Left.** A paused node still costs a minute if another node redirects to it, or if it pauses in the middle of a command.
+**Left.** A paused node still costs a minute if another node redirects to it before it is listed as down, or if it pauses in the middle of a command.
