@@ -1,10 +1,13 @@
 //! A power cut at every step, and damage in every place.
 
-use reprise_disk::Folder;
-use reprise_disk::snapshot::*;
-use reprise_types::probe;
+use std::sync::Arc;
 
-use crate::disk::Disk;
+use reprise_disk::aside::Aside;
+use reprise_disk::snapshot::*;
+use reprise_disk::{Folder, Owner};
+use reprise_types::{ClusterId, NodeId, probe};
+
+use crate::disk::{Disk, EIO, SECTOR};
 use crate::rig::*;
 
 fn churn(rig: &mut Rig, round: u32) {
@@ -137,6 +140,77 @@ fn a_lost_or_emptied_file_is_named_and_a_peer_repairs_it() {
             assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
         }
     }
+}
+
+#[test]
+fn a_bad_sector_anywhere_is_damage_and_a_peer_repairs_it() {
+    let mut rig = seasoned(6);
+    let snapshot = rig.snapshot();
+    let mut noticed = 0;
+    for (name, size) in rig.disk.files("snapshot-") {
+        for byte in (0..size).step_by(SECTOR) {
+            let disk = copy_of(&rig.disk);
+            disk.wear_out(&name, byte);
+            if let Err(error) = load_newest(&disk) {
+                assert!(error.to_string().starts_with(&format!("{name} is damaged")));
+                noticed += 1;
+            }
+            remove_unused(&disk, WORLD, std::slice::from_ref(&snapshot)).unwrap();
+            transfer(&snapshot, &rig.disk, &disk).unwrap();
+            disk.cut_power(0);
+            assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
+        }
+    }
+    assert!(noticed > 1);
+}
+
+#[test]
+fn a_failure_that_is_not_damage_is_not_called_that() {
+    const ENOMEM: i32 = 12;
+    let mut rig = Rig::with_items(50);
+    rig.snapshot();
+    rig.disk.state().failing_reads = (3, EIO);
+    load_newest(&rig.disk).unwrap();
+
+    // In the second case the whole disk is away.
+    for (number, steps_left) in [(ENOMEM, None), (EIO, Some(0))] {
+        rig.disk.state().failing_reads = (999, number);
+        rig.disk.state().steps_left = steps_left;
+        let loaded = load_newest(&rig.disk);
+        assert!(matches!(loaded, Err(SnapshotError::Io { .. })));
+    }
+}
+
+/// The shelf forgets a snapshot that is `Damaged`, and its files are then removed.
+#[test]
+fn a_burst_of_failed_reads_does_not_condemn_a_snapshot() {
+    let mut rig = Rig::with_items(50);
+    let snapshot = rig.snapshot();
+    for part in 0..snapshot.part_count() {
+        rig.disk.state().failing_reads = (999, EIO);
+        let error = snapshot.scrub(&rig.disk, part).unwrap_err();
+        assert!(!matches!(error, SnapshotError::Damaged { .. }), "{error}");
+    }
+}
+
+#[test]
+fn a_burst_of_failed_reads_puts_no_zeros_in_a_snapshot_that_is_set_aside() {
+    let mut rig = Rig::with_items(50);
+    let snapshot = rig.snapshot();
+    let place = Aside {
+        folder: folder(&rig.disk),
+        owner: Owner {
+            cluster: ClusterId(7),
+            node: NodeId(1),
+        },
+        world: WORLD,
+        last: snapshot.label().into(),
+    };
+    rig.disk.state().failing_reads = (4, EIO);
+    if place.take_snapshot(&snapshot).is_err() {
+        place.take_snapshot(&snapshot).unwrap();
+    }
+    Check::run(Arc::new(place), snapshot).unwrap();
 }
 
 #[test]
