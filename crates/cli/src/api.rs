@@ -1,5 +1,6 @@
 //! The HTTP API from a client's side, with the retries that its errors ask for.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
@@ -15,8 +16,16 @@ use ureq::http::{self, Method};
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that takes longer to say that it is alive is passed over, if another says so in time.
+const ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node answers within seconds, unless it is compiling a large module.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+
+thread_local! {
+    /// The node that served the last request, and when. It is not asked whether it is alive, since
+    /// asking before every step of a long command would use up this address's arrivals.
+    static LAST_SERVED: RefCell<Option<(String, Instant)>> = const { RefCell::new(None) };
+}
 
 /// A world of a cluster.
 #[derive(Clone, clap::Args)]
@@ -244,7 +253,11 @@ impl Cluster {
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
         let give_up_at = Instant::now() + PATIENCE;
         let mut unsettled = None;
-        for url in self.urls.iter().cycle() {
+        let mut unasked = Vec::from_iter(&self.urls);
+        let mut turn = self.next_alive(0);
+        loop {
+            let url = &self.urls[turn];
+            unasked.retain(|&it| it != url);
             let answer = match self.send_to(url, request) {
                 Err(Refusal {
                     location: Some(location),
@@ -252,14 +265,30 @@ impl Cluster {
                 }) => self.attempt(&location, &location, request),
                 answer => answer,
             };
+            LAST_SERVED.set(answer.is_ok().then(|| (url.clone(), Instant::now())));
             let refusal = match answer {
                 Ok(answer) => return Ok(answer),
                 Err(refusal) => refusal,
             };
             let has_time = Instant::now() < give_up_at;
+            // A setting that a slow node still holds could land after a later one, so it ends in doubt.
+            let is_setting = matches!(request.method, Method::PUT | Method::DELETE);
+            let may_repeat = match refusal.status {
+                307 | 503 => true,
+                504 => request.is_repeatable && (has_time || !is_setting),
+                _ => false,
+            };
+            // However late it is, a node that has had no turn gets one, even if it is slow.
+            let is_owed = |url| unasked.contains(&url) && self.is_alive(url, PATIENCE);
+            let next = match (may_repeat, has_time) {
+                (true, true) => Some(self.next_alive(turn + 1)),
+                (true, false) => self.urls.iter().position(is_owed),
+                (false, _) => None,
+            };
+            turn = next.unwrap_or(turn);
             match refusal.status {
-                307 | 503 if has_time => {}
-                504 if has_time && request.is_repeatable => unsettled = Some(refusal),
+                307 | 503 if next.is_some() => {}
+                504 if next.is_some() => unsettled = Some(refusal),
                 // A refusal speaks only for its own attempt.
                 status if status != 422 && request.key.is_some() => {
                     return Err(unsettled.unwrap_or(refusal));
@@ -271,7 +300,25 @@ impl Cluster {
             }
             thread::sleep(RETRY_PAUSE);
         }
-        unreachable!("there is at least one URL")
+    }
+
+    /// The first turn from this one whose node is alive, or this one if none is. A paused node takes
+    /// connections, and a request that it has been sent can be neither taken back nor always repeated.
+    fn next_alive(&self, turn: usize) -> usize {
+        let count = self.urls.len();
+        let is_alive = |&turn: &usize| count == 1 || self.is_alive(&self.urls[turn], ALIVE_TIMEOUT);
+        let mut turns = (turn..turn + count).map(|it| it % count);
+        turns.find(is_alive).unwrap_or(turn % count)
+    }
+
+    fn is_alive(&self, url: &str, timeout: Duration) -> bool {
+        let last = LAST_SERVED.with_borrow(Clone::clone);
+        if last.is_some_and(|(last, at)| last == url && at.elapsed() < PATIENCE) {
+            return true;
+        }
+        let probe = http::Request::get(format!("{}/v1/alive", url.trim_end_matches('/')));
+        let answer = exchange(url, self.authority.as_deref(), probe, &[], timeout);
+        !answer.is_err_and(|it| matches!(it.status, 503 | 504))
     }
 
     /// Asks one node, once, and follows no redirect.
