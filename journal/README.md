@@ -41,6 +41,8 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D3](bug-D3-no-snapshot-arrives.md) | A busy world never got a snapshot into the archive, and no alarm rang |
 | [D5](bug-D5-another-clusters-folder.md) | A rewind or a fork took another cluster's folder for the world's own |
 | [D6](bug-D6-old-restore-with-a-player.md) | The documented upgrade from d455708 failed for any world that had a player in it |
+| [D7](bug-D7-unreadable-log-sector.md) | One unreadable sector in the log kept a node from starting |
+| [D8](bug-D8-unreadable-snapshot-sector.md) | One unreadable sector in a snapshot left a copy without a state |
 | [D10](bug-D10-deleted-worlds-pile-up.md) | Every deleted world cost every node 41 KB for ever |
 | [D11](bug-D11-delete-drops-the-backlog.md) | A delete dropped all that the archive was still owed |
 | [D12](bug-D12-no-archive-without-the-directory.md) | Voters that restarted while the directory was down stopped archiving, with no alarm |
@@ -75,6 +77,8 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N6](bug-N6-free-rules.md) | A costly rule is tried for nothing on hidden rows that are looked up |
 | [N7](bug-N7-uncaught-copy-leaves-wrong-views.md) | A view keeps the wrong rows of a copy that ended before it was caught |
 | [N9](bug-N9-rewind-after-a-loss.md) | After a loss in the directory, `rewind` said that a new world may have run further |
+| [N17](bug-N17-snapshot-hides-lost-files.md) | A new snapshot hid that the archive had lost its files |
+| [N18](bug-N18-query-given-as-text.md) | TypeScript's `query` threw if it was given text |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P13](bug-P13-fork-of-an-earlier-world.md) | A fork could be of an earlier world of the same name |
 | [Q1](bug-Q1-nested-between.md) | One frame from a guest killed a node |
