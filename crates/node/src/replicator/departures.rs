@@ -13,6 +13,7 @@ use reprise_world::directory::{self, Departure, calls};
 
 use super::delivery::Delivery;
 use super::intake::stamp;
+use super::message::Message;
 use super::turn::Turn;
 
 #[derive(Default)]
@@ -57,12 +58,16 @@ impl Departures {
         turn.host.peers.listing_of(node) < *self.unlisted.entry(node).or_insert(listing.stamp())
     }
 
-    /// A copy remembers whom it has heard from, and would send them the log when it leads.
-    pub(super) fn forget_the_departed(&mut self, group: &mut Group, turn: &Turn<'_>) {
+    /// A copy remembers whom it has heard from, and would send them the log when it leads. Each is told,
+    /// since one that believes in its primary says no hello, and so would never be let back in.
+    pub(super) fn forget_the_departed(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
         let departed = group.copies().filter(|&it| self.shuts_out(it, group, turn));
         for node in Vec::from_iter(departed) {
             reached("node: a removed copy is sent no more of the log");
             group.forget(node);
+            if !planted("shut-out-in-silence") {
+                turn.send(node, Message::ShutOut);
+            }
         }
     }
 

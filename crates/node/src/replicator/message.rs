@@ -131,6 +131,8 @@ pub(super) enum Message {
     },
     /// The answer to that, and how far the world may have come.
     Ending(reprise_actor::Ending, Position),
+    /// The primary has forgotten this copy, which must say hello until it is answered.
+    ShutOut,
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

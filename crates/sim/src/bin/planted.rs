@@ -32,6 +32,7 @@ const DIRECTED: &[(&str, &str)] = &[
         "removed_copy_has_shown_the_poison",
     ),
     ("rewind-past-silent-copy", "one_copy_has_shown_the_poison"),
+    ("shut-out-in-silence", "removed_copy_is_wanted_again"),
     ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),
 ];
 

@@ -24,6 +24,8 @@ impl WorldCopy {
             Message::Replication(message) => self.on_replication(from, message, turn),
             Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
             Message::NoCopy { has_left: false } => self.group.forget(from),
+            Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
+            Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
