@@ -77,6 +77,8 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N6](bug-N6-free-rules.md) | A costly rule is tried for nothing on hidden rows that are looked up |
 | [N7](bug-N7-uncaught-copy-leaves-wrong-views.md) | A view keeps the wrong rows of a copy that ended before it was caught |
 | [N9](bug-N9-rewind-after-a-loss.md) | After a loss in the directory, `rewind` said that a new world may have run further |
+| [N15](bug-N15-relisted-copy-never-catches-up.md) | A removed copy that was listed again never caught up |
+| [N16](bug-N16-removed-copy-never-goes.md) | A removed copy never went |
 | [N17](bug-N17-snapshot-hides-lost-files.md) | A new snapshot hid that the archive had lost its files |
 | [N18](bug-N18-query-given-as-text.md) | TypeScript's `query` threw if it was given text |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
