@@ -81,6 +81,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N16](bug-N16-removed-copy-never-goes.md) | A removed copy never went |
 | [N17](bug-N17-snapshot-hides-lost-files.md) | A new snapshot hid that the archive had lost its files |
 | [N18](bug-N18-query-given-as-text.md) | TypeScript's `query` threw if it was given text |
+| [N19](bug-N19-simulated-operator-is-too-slow.md) | The simulator's operator was too slow for a rewind of many steps |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P13](bug-P13-fork-of-an-earlier-world.md) | A fork could be of an earlier world of the same name |
 | [Q1](bug-Q1-nested-between.md) | One frame from a guest killed a node |

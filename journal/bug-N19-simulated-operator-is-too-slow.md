@@ -1,0 +1,10 @@
+# N19. The simulator's operator was too slow for a rewind of many steps
+
+**How it showed.** Seed 536 of the scenario `removed_copy_comes_back` breaks liveness: "20s after the storm, a rewind has 2 steps to go".
+
+**Cause.** The simulator's, not a node's. Its steps are a third of the tables' size, so a small world with many receipts has 80 of them. Each goes to any of
+six nodes, of which three have a copy, and one that brings no answer waits for the operator's next turn. None is refused, and the rewind goes on to the end of the time.
+
+**Fix.** None yet. The operator should keep to a node that has answered.
+
+**Test.** `tests/known-bugs/execution/n19_slow_operator.py`, which is expected to fail.
