@@ -7,8 +7,9 @@ saved a snapshot, and no alarm rang.
 gone. If the files went during its upload, it was even listed without its first pieces.
 
 **Fix.** An upload ends by looking at what is there. If pieces are missing, it takes its manifest back and is tried again. If the archive
-had snapshots and now has only this one, that is reported. Both ring the alarm until the next try.
+had snapshots and now has only this one, that is reported. Both ring the alarm until the next try. A primary forgets that the
+archive had a snapshot only once the alarm rings: a survey can also fall short in silence, as when a replica adds a segment during it.
 
-**Test.** Both tests of `crates/archive/tests/upload.rs`, and the one above, which is unchanged.
+**Test.** Both tests of `crates/archive/tests/upload.rs`, the one in `archivist/snapshots.rs`, and the one above, which is unchanged.
 
 **Cost.** Two more listings for each archived snapshot.

@@ -137,7 +137,7 @@ impl Archivist {
             None => return,
             Some(News::Short { is_new_gap }) => {
                 self.forsaken += u64::from(is_new_gap);
-                return self.snapshots.offer_again();
+                return self.snapshots.offer_again(self.log.problem().is_some());
             }
             Some(News::Moved(life)) => self.move_to(life, LogSender::default()),
             Some(News::Refuted(reason)) => {

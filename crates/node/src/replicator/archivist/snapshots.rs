@@ -31,8 +31,10 @@ impl SnapshotSender {
     }
 
     /// The archive lacks something, so it may now need a snapshot that it has had or declined.
-    pub(super) fn offer_again(&mut self) {
-        (self.done, self.has_one) = (LogIndex(0), false);
+    /// Unless that `is_reported`, the next upload must still tell if the earlier ones have gone.
+    pub(super) fn offer_again(&mut self, is_reported: bool) {
+        self.done = LogIndex(0);
+        self.has_one &= !is_reported;
     }
 
     /// The log is `settled` up to some entry. Only then can a gap before a snapshot be told.
@@ -99,5 +101,24 @@ impl SnapshotSender {
                 self.rest_until = Some(now + interval);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn that_the_archive_had_a_snapshot_is_forgotten_only_once_a_loss_is_reported() {
+        let mut sender = SnapshotSender {
+            has_one: true,
+            ..SnapshotSender::default()
+        };
+
+        sender.offer_again(false);
+        assert!(sender.has_one);
+
+        sender.offer_again(true);
+        assert!(!sender.has_one);
     }
 }
