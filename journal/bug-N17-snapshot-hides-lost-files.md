@@ -13,3 +13,6 @@ archive had a snapshot only once the alarm rings: a survey can also fall short i
 **Test.** Both tests of `crates/archive/tests/upload.rs`, the one in `archivist/snapshots.rs`, and the one above, which is unchanged.
 
 **Cost.** Two more listings for each archived snapshot.
+
+**Still open.** A survey does not look for the pieces of a manifest that is already there, and a new primary does not know that the archive had a snapshot.
+The last test of `upload.rs` shows the first, and is expected to fail.
