@@ -12,6 +12,7 @@ Usage: ./x COMMAND
   test          Check formatting and lints, and run every test
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
+  sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
   model         Check the model of replication, and see each broken variant fail
   mutants       Break each line of replication in turn, and list what its scenarios miss
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
@@ -219,6 +220,10 @@ chaos() {
     exec "$target/release/reprise-chaos" "$@"
 }
 
+sim_modules() {
+    exec cargo test --locked -p reprise-sim --test modules -- --ignored
+}
+
 model() {
     exec cargo run --locked -p reprise-model -- "$@"
 }
@@ -261,6 +266,7 @@ case $command in
     test) prepare; check "$@" ;;
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
+    sim-modules) prepare; sim_modules ;;
     model) prepare; model "$@" ;;
     mutants) prepare; mutants "$@" ;;
     chaos) prepare; chaos "$@" ;;

@@ -5,6 +5,6 @@
 **Cause.** The simulator's, not a node's. Its steps are a third of the tables' size, so a small world with many receipts has 80 of them. Each goes to any of
 six nodes, of which three have a copy, and one that brings no answer waits for the operator's next turn. None is refused, and the rewind goes on to the end of the time.
 
-**Fix.** None yet. The operator should keep to a node that has answered.
+**Fix.** In the calm the operator keeps to a node that has answered. In a storm each step still goes to any node. The check and its 20 s are as they were.
 
-**Test.** `tests/known-bugs/execution/n19_slow_operator.py`, which is expected to fail.
+**Test.** The scenario `rewind_in_many_steps`.

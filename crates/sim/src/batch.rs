@@ -117,7 +117,11 @@ impl Simulator {
 
     /// Builds a fleet, leaves it idle, and has it lose two machines in turn.
     pub fn measure_fleet(&self, nodes: u64, worlds: usize) -> Checked<FleetReport> {
-        let shipped = (Settings::shipped(nodes, worlds), Storm::none());
+        let settings = Settings {
+            has_quotas: false,
+            ..Settings::shipped(nodes, worlds)
+        };
+        let shipped = (settings, Storm::none());
         (self.simulation(shipped, Dice::new(0), false)).measure_fleet(worlds)
     }
 

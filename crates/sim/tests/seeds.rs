@@ -3,7 +3,6 @@
 use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
 
-use reprise_builder::bundled_module;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_sim::workloads::{self, Studio};
 use reprise_sim::{Promise, SCENARIOS, Simulator, Summary};
@@ -17,7 +16,7 @@ static USUAL: LazyLock<Simulator> = LazyLock::new(|| {
 });
 
 fn as_a_studio_would(module: &str) -> Simulator {
-    let studio = Studio::new(&RUNTIME, bundled_module(module).unwrap().into()).unwrap();
+    let studio = Studio::new(&RUNTIME, workloads::modules::named(module)).unwrap();
     Simulator::new(RUNTIME.clone(), vec![Arc::new(studio)])
 }
 

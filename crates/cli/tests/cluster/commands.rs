@@ -224,3 +224,24 @@ fn a_cluster_comes_back_with_its_data_by_up_or_by_each_nodes_command() {
         assert!(end.success() || end.signal() == Some(SIGKILL), "{end}");
     }
 }
+
+#[test]
+fn a_seed_plays_the_same_whatever_this_machines_compiler_makes_of_a_module() {
+    let folder = TempDir::new().unwrap();
+    let play = |module: &[u8]| {
+        fs::write(folder.path().join("bank.wasm"), module).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+        command.args(["sim", "--seeds=0..4", "--threads=1", "--workload=bank"]);
+        json_lines(command.env("REPRISE_MODULES", folder.path())).remove(0)["trace_hash"].take()
+    };
+    let module = reprise_builder::bundled_module("bank").unwrap();
+    let custom_section = b"\0\x09\x08compiler";
+
+    let (first, second) = (
+        play(&module),
+        play(&[&module, &custom_section[..]].concat()),
+    );
+
+    assert!(!first.is_null());
+    assert_eq!(first, second);
+}

@@ -5,14 +5,12 @@
 
 use std::process::{self, ExitCode};
 use std::sync::Mutex;
-use std::{env, fs, iter, thread};
+use std::{env, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use reprise_builder::bundled_module;
-use reprise_sim::{SeedsFailed, sources, workloads};
+use reprise_sim::{SeedsFailed, sources};
 use serde_json::Value as Json;
-use tempfile::TempDir;
 
 /// A hunt begins and ends on one core, so several go on at once to keep the others busy.
 const HUNTS_AT_ONCE: usize = 4;
@@ -88,7 +86,7 @@ fn hunt_all(arguments: &Arguments) -> Result<bool> {
     }
     bugs.retain(|bug| arguments.bugs.is_empty() || arguments.bugs.contains(bug));
 
-    let hunter = Hunter::new(arguments)?;
+    let hunter = Hunter::new(arguments);
     let at_large = Mutex::new(bugs.iter());
     let next = || at_large.lock().expect("no hunt panics").next();
     let hunt = || -> Result<usize> {
@@ -108,24 +106,16 @@ fn hunt_all(arguments: &Arguments) -> Result<bool> {
 
 struct Hunter {
     options: Vec<String>,
-    /// The workloads' modules, so that the children do not all queue to ask Cargo for them.
-    modules: TempDir,
 }
 
 impl Hunter {
-    fn new(arguments: &Arguments) -> Result<Self> {
+    fn new(arguments: &Arguments) -> Self {
         let mut options = vec![
             format!("--seeds=0..{}", arguments.seeds),
             "--max-failures=1".into(),
         ];
         options.extend(arguments.threads.map(|count| format!("--threads={count}")));
-
-        let modules = TempDir::new()?;
-        for name in workloads::MODULES {
-            let file = modules.path().join(name).with_extension("wasm");
-            fs::write(file, bundled_module(name)?)?;
-        }
-        Ok(Self { options, modules })
+        Self { options }
     }
 
     /// Prints how the hunt went, and returns whether the bug was caught.
@@ -153,7 +143,6 @@ impl Hunter {
         child
             .args(["sim", "--json"])
             .args(options)
-            .env("REPRISE_MODULES", self.modules.path())
             .env("REPRISE_PLANTED", bug);
         let output = child.stderr(process::Stdio::inherit()).output()?;
 

@@ -260,11 +260,13 @@ impl Simulation {
     }
 
     fn attempt(&mut self, id: usize) {
-        let is_calm = self.is_calm();
+        let (is_calm, has_quotas) = (self.is_calm(), self.settings.has_quotas);
         let (caller, dice) = (&mut self.callers[id], &mut self.dice);
         let history = &self.checker.histories[caller.realm];
         if caller.task.is_none() {
-            caller.task = caller.choose(is_calm, history, dice).map(|errand| Task {
+            let errand = caller.choose(is_calm, history, dice);
+            let errand = errand.filter(|it| has_quotas || !matches!(it, Errand::SetQuota(_)));
+            caller.task = errand.map(|errand| Task {
                 errand,
                 began_in_calm: is_calm,
                 attempt: None,

@@ -135,12 +135,10 @@ impl Client {
 
     fn change_view(&mut self, history: &History, dice: &mut Dice) {
         let (model, viewer) = (history.model(), self.core.identity().unwrap_or_default());
-        let mut add = Vec::new();
-        for _ in 0..dice.within(0..=4) {
-            if let Some(watch) = model.game.choose_watch(&model.state, viewer, dice) {
-                add.push(watch.sql.clone());
-                self.view.asked_for(watch);
-            }
+        let (count, mut add) = (dice.within(0..=4), Vec::new());
+        for watch in model.game.choose_watches(count, &model.state, viewer, dice) {
+            add.push(watch.sql.clone());
+            self.view.asked_for(watch);
         }
 
         let current = self.core.view().map(|(_, sql)| sql.to_owned());

@@ -5,6 +5,7 @@
 
 mod bank;
 mod lanternfall;
+pub mod modules;
 mod orchard;
 mod random;
 mod studio;
@@ -13,7 +14,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::bail;
-use reprise_builder::bundled_module;
 use reprise_sandbox::Runtime;
 use reprise_types::{Bytes, FailureKind, Identity, Reducer, Schema, TableId, Value};
 
@@ -27,30 +27,17 @@ pub use studio::Studio;
 /// The workloads that come with the simulator.
 pub const NAMES: [&str; 5] = ["bank", "lanternfall", "random", "orchard", "mischief"];
 
-/// The bundled modules that they play.
-pub const MODULES: [&str; 7] = [
-    "bank",
-    "lanternfall",
-    "orchard-1",
-    "orchard-2",
-    "orchard-3",
-    "orchard-4",
-    "mischief",
-];
-
-/// One of [`NAMES`], with its module built.
+/// One of [`NAMES`].
 pub fn named(name: &str, runtime: &Runtime) -> anyhow::Result<Arc<dyn Workload>> {
     Ok(match name {
-        "bank" => Arc::new(bank::Bank(bundled_module(name)?.into())),
-        "lanternfall" => Arc::new(lanternfall::Lanternfall(bundled_module(name)?.into())),
+        "bank" => Arc::new(bank::Bank(modules::named(name))),
+        "lanternfall" => Arc::new(lanternfall::Lanternfall(modules::named(name))),
         "random" => Arc::new(Random::default()),
         "orchard" => {
-            let build = |version| bundled_module(&format!("{name}-{version}")).map(Bytes::from);
-            Arc::new(orchard::Orchard(
-                (1..=4).map(build).collect::<Result<_, _>>()?,
-            ))
+            let versions = (1..=4).map(|version| modules::named(&format!("{name}-{version}")));
+            Arc::new(orchard::Orchard(versions.collect()))
         }
-        "mischief" => Arc::new(Studio::mischief(runtime, bundled_module(name)?.into())?),
+        "mischief" => Arc::new(Studio::mischief(runtime, modules::named(name))?),
         _ => bail!("there is no workload `{name}`; there are {NAMES:?}"),
     })
 }
@@ -112,6 +99,18 @@ pub trait Game {
 
     /// Chooses a live query that `viewer` is allowed, if the game has any.
     fn choose_watch(&self, state: &State, viewer: Identity, dice: &mut Dice) -> Option<Watch>;
+
+    /// Chooses up to `count` of them, which are allowed together.
+    fn choose_watches(
+        &self,
+        count: usize,
+        state: &State,
+        viewer: Identity,
+        dice: &mut Dice,
+    ) -> Vec<Watch> {
+        let watches = (0..count).filter_map(|_| self.choose_watch(state, viewer, dice));
+        watches.collect()
+    }
 
     /// Chooses a one-off query that `viewer` is allowed, if the game has any.
     fn choose_question(&self, state: &State, viewer: Identity, dice: &mut Dice)

@@ -38,6 +38,7 @@ pub(super) struct Subquery {
 type Meaning = dyn Fn(Rows<'_>, Viewer<'_>) -> Truth + Send + Sync;
 type Accepts = fn(Ordering) -> bool;
 
+const COMPARISONS_PER_PATTERN: usize = 16;
 const EQUAL: (&str, Accepts) = ("=", Ordering::is_eq);
 const COMPARISONS: [(&str, Accepts); 6] = [
     EQUAL,
@@ -51,6 +52,8 @@ const COMPARISONS: [(&str, Accepts); 6] = [
 #[derive(Clone)]
 pub(super) struct Condition {
     pub(super) sql: String,
+    /// As LIMITS.md counts them.
+    pub(super) comparisons: usize,
     meaning: Arc<Meaning>,
 }
 
@@ -205,16 +208,16 @@ impl Condition {
         let sql = format!("{} BETWEEN {} AND {}", subject.sql(), low.sql(), high.sql());
         let at_most = ("<=", Ordering::is_le as Accepts);
         let above = Self::compare(low, at_most, subject.clone());
-        let meaning = above.and(Self::compare(subject, at_most, high)).meaning;
-        Self { sql, meaning }
+        let both = above.and(Self::compare(subject, at_most, high));
+        Self { sql, ..both }
     }
 
     fn among(subject: Operand, list: Vec<Operand>) -> Self {
         let listed: Vec<_> = list.iter().map(Operand::sql).collect();
         let sql = format!("{} IN ({})", subject.sql(), listed.join(", "));
         let tests = list.into_iter().map(|it| Self::equal(subject.clone(), it));
-        let meaning = tests.reduce(Self::or).expect("a list is not empty").meaning;
-        Self { sql, meaning }
+        let any = tests.reduce(Self::or).expect("a list is not empty");
+        Self { sql, ..any }.counting(1)
     }
 
     pub(super) fn among_found(subject: Column, subquery: Subquery) -> Self {
@@ -258,6 +261,7 @@ impl Condition {
             Some(Value::String(text)) => fits(text).into(),
             _ => Truth::Unknown,
         })
+        .counting(COMPARISONS_PER_PATTERN)
     }
 
     fn is_null(column: Column) -> Self {
@@ -275,27 +279,40 @@ impl Condition {
 
     fn combine(self, word: &str, combine: fn(Truth, Truth) -> Truth, other: Self) -> Self {
         let sql = format!("({} {word} {})", self.sql, other.sql);
+        let comparisons = self.comparisons + other.comparisons;
         Self::new(sql, move |rows, viewer| {
             combine((self.meaning)(rows, viewer), (other.meaning)(rows, viewer))
         })
+        .counting(comparisons)
     }
 
     pub(super) fn not(self) -> Self {
-        let sql = format!("NOT {}", self.sql);
+        let (sql, comparisons) = (format!("NOT {}", self.sql), self.comparisons);
         Self::new(sql, move |rows, viewer| {
             match (self.meaning)(rows, viewer) {
                 Truth::Unknown => Truth::Unknown,
                 truth => (truth == Truth::False).into(),
             }
         })
+        .counting(comparisons)
     }
 
     fn new(
         sql: String,
         meaning: impl Fn(Rows<'_>, Viewer<'_>) -> Truth + Send + Sync + 'static,
     ) -> Self {
-        let meaning = Arc::new(meaning);
-        Self { sql, meaning }
+        Self {
+            sql,
+            comparisons: 1,
+            meaning: Arc::new(meaning),
+        }
+    }
+
+    fn counting(self, comparisons: usize) -> Self {
+        Self {
+            comparisons,
+            ..self
+        }
     }
 }
 

@@ -29,6 +29,8 @@ pub(super) use values::any_value;
 
 /// Three modules each, which together must fit in the runtime's cache.
 const DESIGNS: usize = 32;
+/// In one player's view, by LIMITS.md.
+const MAX_UNINDEXED_COMPARISONS: usize = 32;
 
 /// Games with generated schemas. Each design is made when a seed first draws it.
 #[derive(Default)]
@@ -77,7 +79,23 @@ impl Game for RandomGame {
     }
 
     fn choose_watch(&self, state: &State, viewer: Identity, dice: &mut Dice) -> Option<Watch> {
-        self.asker(state, viewer, dice).watch()
+        Some(self.asker(state, viewer, dice).watch()?.0)
+    }
+
+    fn choose_watches(
+        &self,
+        count: usize,
+        state: &State,
+        viewer: Identity,
+        dice: &mut Dice,
+    ) -> Vec<Watch> {
+        let mut room = MAX_UNINDEXED_COMPARISONS;
+        let watches = (0..count).filter_map(|_| {
+            let (watch, comparisons) = self.asker(state, viewer, dice).watch()?;
+            room = room.checked_sub(comparisons)?;
+            Some(watch)
+        });
+        watches.collect()
     }
 
     fn choose_question(

@@ -45,7 +45,8 @@ struct Selection {
 type Total = (String, Box<dyn Fn(&[Vec<&[Value]>]) -> Value>);
 
 impl Asker<'_> {
-    pub(super) fn watch(&mut self) -> Option<Watch> {
+    /// A live query, and the most comparisons that it may need for a change.
+    pub(super) fn watch(&mut self) -> Option<(Watch, usize)> {
         let first = self.table(|id| id != ALARMS)?;
         let mut selection = self.from(first, 2);
 
@@ -61,12 +62,14 @@ impl Asker<'_> {
             2 if first != SIGNALS && is_alone => live_totals(&selection),
             _ => (format!("SELECT x.* {}", selection.sql()), None),
         };
-        Some(Watch {
+        let comparisons = selection.comparisons();
+        let watch = Watch {
             sql,
             finish,
             table: self.state.schema().table(first).name.clone(),
             wants: Rc::new(move |state, row| !selection.matches(state, [row]).is_empty()),
-        })
+        };
+        Some((watch, comparisons))
     }
 
     pub(super) fn question(&mut self) -> Option<Question> {
@@ -333,6 +336,11 @@ impl Selection {
             Some(filter) => format!("{} WHERE {}", self.sql, filter.sql),
             None => self.sql.clone(),
         }
+    }
+
+    fn comparisons(&self) -> usize {
+        let rules = self.sources.iter().flat_map(|source| &source.rule);
+        rules.chain(&self.filter).map(|it| it.comparisons).sum()
     }
 
     fn columns(&self) -> Vec<Column> {
