@@ -99,9 +99,9 @@ fn no_change_of_view_has_more_comparisons_than_a_player_is_allowed() {
         let mut pair = Pair::new(random.game(design), Dice::new(design as u64));
         pair.publish(pair.game.modules().remove(0));
         let catalog = Catalog::new(pair.state.schema().clone()).unwrap();
-        for _ in 0..2000 {
+        for _ in 0..100 {
             let (mut feeds, mut comparisons) = (Feeds::default(), 0);
-            for watch in (pair.game).choose_watches(4, &pair.state, viewer, &mut pair.dice) {
+            for watch in (pair.game).choose_watches(40, &pair.state, viewer, &mut pair.dice) {
                 let feed = feeds.open(catalog.live(&watch.sql, viewer).unwrap());
                 comparisons += feeds.unindexed_comparisons(feed.unwrap());
                 assert!(comparisons <= MAX_UNINDEXED_COMPARISONS, "{}", watch.sql);
