@@ -115,7 +115,9 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [S20](bug-S20-archive-readable-by-all.md) | Any local user could read an archive in a folder |
 | [S21](bug-S21-planted-defaults.md) | Another user's `.reprise/dev.json` set a node's flags |
 | [S22](bug-S22-fuzzing-did-not-start.md) | `./x fuzz` panicked before it fuzzed anything, and then raised a false alarm |
+| [T1](bug-T1-seeds-depend-on-the-compiler.md) | A seed played differently when another compiler had built the modules |
 | [T2](bug-T2-hang-counted-late.md) | The fault test missed a hang of 60 s |
+| [T3](bug-T3-the-simulators-excuses.md) | The simulator's excuses hid bugs, and its generator drew forbidden views |
 | [U1](bug-U1-flipped-entry-outvotes.md) | A bit that flipped in the primary's log changed an acknowledged payment on all three copies |
 | [U2](bug-U2-flipped-entry-is-archived.md) | A bit that flipped in a committed entry went into the archive |
 | [U3](bug-U3-view-keeps-wrong-rows.md) | A client resumed its view after its copy was caught wrong, and kept the wrong rows |

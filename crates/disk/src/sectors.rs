@@ -6,6 +6,8 @@
 
 use std::io;
 
+use reprise_types::probe::planted;
+
 use crate::{File, Folder};
 
 /// What the system reads, or fails to read, as one.
@@ -27,6 +29,9 @@ pub(crate) fn salvage(
     let mut bad = Vec::new();
     if can_read(file, offset, buffer)? {
         return Ok(bad);
+    }
+    if planted("give-up-on-bad-sector") {
+        return Err(error());
     }
     let (mut at, mut rest) = (offset, buffer);
     while !rest.is_empty() {

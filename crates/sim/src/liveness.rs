@@ -101,6 +101,7 @@ impl Simulation {
             let positions = self.checker.histories.iter().map(|it| it.position());
             let finish_line = self.finish_line.get_or_insert(positions.collect()).clone();
             (self.owed_by_copies(&finish_line))
+                .or_else(|| self.owed_to_requests())
                 .or_else(|| self.owed_to_views(&finish_line))
                 .or_else(|| self.owed_by_forfeit_worlds())
                 .or_else(|| self.owed_to_games())

@@ -54,6 +54,7 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
         "sim: a scrub mends a log",
+        "sim: a sector becomes unreadable",
         "sim: three logs lose different entries",
         "sim: the game turns a reader away",
         "views: a change of view waits for a table",

@@ -27,6 +27,7 @@ use reprise_actor::{
 };
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
+use reprise_types::probe::planted;
 use reprise_types::protocol::Freshness;
 use reprise_types::{
     Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
@@ -370,7 +371,8 @@ impl Gateway {
                 }
                 // A copy that has yet to be made, or has no state, drops what it is asked.
                 let (asked_at, _) = errand.sync_asked;
-                if now >= asked_at + tuning.input_retry.max(asked_at.since(errand.began_at)) {
+                let patience = tuning.input_retry.max(asked_at.since(errand.began_at));
+                if now >= asked_at + patience && !planted("ask-for-sync-once") {
                     errand.sync_asked = (now, true);
                     self.sync(world, ticket);
                 }

@@ -375,6 +375,15 @@ impl Simulation {
         self.requests.open = open;
     }
 
+    /// A caller may have moved on, but a node that has taken a request must answer it.
+    pub(crate) fn owed_to_requests(&self) -> Option<String> {
+        self.requests.open.iter().find_map(|(id, taken)| {
+            let Taken { node, caller, .. } = *taken;
+            (self.owes_service(self.callers[caller].realm) && !self.storm.is_casualty(node))
+                .then(|| format!("node {node} has not answered request {id} of caller {caller}"))
+        })
+    }
+
     /// A node's process has ended. Its callers wait in vain.
     pub(crate) fn drop_requests(&mut self, node: NodeId) {
         self.requests.open.retain(|_, taken| taken.node != node);

@@ -1,10 +1,12 @@
 //! What a disk holds, twice over: as a process reads it, and as a power cut would leave it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::probe;
 
 use crate::dice::Dice;
+
+const SECTOR_BYTES: usize = 4096;
 
 /// Which file, whatever its name is now.
 pub(super) type Inode = usize;
@@ -31,6 +33,8 @@ pub(super) struct FileContents {
     pub(super) cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// The sectors that give an error for good, by number.
+    bad: BTreeSet<usize>,
 }
 
 /// How much of what was not durable gets through a power cut.
@@ -55,8 +59,7 @@ impl Contents {
 
     /// Only what is certain to be there after a power cut.
     pub(super) fn durable(&self) -> Self {
-        let files = self.durable_names.iter();
-        Self::of(files.map(|(name, &inode)| (name.clone(), self.files[inode].durable.clone())))
+        self.with(self.durable_names.clone(), |file| file.durable.clone())
     }
 
     /// One of the states that a power cut could leave.
@@ -69,11 +72,10 @@ impl Contents {
                 false => probe::reached("sim: a power cut undoes a file's naming"),
             }
         }
-        let files = names.into_iter();
-        Self::of(files.map(|(name, inode)| (name, self.files[inode].after_power_cut(dice))))
+        self.with(names, |file| file.after_power_cut(dice))
     }
 
-    /// Changes one bit where there is data, or loses a whole file. Says what it did.
+    /// Changes one bit where there is data, makes its sector unreadable, or loses a whole file. Says what it did.
     pub(super) fn damage(&mut self, dice: &mut Dice) -> Option<(String, String)> {
         let names: Vec<_> = self.names.clone().into_iter().collect();
         let (name, inode) = dice.pick_any(&names)?;
@@ -88,6 +90,9 @@ impl Contents {
             true => dice.within(0..=last),
             false => last - dice.magnitude(0..=last as u64) as usize,
         };
+        if dice.one_in(3) {
+            return Some((name.clone(), file.spoil_sector(offset, name)));
+        }
         let bit = 1 << dice.within(0..8);
         for bytes in [&mut file.cached, &mut file.durable] {
             bytes
@@ -102,7 +107,7 @@ impl Contents {
         ))
     }
 
-    /// Inverts one bit, or up to a sector, of one of the log's files.
+    /// Inverts one bit, or up to a sector, of one of the log's files. Or a sector becomes unreadable.
     pub(super) fn rot(&mut self, dice: &mut Dice) -> Option<String> {
         let mut names: Vec<_> = self.names.clone().into_iter().collect();
         names.retain(|(name, it)| name.starts_with("log-") && !self.files[*it].cached.is_empty());
@@ -110,6 +115,9 @@ impl Contents {
 
         let file = &mut self.files[*inode];
         let offset = dice.within(0..file.cached.len());
+        if dice.one_in(4) {
+            return Some(file.spoil_sector(offset, name));
+        }
         let (length, bits) = match dice.one_in(2) {
             true => (1, 1 << dice.within(0..8)),
             false => (dice.magnitude(1..=4096) as usize, u8::MAX),
@@ -126,14 +134,21 @@ impl Contents {
         (self.unsynced).retain(|naming| !naming.to.as_deref().is_some_and(&is_lost));
     }
 
-    fn of(files: impl Iterator<Item = (String, Vec<u8>)>) -> Self {
+    /// A disk that has these files, each holding what is `left` of it.
+    fn with(
+        &self,
+        names: BTreeMap<String, Inode>,
+        mut left: impl FnMut(&FileContents) -> Vec<u8>,
+    ) -> Self {
         let mut contents = Self::default();
-        for (inode, (name, bytes)) in files.enumerate() {
-            contents.names.insert(name, inode);
+        for (name, inode) in names {
+            let bytes = left(&self.files[inode]);
+            contents.names.insert(name, contents.files.len());
             contents.files.push(FileContents {
                 cached: bytes.clone(),
                 durable: bytes,
                 unsynced: Vec::new(),
+                bad: self.files[inode].bad.clone(),
             });
         }
         contents.sync_names();
@@ -155,6 +170,18 @@ impl Naming {
 }
 
 impl FileContents {
+    pub(super) fn spoil_sector(&mut self, offset: usize, name: &str) -> String {
+        probe::reached("sim: a sector becomes unreadable");
+        self.bad.insert(offset / SECTOR_BYTES);
+        format!("the sector with byte {offset} of {name} becomes unreadable")
+    }
+
+    /// Whether any of these bytes is in a bad sector.
+    pub(super) fn is_bad(&self, offset: usize, length: usize) -> bool {
+        let sectors = offset / SECTOR_BYTES..(offset + length).div_ceil(SECTOR_BYTES);
+        length > 0 && self.bad.range(sectors).next().is_some()
+    }
+
     pub(super) fn write(&mut self, offset: usize, bytes: &[u8]) {
         if !bytes.is_empty() {
             put(&mut self.cached, offset, bytes);

@@ -13,6 +13,9 @@ use reprise_types::probe;
 use self::contents::{Contents, Inode, Naming};
 use crate::dice::Dice;
 
+/// What a bad sector gives.
+const EIO: i32 = 5;
+
 /// A handle on one machine's disk. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Disk(Arc<Mutex<Device>>);
@@ -90,6 +93,12 @@ impl Disk {
     pub(crate) fn rot(&self) -> Option<String> {
         let Device { contents, dice, .. } = &mut *self.device();
         contents.rot(dice)
+    }
+
+    /// Makes the sector with this byte unreadable, and says so.
+    pub(crate) fn spoil_sector(&self, name: &str, offset: u64) -> String {
+        let contents = &mut self.device().contents;
+        contents.files[contents.names[name]].spoil_sector(offset as usize, name)
     }
 
     pub(crate) fn lose_files(&self, prefix: &str) {
@@ -248,8 +257,11 @@ impl File for OpenFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let device = self.0.device();
-        let start = offset as usize;
-        let found = (device.contents.files[self.1].cached).get(start..start + buffer.len());
+        let (file, start) = (&device.contents.files[self.1], offset as usize);
+        if file.is_bad(start, buffer.len()) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        let found = file.cached.get(start..start + buffer.len());
         buffer.copy_from_slice(found.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }
@@ -258,6 +270,10 @@ impl File for OpenFile {
         let device = &mut *self.0.operate()?;
         let file = &mut device.contents.files[self.1];
         let start = offset as usize;
+        if file.is_bad(start, bytes.len()) {
+            device.has_erred = true;
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let room = file.cached.len().saturating_sub(start);
         if device.is_full && bytes.len() > room {
             file.write(start, &bytes[..device.dice.within(room..bytes.len())]);

@@ -1,4 +1,4 @@
-//! A bit flips in a snapshot that no one is using, on a node that goes on running.
+//! A bit flips, or a sector fails, in a snapshot that no one is using, on a node that goes on running.
 //!
 //! It is the last fault of a run, once all else has healed, so that nothing but a scrub would find it.
 
@@ -44,10 +44,10 @@ impl Simulation {
     pub(crate) fn rot_a_snapshot(&mut self) -> bool {
         let is_sound = self.storm.casualties.is_empty() && self.fleet.lost.is_empty();
         let is_scrubbed = self.settings.tuning.snapshot_scrub <= LONGEST_SCRUB;
-        is_sound && is_scrubbed && self.dice.one_in(3) && self.flip_snapshot_bit().is_some()
+        is_sound && is_scrubbed && self.dice.one_in(3) && self.spoil_snapshot().is_some()
     }
 
-    fn flip_snapshot_bit(&mut self) -> Option<()> {
+    fn spoil_snapshot(&mut self) -> Option<()> {
         let world = *self.dice.pick_any(&self.played_worlds())?;
         let node = *self.dice.pick_any(&self.voters(world))?;
         self.copy(node, world)?;
@@ -58,11 +58,16 @@ impl Simulation {
 
         let (file, offset, mut byte) = (disk.open(&name).ok()?, self.dice.within(extent), [0]);
         file.read_at(offset, &mut byte).ok()?;
-        file.write_at(offset, &[byte[0] ^ 1]).ok()?;
-        file.sync().ok()?;
+        let harm = if self.dice.one_in(3) {
+            disk.spoil_sector(&name, offset)
+        } else {
+            file.write_at(offset, &[byte[0] ^ 1]).ok()?;
+            file.sync().ok()?;
+            format!("a bit flips in {name}")
+        };
 
         probe::reached("sim: an idle snapshot rots");
-        let text = format!("a bit flips in {name} on node {node}");
+        let text = format!("on node {node}, {harm}");
         self.trace.note(self.agenda.now(), &[node], text);
         self.machine(node).damaged.push(name);
         self.rot = Rot::Unmended(node, world, self.now());
