@@ -25,6 +25,9 @@ pub struct Config {
     /// The directory's first voters, three at most, as this node reaches them. A node that has
     /// joined need know none, since whoever votes in the directory now will call it.
     pub founders: Vec<Member>,
+    /// Whom it calls until it has a listing. A founder that comes back by joining needs these, since
+    /// the earlier founders wait for it to dial.
+    pub contacts: Vec<Member>,
     /// What the steward is told, and which revisions it runs.
     pub machine: Machine,
     /// Signs players' tokens. The same on every node.

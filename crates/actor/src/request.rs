@@ -124,8 +124,9 @@ pub enum FleetRequest {
     /// `{"nodes": [{"id", "name", "url", "peer", "duty", "zone", "up", "draining", "directory",
     /// "revision", "copies", "votes", "memory_bytes", "used_bytes", "work_us_per_s"}]}`.
     Nodes,
-    /// Lists a node, and answers as `Nodes` does.
-    Join(Newcomer),
+    /// Lists a node, and answers as `Nodes` does. With the number of retirements that it knows of, a
+    /// request that is held up cannot undo a later one.
+    Join(Newcomer, Option<u64>),
     /// Has a node emptied, or calls that off, and answers as `Nodes` does.
     Drain(String, bool),
     /// Removes a node that has no votes, and answers as `Nodes` does.
@@ -135,6 +136,8 @@ pub enum FleetRequest {
     Worlds,
     /// Creates the world if it is new, and answers with its part of `Worlds`.
     CreateWorld,
+    /// The same, where there is room for so many bytes of rows. It weighs at least that until it opens.
+    CreateWorldFor(u64),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {

@@ -103,6 +103,8 @@ pub struct Progress {
     pub effort: Effort,
     /// The tables' logical size.
     pub bytes: u64,
+    /// Whether it has rules, and so is neither empty nor half restored.
+    pub is_published: bool,
     pub checks: CheckProgress,
     /// What the directory said when a majority last had its hashes.
     pub agreed_listing: Option<Listing>,

@@ -142,6 +142,10 @@ impl Refusal {
         self.status == 404
     }
 
+    pub(crate) fn is_malformed(&self) -> bool {
+        self.code == ErrorCode::Malformed.name()
+    }
+
     /// Whether the request may have been carried out all the same.
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.status == ErrorCode::Unknown.http_status()
@@ -213,9 +217,18 @@ impl Target {
 
     /// The same, after creating it if there is none.
     pub(crate) fn created(&self) -> Result<Self, Refusal> {
+        self.created_by(Request::put("", ""))
+    }
+
+    /// The same, on nodes that have room for so many bytes of rows.
+    pub(crate) fn created_for(&self, bytes: u64) -> Result<Self, Refusal> {
+        self.created_by(Request::put(format!("?bytes={bytes}"), ""))
+    }
+
+    fn created_by(&self, request: Request) -> Result<Self, Refusal> {
         match self.nonce {
             Some(_) => Ok(self.clone()),
-            None => Ok(self.pinned_by(&self.send(Request::put("", ""))?)),
+            None => Ok(self.pinned_by(&self.send(request)?)),
         }
     }
 

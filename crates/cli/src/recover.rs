@@ -147,7 +147,10 @@ fn report(
 
 /// Asks the nodes that the operator has named, and then all but `except` of those in the newest listing that
 /// any of them has. Returns the answers, and where each came from.
-fn survey(cluster: &Cluster, except: &str) -> Result<(Survey, BTreeMap<NodeId, String>)> {
+pub(crate) fn survey(
+    cluster: &Cluster,
+    except: &str,
+) -> Result<(Survey, BTreeMap<NodeId, String>)> {
     let request = Request::get("survey").within(SURVEY_TIMEOUT);
     let (mut survey, mut urls) = (Survey::default(), BTreeMap::new());
     let (mut asked, mut next) = (BTreeSet::new(), cluster.urls.clone());

@@ -123,3 +123,6 @@ pub(crate) const MAX_REST: Duration = Duration::from_secs(2);
 /// How long founders whose folders are all empty wait for a call from a node that has the cluster's data,
 /// before they found a new one. Such a node dials more often than this.
 pub(crate) const FOUNDING_GRACE: Duration = Duration::from_millis(500);
+
+/// A retired node is called in at most one of this many turns, each as long as `node_lost`.
+pub(crate) const LEAST_TURNS_PER_CALL: usize = 4;

@@ -342,6 +342,7 @@ fn process(inline_rows: usize, now: Now) -> Arc<Process> {
         founders: Vec::new(),
         machine: Default::default(),
         secret: [0; 32],
+        contacts: Vec::new(),
         admin_token: String::new(),
         also_accepted: None,
         sign_in: Default::default(),

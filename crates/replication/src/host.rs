@@ -58,6 +58,8 @@ pub trait Host {
     fn lost_disks(&self) -> &[DiskId];
     /// The nodes of which an operator has said so to this very process.
     fn declared_lost(&self) -> &[NodeId];
+    /// Whether a node is one of those, and no other machine has been seen to take its place.
+    fn is_lost(&self, node: NodeId) -> bool;
 
     /// Whether `moment` has come. If it has not, the group is woken when it does.
     fn has_come(&mut self, moment: Moment) -> bool {

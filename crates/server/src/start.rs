@@ -23,13 +23,13 @@ use crate::pool::Pool;
 use crate::reactor::Reactor;
 use crate::router::{Addresses, Router};
 use crate::settings::{Settings, random};
-use crate::supervisor::Supervisor;
+use crate::supervisor::{Exit, Supervisor};
 use crate::views::Views;
 use crate::{clock, compiler, limits, socket};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
-pub fn run(settings: Settings) -> Result<()> {
+pub fn run(settings: Settings) -> Result<Exit> {
     let files = allow_many_files();
     let folder = take_over(|| DataFolder::lock(&settings.data))
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;

@@ -29,6 +29,15 @@ pub(crate) struct Reports {
     gauges: Arc<Gauges>,
 }
 
+/// Why a node has stopped, if it has not failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was asked to.
+    Stopped,
+    /// Its id has been retired, or its disk declared lost.
+    Dismissed,
+}
+
 impl Supervisor {
     pub(crate) fn new(gauges: Arc<Gauges>) -> (Self, Reports) {
         let (sender, receiver) = unbounded_channel();
@@ -68,7 +77,7 @@ impl Reports {
         front: Arc<Front>,
         listener: TcpListener,
         replicator: &Mailbox<ReplicatorEvent>,
-    ) -> Result<()> {
+    ) -> Result<Exit> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let accepting = tokio::spawn(front.clone().serve(listener));
@@ -84,13 +93,13 @@ impl Reports {
         let finished = async { tokio::join!(self.until_drained(), front.close()) };
         let Ok((ended, _closed)) = timeout(limits::HAND_OVER_TIMEOUT, finished).await else {
             tracing::warn!("stopping, though not everything has been handed over");
-            return Ok(());
+            return Ok(Exit::Stopped);
         };
         sleep(limits::EXIT_GRACE).await;
-        ended
+        ended.map(|_| Exit::Stopped)
     }
 
-    async fn until_drained(&mut self) -> Result<()> {
+    async fn until_drained(&mut self) -> Result<Exit> {
         while let Some(report) = self.receiver.recv().await.transpose()? {
             self.gauges.note(&report);
             let (event, world) = report.subject();
@@ -101,14 +110,13 @@ impl Reports {
                 Severity::Warning => tracing::warn!(event, world, "{text}"),
                 Severity::Error => tracing::error!(event, world, "{text}"),
             }
-            if matches!(
-                report,
-                Report::Drained | Report::Retired | Report::DeclaredLost
-            ) {
-                break;
+            match report {
+                Report::Drained => break,
+                Report::Retired | Report::DeclaredLost => return Ok(Exit::Dismissed),
+                _ => {}
             }
         }
-        Ok(())
+        Ok(Exit::Stopped)
     }
 }
 

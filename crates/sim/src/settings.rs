@@ -159,6 +159,7 @@ impl Settings {
             },
             secret: [7; 32],
             also_accepted: None,
+            contacts: Vec::new(),
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: self.gateways,

@@ -218,6 +218,7 @@ impl Process {
             },
             secret: [1; 32],
             also_accepted: None,
+            contacts: Vec::new(),
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: 1,

@@ -26,7 +26,9 @@ pub enum Need {
 impl RequestKind {
     /// `None` if anyone may ask.
     pub fn need(&self) -> Option<Need> {
-        use FleetRequest::{AddCopy, Copies, CreateWorld, DeleteWorld, Nodes, RemoveCopy, Worlds};
+        use FleetRequest::{
+            AddCopy, Copies, CreateWorld, CreateWorldFor, DeleteWorld, Nodes, RemoveCopy, Worlds,
+        };
 
         Some(match self {
             Self::Guest | Self::Health => return None,
@@ -38,9 +40,9 @@ impl RequestKind {
             | Self::Restore { .. }
             | Self::Import { .. }
             | Self::Failover
-            | Self::Fleet(CreateWorld | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_)) => {
-                Need::Manage
-            }
+            | Self::Fleet(
+                CreateWorld | CreateWorldFor(_) | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_),
+            ) => Need::Manage,
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.
             Self::Fleet(_) | Self::Tokens(_) | Self::Recover(_) => Need::Own,

@@ -210,7 +210,7 @@ pub(super) fn send(
     new: &Target,
     output: Output,
 ) -> Result<Json> {
-    let new = &new.created()?;
+    let new = &new.created_for(count * STEP_BYTES as u64)?;
     let bar = output.bar("restoring", count);
     let attempt: u128 = rand::random();
     let take = |number: u64, step: Restoration| {

@@ -307,7 +307,7 @@ fn set_quota(world: &Target, bytes: Option<u64>) -> Result<()> {
 impl Saved {
     /// Returns the position that the new world opens at. Every step may be repeated.
     fn restore(&self, new: &Target, read_copies: &[String], output: Output) -> Result<Json> {
-        let new = &new.created()?;
+        let new = &new.created_for((self.steps.len() * STEP_BYTES) as u64)?;
         for node in read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");

@@ -1,44 +1,194 @@
-//! How a node that did not found the cluster learns who it is: it asks once, and remembers.
+//! How a node that did not found the cluster learns who it is: it asks, and remembers.
+//!
+//! While the directory is down the answer comes from a listing that may be old, and the name may have been
+//! retired and have joined again since. So the node runs under that id, but asks on until the directory confirms it.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
-use reprise_node::{Member, Newcomer};
-use serde_json::json;
+use reprise_node::{MAX_FOUNDERS, Member, Newcomer};
+use reprise_server::{Exit, holder};
+use reprise_types::{NodeId, Position};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::api::{Cluster, Request};
+use crate::output::list;
+use crate::recover::survey;
 
 const FILE: &str = "node.json";
+/// How often a node asks about an id that has not been confirmed, and how long it waits for the directory.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Asks the cluster only if the data folder does not know, so a restart needs no one.
-pub(super) fn recall_or_join(data: &Path, cluster: &Cluster, own: &Newcomer) -> Result<Member> {
-    let path = data.join(FILE);
-    let Some(known) = read(&path)? else {
-        let member = join(cluster, own).context("cannot join the cluster")?;
-        write(&member, data).with_context(|| format!("cannot write {}", path.display()))?;
-        return Ok(member);
-    };
-
-    let Member { name, url, .. } = &known;
-    ensure!(
-        (name, url) == (&own.name, &own.url),
-        "{} belongs to the node that joined as `{name}` at {url}",
-        data.display()
-    );
-    Ok(known)
+/// A node that has an id.
+pub(super) struct Joined {
+    data: PathBuf,
+    cluster: Cluster,
+    known: Known,
 }
 
-fn join(cluster: &Cluster, own: &Newcomer) -> Result<Member> {
-    let body = json!({"url": own.url, "peer": own.peer, "duty": own.duty});
-    let request = Request::put(format!("nodes/{}", own.name), body.to_string());
-    let members: Vec<Member> = serde_json::from_value(cluster.send(&request)?["nodes"].take())?;
-    let member = members.into_iter().find(|it| it.name == own.name);
-    member.context("this node was retired as it joined")
+/// What the file holds.
+#[derive(Serialize, Deserialize)]
+struct Known {
+    #[serde(flatten)]
+    member: Member,
+    /// The stamp of the listing that gave the id, until the directory has confirmed it.
+    as_of: Option<(u64, Position)>,
+    /// An id that it was given in error, while the folder still has that one's log.
+    former: Option<NodeId>,
+    /// The nodes that were listed beside it.
+    #[serde(default)]
+    others: Vec<Member>,
 }
 
-fn read(path: &Path) -> Result<Option<Member>> {
+impl Joined {
+    /// Asks the cluster only if the data folder does not know, so a restart needs no one.
+    pub(super) fn recall_or_join(data: &Path, cluster: Cluster, own: &Newcomer) -> Result<Self> {
+        let mut known = match read(&data.join(FILE))? {
+            Some(known) => known,
+            None => {
+                let known = join(&cluster, own).context("cannot join the cluster")?;
+                known.save(data)?;
+                known
+            }
+        };
+        let Member { name, url, .. } = &known.member;
+        ensure!(
+            (name, url) == (&own.name, &own.url),
+            "{} belongs to the node that joined as `{name}` at {url}",
+            data.display()
+        );
+        if let Some(former) = known.former.take() {
+            set_log_aside(data, former)?;
+            known.save(data)?;
+        }
+        let data = data.to_owned();
+        Ok(Self {
+            data,
+            cluster,
+            known,
+        })
+    }
+
+    pub(super) fn member(&self) -> Member {
+        self.known.member.clone()
+    }
+
+    /// The founders that wait for this node to dial them, if it is a later one.
+    pub(super) fn contacts(&self) -> Vec<Member> {
+        let own = self.known.member.id;
+        let waits = |it: &&Member| it.id < own && own.0 <= MAX_FOUNDERS;
+        self.known.others.iter().filter(waits).cloned().collect()
+    }
+
+    /// Runs the node. The process starts again if its id turns out to be wrong.
+    pub(super) fn run(mut self, node: impl FnOnce() -> Result<Exit>) -> Result<()> {
+        let (dismiss, dismissal) = mpsc::channel();
+        let reviewer = thread::spawn(move || {
+            let mut is_last = false;
+            while !is_last && self.known.as_of.is_some() {
+                match dismissal.recv_timeout(REVIEW_INTERVAL) {
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    news => is_last = news.is_ok(),
+                }
+                if let Err(error) = self.review() {
+                    tracing::warn!("cannot yet confirm this node's id: {error:#}");
+                }
+            }
+        });
+        // It may be the wrong id that has been dismissed, so there is one last review.
+        if node()? == Exit::Dismissed && dismiss.send(()).is_ok() {
+            _ = reviewer.join();
+        }
+        Ok(())
+    }
+
+    fn review(&mut self) -> Result<()> {
+        let (own, mut cluster) = (self.member(), self.cluster.clone());
+        (cluster.urls).extend(self.known.others.iter().map(|it| it.url.clone()));
+        cluster.urls.sort();
+        cluster.urls.dedup();
+        let (survey, urls) = survey(&cluster, &own.name)?;
+        let Some(newest) = survey.0.iter().max_by_key(|it| it.stamp) else {
+            return Ok(());
+        };
+
+        let is_successor =
+            |it: &&Member| it.name == own.name && it.url == own.url && it.id != own.id;
+        if let Some(listed) = newest.nodes.iter().find(is_successor)
+            && Some(newest.stamp) > self.known.as_of
+        {
+            let (old, new) = (own.id, listed.id);
+            tracing::warn!("an old listing gave this node the id {old}; starting again as {new}");
+            let known = Known {
+                member: Member { id: new, ..own },
+                as_of: Some(newest.stamp),
+                former: Some(old),
+                others: newest.nodes.clone(),
+            };
+            known.save(&self.data)?;
+            let mut again = Command::new(env::current_exe()?);
+            return Err(again.args(env::args_os().skip(1)).exec().into());
+        }
+
+        let request = Request::get("nodes").within(CONFIRM_TIMEOUT);
+        let fresh = cluster.send_to(&urls[&newest.node], &request);
+        if fresh.is_ok_and(|it| list(&it["nodes"]).iter().any(|it| it["id"] == own.id.0)) {
+            self.known.as_of = None;
+            self.known.save(&self.data)?;
+        }
+        Ok(())
+    }
+}
+
+fn join(cluster: &Cluster, own: &Newcomer) -> Result<Known> {
+    let mut answer = ask_to_join(cluster, own)?;
+    let mut others: Vec<Member> = serde_json::from_value(answer["nodes"].take())?;
+    let member = others.extract_if(.., |it| it.name == own.name).next();
+    Ok(Known {
+        member: member.context("this node was retired as it joined")?,
+        as_of: serde_json::from_value(answer["as_of"].take())?,
+        former: None,
+        others,
+    })
+}
+
+/// Each request says how many retirements it knows of, so one that is held up cannot undo this node's own.
+fn ask_to_join(cluster: &Cluster, own: &Newcomer) -> Result<Value> {
+    let body = json!({"url": own.url, "peer": own.peer, "duty": own.duty}).to_string();
+    let mut known = 0;
+    loop {
+        let path = format!("nodes/{}?retirements={known}", own.name);
+        let refusal = match cluster.send(&Request::put(path, body.clone())) {
+            Err(refusal) if refusal.is_malformed() => refusal,
+            answer => return Ok(answer?),
+        };
+        let listed = cluster.send(&Request::get("nodes"))?["retirements"].as_u64();
+        known = listed.filter(|&it| it != known).ok_or(refusal)?;
+    }
+}
+
+/// A log belongs to one id. Snapshots that outlive it are dealt with as after any loss of the log.
+fn set_log_aside(data: &Path, former: NodeId) -> Result<()> {
+    ensure!(holder(data)?.is_none(), "{} is in use", data.display());
+    for entry in fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with("log-") {
+            fs::rename(entry.path(), data.join(format!("retired-{former}-{name}")))?;
+        }
+    }
+    Ok(File::open(data)?.sync_all()?)
+}
+
+fn read(path: &Path) -> Result<Option<Known>> {
     let read = || match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
         bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
@@ -46,13 +196,18 @@ fn read(path: &Path) -> Result<Option<Member>> {
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// The file is whole or absent. If it is absent, joining again gives the same answer.
-fn write(member: &Member, data: &Path) -> Result<()> {
-    fs::create_dir_all(data)?;
-    let draft = data.join(format!("{FILE}.new"));
-    let mut file = File::create(&draft)?;
-    writeln!(file, "{}", serde_json::to_string_pretty(member)?)?;
-    file.sync_all()?;
-    fs::rename(&draft, data.join(FILE))?;
-    Ok(File::open(data)?.sync_all()?)
+impl Known {
+    /// The file is whole or absent. If it is absent, joining again gives the same answer.
+    fn save(&self, data: &Path) -> Result<()> {
+        let write = || {
+            fs::create_dir_all(data)?;
+            let draft = data.join(format!("{FILE}.new"));
+            let mut file = File::create(&draft)?;
+            writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, data.join(FILE))?;
+            anyhow::Ok(File::open(data)?.sync_all()?)
+        };
+        write().with_context(|| format!("cannot write {}", data.join(FILE).display()))
+    }
 }

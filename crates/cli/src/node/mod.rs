@@ -21,6 +21,7 @@ use reprise_types::NodeId;
 
 use self::archive::ArchiveFlags;
 pub(crate) use self::file::read_arguments;
+use self::join::Joined;
 use self::logging::LogFormat;
 use self::machine::MachineFlags;
 use self::security::Security;
@@ -177,16 +178,24 @@ impl Node {
     fn run(self) -> Result<()> {
         self.log_format.install();
         reprise_heap::tend()?;
-        reprise_server::run(self.settings()?)
+        let secrets = Secrets::read(&self.secrets)?;
+        let Some(url) = &self.join else {
+            let (own, founders) = self.as_founder()?;
+            let config = self.config(own.id, founders, secrets)?;
+            return reprise_server::run(self.settings(&own, config)?).map(drop);
+        };
+
+        let joined = self.as_newcomer(url, &secrets)?;
+        let own = joined.member();
+        let config = Config {
+            contacts: joined.contacts(),
+            ..self.config(own.id, Vec::new(), secrets)?
+        };
+        let settings = self.settings(&own, config)?;
+        joined.run(|| reprise_server::run(settings))
     }
 
-    fn settings(self) -> Result<Settings> {
-        let secrets = Secrets::read(&self.secrets)?;
-        let (own, founders) = match &self.join {
-            Some(url) => self.as_newcomer(url, &secrets)?,
-            None => self.as_founder()?,
-        };
-        let config = self.config(own.id, founders, secrets)?;
+    fn settings(&self, own: &Member, config: Config) -> Result<Settings> {
         let listen = self.listen.map_or_else(|| on_loopback(&own.url), Ok)?;
         let peer_listen = (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?;
         self.security.check(&own.url, listen, peer_listen)?;
@@ -222,7 +231,7 @@ impl Node {
         Ok((own, founders))
     }
 
-    fn as_newcomer(&self, join: &str, secrets: &Secrets) -> Result<(Member, Vec<Member>)> {
+    fn as_newcomer(&self, join: &str, secrets: &Secrets) -> Result<Joined> {
         let given = self.url.as_ref().zip(self.peer.as_ref());
         let (url, peer) = given.expect("--join requires --url and --peer");
         let own = Newcomer {
@@ -240,10 +249,7 @@ impl Node {
             token: Some(secrets.token.clone()),
             authority: self.security.public_authority(),
         };
-        Ok((
-            join::recall_or_join(&self.data, &cluster, &own)?,
-            Vec::new(),
-        ))
+        Joined::recall_or_join(&self.data, cluster, &own)
     }
 
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Result<Config> {
@@ -255,6 +261,7 @@ impl Node {
             node,
             name: self.name.clone(),
             founders,
+            contacts: Vec::new(),
             machine: self.machine.describe(),
             secret: secrets.secret,
             also_accepted: secrets.also_accepted(),

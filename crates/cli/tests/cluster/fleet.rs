@@ -271,3 +271,23 @@ fn an_old_disk_that_believes_in_old_voters_does_not_revive_them() {
     late.assert_kept_by(&stage, &voters);
     disperse(gather(&stage), &stage);
 }
+
+#[test]
+fn a_world_that_is_about_to_be_loaded_is_kept_from_a_node_that_has_no_room_for_it() {
+    const BYTES: u64 = 200 << 20;
+    let stage = Stage::fleet(3, &["ash"], &[], 3_600_000);
+    let create = |path: &str| {
+        let ask = |node| stage.http(node, "PUT", path, &stage.token, &[]);
+        stage.insist(0..3, ask).success().unwrap()
+    };
+    create(&format!("worlds/large?bytes={BYTES}"));
+    (1..8).for_each(|it| _ = create(&format!("worlds/small-{it}")));
+
+    let _small = Newcomer::join(&stage, "d", &["--memory-mb=150"]);
+    wait_until("node d to be given its share", || {
+        stage.nodes()[3]["copies"].as_u64() >= Some(3)
+    });
+
+    assert_eq!(stage.voters("large"), [0, 1, 2]);
+    assert_eq!(stage.listed("large")["bytes"], BYTES);
+}

@@ -25,6 +25,7 @@ mod folders;
 mod forgetting;
 mod foundings;
 mod histories;
+mod identities;
 mod in_doubt;
 mod lives;
 mod losses;

@@ -5,7 +5,7 @@ use reprise_types::Revision;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
-use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, json_lines, wait_until};
+use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, json_lines, output, wait_until};
 
 const NEWEST: u32 = Revision::NEWEST.0;
 
@@ -106,6 +106,27 @@ fn a_fleet_takes_its_worlds_off_a_node_that_is_too_old_and_gives_it_no_more() {
         .publish("cinder", &module))
     .unwrap();
     assert_eq!(stage.nodes()[old]["copies"], 0);
+}
+
+#[test]
+fn a_machine_that_has_been_declared_lost_does_not_hold_the_revision_back() {
+    let variables = [("REPRISE_MAX_REVISION", "1".to_owned())];
+    let (_operator, mut stage) = Operator::with_cluster("mischief", &variables, &[]);
+    stage.kill(2).unwrap();
+    wait_until("node c to be declared lost", || {
+        output(stage.command().args(["node", "lost", "c"])).is_ok()
+    });
+
+    // Neither of the new processes has heard the operator.
+    for node in [0, 1] {
+        install(&mut stage, node, NEWEST);
+        stage.wait_to_serve(node);
+    }
+
+    wait_until("the switch", || {
+        stage.copy(0, stage.world())["revision"] == NEWEST
+    });
+    assert!(can_pore(&stage));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use crate::rig::files::{files, flip_a_bit};
-use crate::rig::{Crowd, NODES, Stage, assert_says, others, wait_until};
+use crate::rig::{Crowd, NODES, Stage, assert_says, others, output, wait_until};
 
 const OFTEN: &[&str] = &["--snapshot-replay-ms=5", "--snapshot-log-bytes=20000"];
 /// What a node says of a snapshot of the first world, once it may trim its log to it.
@@ -97,8 +97,36 @@ fn a_damaged_snapshot_is_replaced_from_a_peer() {
 
 #[test]
 fn a_snapshot_that_no_majority_has_seen_is_lent_only_on_an_operators_word() {
-    let (behind, lender, gone) = (0, 1, 2);
+    is_lent_only_on_an_operators_word(Stage::start("mischief", &["amber"], OFTEN));
+}
+
+#[test]
+fn the_word_that_a_machine_is_lost_does_not_cover_the_one_that_replaces_it() {
     let mut stage = Stage::start("mischief", &["amber"], OFTEN);
+    stage.kill(2).unwrap();
+    wait_until("node c to be declared lost", || {
+        output(stage.command().args(["node", "lost", "c"])).is_ok()
+    });
+    stage.wipe(2).unwrap();
+    stage.restart(2).unwrap();
+    stage.settle();
+    wait_until("the new machine to vote", || {
+        stage.copy(2, "amber")["votes"] == true && stage.nodes()[2]["directory"] == true
+    });
+    // A snapshot that was lent to it holds the log for a while.
+    let crowd = Crowd::gather(&stage);
+    let lent = snapshot_files(&stage, 1, "manifest");
+    wait_until("the old snapshots to go", || {
+        crowd.make_progress();
+        lent.iter().all(|it| !it.exists())
+    });
+    crowd.disperse();
+
+    is_lent_only_on_an_operators_word(stage);
+}
+
+fn is_lent_only_on_an_operators_word(mut stage: Stage) {
+    let (behind, lender, gone) = (0, 1, 2);
     let crowd = Crowd::gather(&stage);
     stage.kill(behind).unwrap();
     outrun_the_log(&stage, &crowd);

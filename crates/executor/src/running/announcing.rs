@@ -75,6 +75,7 @@ impl Running {
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
             effort: self.effort,
             bytes: self.world.tables().logical_bytes(),
+            is_published: self.world.is_published(),
             checks: self.checks.progress(),
             agreed_listing: self.agreed_listing.clone(),
         }));

@@ -21,8 +21,11 @@ impl Gateway {
         errand: &Errand,
         request: &FleetRequest,
     ) -> Stepped {
-        if matches!(request, FleetRequest::Join(newcomer) if self.may_readmit(errand, newcomer)) {
-            return Ok(Step::Respond(self.list_nodes()));
+        if matches!(request, FleetRequest::Join(newcomer, _) if self.may_readmit(errand, newcomer))
+        {
+            let mut answer = self.list_nodes();
+            answer["as_of"] = json!(self.listing.stamp());
+            return Ok(Step::Respond(answer));
         }
         if !self.knows_the_fleet(errand) {
             return Ok(self.await_fleet(ticket, errand));
@@ -34,11 +37,13 @@ impl Gateway {
         }
         Ok(Step::Respond(match request {
             FleetRequest::Nodes
-            | FleetRequest::Join(_)
+            | FleetRequest::Join(..)
             | FleetRequest::Drain(..)
             | FleetRequest::Retire(_) => self.list_nodes(),
             FleetRequest::Worlds => self.list_worlds(),
-            FleetRequest::CreateWorld => self.describe_world(&self.listed_world(errand)?),
+            FleetRequest::CreateWorld | FleetRequest::CreateWorldFor(_) => {
+                self.describe_world(&self.listed_world(errand)?)
+            }
             FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
             FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
                 self.list_copies(&self.listed_world(errand)?)
@@ -47,8 +52,8 @@ impl Gateway {
     }
 
     /// A node that has lost its disk asks for its id again, and the directory may be waiting for that
-    /// very node. An id never changes, so any listing will do. A directory that serves is still asked,
-    /// since it would know if the node had just been retired.
+    /// very node. So any listing must do, though the name may have another id by now. The answer says
+    /// how old the listing is, and the node goes on asking.
     fn may_readmit(&mut self, errand: &Errand, newcomer: &Newcomer) -> bool {
         let listed = directory::find_node(self.listing.tables(), &newcomer.name);
         listed.is_some_and(|row| (&row.url, &row.peer) == (&newcomer.url, &newcomer.peer))
@@ -91,11 +96,22 @@ impl Gateway {
             | FleetRequest::Worlds
             | FleetRequest::Copies
             | FleetRequest::DeleteWorld { .. } => return Ok(None),
-            FleetRequest::CreateWorld if errand.nonce.is_some() => return Ok(None),
-            FleetRequest::Join(newcomer) => calls::join(newcomer),
+            FleetRequest::CreateWorld | FleetRequest::CreateWorldFor(_)
+                if errand.nonce.is_some() =>
+            {
+                return Ok(None);
+            }
+            FleetRequest::Join(newcomer, retirements) => {
+                let listed = directory::retirements(self.listing.tables());
+                calls::join(newcomer, retirements.unwrap_or(listed))
+            }
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
             FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
+            &FleetRequest::CreateWorldFor(bytes) => {
+                let bytes = bytes.min(self.quota_to_come(errand)?);
+                calls::create_world_for(world, nonce, errand.caller, bytes)
+            }
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
         }))
@@ -153,7 +169,10 @@ impl Gateway {
                 "work_us_per_s": weight.work_us_per_s,
             }))
         };
-        json!({"nodes": directory::nodes(tables).filter_map(describe).collect::<Json>()})
+        json!({
+            "nodes": directory::nodes(tables).filter_map(describe).collect::<Json>(),
+            "retirements": directory::retirements(tables),
+        })
     }
 
     fn list_worlds(&self) -> Json {

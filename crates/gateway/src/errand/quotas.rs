@@ -52,6 +52,13 @@ impl Gateway {
         Some(self.propose(world, ticket, errand, set, Type::UNIT))
     }
 
+    /// What a new world's quota will be, and so the most room that its creator may have kept for it.
+    pub(super) fn quota_to_come(&self, errand: &Errand) -> Result<u64, Error> {
+        let granted = self.grant_behind(errand)?.and_then(|it| it.quota_bytes);
+        let bytes = directory::quota(self.listing.tables(), &errand.name).or(granted);
+        Ok(bytes.unwrap_or(self.process.config.tuning.quota_bytes))
+    }
+
     /// The directory is told first, so that no answer is given for a quota that could be shed.
     pub(super) fn set_quota(
         &mut self,

@@ -3,12 +3,22 @@
 use std::collections::BTreeSet;
 
 use reprise_actor::{Effect, Now, Report};
-use reprise_types::{NodeId, WorldId, wire};
+use reprise_types::{Moment, NodeId, WorldId, wire};
 use reprise_world::directory;
 
 use super::Replicator;
 use super::message::{Body, Envelope, Message};
 use super::turn::Host;
+use crate::limits::LEAST_TURNS_PER_CALL;
+
+/// The calls to retired nodes.
+#[derive(Default)]
+pub(super) struct Calls {
+    /// Whose turn it is.
+    retiree: Option<NodeId>,
+    turns: usize,
+    next_at: Moment,
+}
 
 impl Replicator {
     /// A node keeps links to the voters of its worlds. The directory's voters keep one to every
@@ -20,11 +30,15 @@ impl Replicator {
             }
             self.host.are_links_stale = true;
         }
+        self.choose_retiree(now.steady);
         if !std::mem::take(&mut self.host.are_links_stale) {
             return;
         }
         let (listing, config) = (&self.host.listing, &self.host.process.config);
         let mut wanted: BTreeSet<_> = config.fellow_founders().collect();
+        if !directory::is_founded(listing.tables()) {
+            wanted.extend(config.contacts.iter().map(|it| it.id));
+        }
         for (&world, copy) in self.copies.iter().filter(|(_, copy)| copy.is_held()) {
             wanted.extend(copy.configuration().nodes());
             wanted.extend(self.host.likely_voters(world));
@@ -37,6 +51,7 @@ impl Replicator {
             wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
         }
         wanted.retain(|&it| it != config.node && !directory::is_retired(listing.tables(), it));
+        wanted.extend(self.calls.retiree);
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
 
         // Founders always want each other, so it is enough that the later dials the earlier. That
@@ -49,10 +64,13 @@ impl Replicator {
         self.told_addresses.retain(|node, _| wanted.contains(node));
         let address = |node| {
             let listed = listing.member(node, config).map(|member| member.peer);
-            Some((
-                node,
-                listed.or_else(|| self.told_addresses.get(&node).cloned())?,
-            ))
+            let told = || self.told_addresses.get(&node).cloned();
+            let contact = || config.contacts.iter().find(|it| it.id == node);
+            let retiree = || directory::retirees(listing.tables()).find(|it| it.node == node);
+            let peer = (listed.or_else(told))
+                .or_else(|| Some(contact()?.peer.clone()))
+                .or_else(|| Some(retiree()?.peer));
+            Some((node, peer?))
         };
         self.lacks_addresses = voters
             .nodes()
@@ -70,6 +88,26 @@ impl Replicator {
             self.dialled.clone_from(&addresses);
             effects.push(Effect::Dial(addresses));
         }
+    }
+
+    /// A retired node may know of no one who is left, so the directory's voters call one after another.
+    fn choose_retiree(&mut self, now: Moment) {
+        if now < self.calls.next_at {
+            return;
+        }
+        let config = &self.host.process.config;
+        let votes = self.directory().configuration().names(config.node);
+        let retirees = directory::retirees(self.host.listing.tables()).map(|it| it.node);
+        let retirees = Vec::from_iter(retirees.filter(|&it| votes && it != config.node));
+        let place = self.calls.turns % retirees.len().max(LEAST_TURNS_PER_CALL);
+        let retiree = retirees.get(place).copied();
+
+        self.host.are_links_stale |= retiree != self.calls.retiree;
+        self.calls = Calls {
+            retiree,
+            turns: self.calls.turns + 1,
+            next_at: now + config.tuning.node_lost,
+        };
     }
 
     pub(super) fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {

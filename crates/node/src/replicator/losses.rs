@@ -9,14 +9,38 @@ use reprise_types::{DiskId, Error, ErrorCode, NodeId, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
+use super::turn::Host;
+
+/// It is a machine that is lost, and not its name or its id, which pass to whatever replaces it.
+impl Host {
+    /// Whether an operator has told this process that a node is lost, and it has not been replaced.
+    pub(super) fn is_lost(&self, node: NodeId) -> bool {
+        self.declared_lost.contains(&node) && self.last_lives(node).all(|it| self.is_fenced(it))
+    }
+
+    /// The same, even if the word came from a peer or before this process started.
+    pub(super) fn is_known_lost(&self, node: NodeId) -> bool {
+        let has_been_seen = self.last_lives(node).any(|it| it != Life::unknown(node));
+        self.is_lost(node) || has_been_seen && self.last_lives(node).all(|it| self.is_fenced(it))
+    }
+
+    /// Whether a life's disk has been declared lost, or no one has ever seen it.
+    pub(super) fn is_fenced(&self, life: Life) -> bool {
+        life == Life::unknown(life.node) || self.peers.lost().contains(&life.disk)
+    }
+
+    /// Those that the steward and this process last saw a node to have.
+    fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
+        let row = directory::node(self.listing.tables(), node);
+        let sighted = row.map(|it| it.sighting.life.into());
+        sighted.into_iter().chain(self.peers.life(node))
+    }
+}
 
 impl Replicator {
     /// What this node holds and knows, for an operator who may be about to accept a loss.
     pub fn inventory(&self) -> Inventory {
         let (listing, config) = (&self.host.listing, &self.host.process.config);
-        let is_fenced =
-            |it: Life| it == Life::unknown(it.node) || self.host.peers.lost().contains(&it.disk);
-        let is_still_lost = |&node: &NodeId| self.last_lives(node).all(is_fenced);
         let held = self.copies.iter().filter(|(_, copy)| copy.is_held());
         Inventory {
             node: config.node,
@@ -25,22 +49,11 @@ impl Replicator {
             worlds: directory::worlds(listing.tables())
                 .map(|it| (it.id, it.name))
                 .collect(),
-            lost: self
-                .host
-                .declared_lost
-                .iter()
-                .copied()
-                .filter(is_still_lost)
+            lost: (self.host.declared_lost.iter().copied())
+                .filter(|&node| self.host.is_lost(node))
                 .collect(),
             copies: held.map(|(&world, copy)| copy.holding(world)).collect(),
         }
-    }
-
-    /// Those that the steward and this process last saw a node to have.
-    fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
-        let row = directory::node(self.host.listing.tables(), node);
-        let sighted = row.map(|it| it.sighting.life.into());
-        sighted.into_iter().chain(self.host.peers.life(node))
     }
 
     /// Returns the worlds that it concerns on this node.
@@ -91,7 +104,7 @@ impl Replicator {
             );
         }
         reached("node: a machine is declared lost");
-        let mut lives: Vec<Life> = self.last_lives(node).collect();
+        let mut lives: Vec<Life> = self.host.last_lives(node).collect();
         let mut worlds = Vec::new();
         for (&world, copy) in self
             .copies

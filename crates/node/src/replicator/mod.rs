@@ -53,6 +53,7 @@ use self::copy::WorldCopy;
 use self::ending::Deletions;
 use self::founding::Founding;
 use self::lifecycle::Lifecycle;
+use self::links::Calls;
 use self::message::Health;
 pub use self::message::leadership_claimed;
 use self::peers::Peers;
@@ -79,6 +80,7 @@ pub struct Replicator {
     told_addresses: BTreeMap<NodeId, String>,
     address_file: AddressFile,
     lacks_addresses: bool,
+    calls: Calls,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -210,6 +212,7 @@ impl Replicator {
             told_addresses: BTreeMap::new(),
             address_file: AddressFile::default(),
             lacks_addresses: false,
+            calls: Calls::default(),
             host: Host {
                 listing: process.empty_listing(),
                 agreed_listing: process.empty_listing(),

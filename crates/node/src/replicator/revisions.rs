@@ -4,6 +4,8 @@
 //! holds the directory, and no world goes beyond it: until the last node is ready any can be rolled
 //! back, and afterwards any can take any world.
 //!
+//! A machine that has been declared lost will run nothing again, so the primary pledges in its place.
+//!
 //! None of this bears on safety. A copy that meets a revision beyond its node's refuses the world.
 
 use reprise_types::input::Input;
@@ -27,7 +29,8 @@ impl Reviser {
             return None;
         }
         let pledge = |node| {
-            let revision = turn.host.peers.revision(node)?.min(ceiling);
+            let of_the_lost = || turn.host.is_known_lost(node).then_some(ceiling);
+            let revision = (turn.host.peers.revision(node).or_else(of_the_lost))?.min(ceiling);
             (revision > live).then_some(Pledge { node, revision })
         };
         if turn.world == WorldId::DIRECTORY {

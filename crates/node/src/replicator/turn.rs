@@ -326,4 +326,9 @@ impl reprise_replication::Host for Turn<'_> {
     fn declared_lost(&self) -> &[NodeId] {
         &self.host.declared_lost
     }
+
+    fn is_lost(&self, node: NodeId) -> bool {
+        let mut seats = self.configuration.lives().filter(|it| it.node == node);
+        self.host.is_lost(node) && seats.all(|it| self.host.is_fenced(it))
+    }
 }

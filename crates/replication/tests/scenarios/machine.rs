@@ -170,4 +170,8 @@ impl Host for Node {
     fn declared_lost(&self) -> &[NodeId] {
         &self.declared_lost
     }
+
+    fn is_lost(&self, node: NodeId) -> bool {
+        self.declared_lost.contains(&node)
+    }
 }

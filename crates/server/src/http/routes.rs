@@ -77,7 +77,10 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         ("GET", ["nodes"]) => RequestKind::Fleet(FleetRequest::Nodes),
         ("PUT", &["nodes", node]) => {
             let newcomer = newcomer(node, &body(http, MAX_JSON_BYTES).await?)?;
-            RequestKind::Fleet(FleetRequest::Join(newcomer))
+            RequestKind::Fleet(FleetRequest::Join(
+                newcomer,
+                parameter(http, "retirements")?,
+            ))
         }
         ("DELETE", &["nodes", node]) => RequestKind::Fleet(FleetRequest::Retire(node.to_owned())),
         (method @ ("PUT" | "DELETE"), &["nodes", node, "drain"]) => {
@@ -122,7 +125,10 @@ async fn of_world(
     caller: Identity,
 ) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
-        ("PUT", []) => RequestKind::Fleet(FleetRequest::CreateWorld),
+        ("PUT", []) => RequestKind::Fleet(match parameter(http, "bytes")? {
+            Some(bytes) => FleetRequest::CreateWorldFor(bytes),
+            None => FleetRequest::CreateWorld,
+        }),
         ("DELETE", []) => deletion(http)?,
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),

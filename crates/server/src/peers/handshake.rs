@@ -39,6 +39,7 @@ struct Hello {
 pub(super) struct Handshake {
     secret: [u8; 32],
     other_secret: Option<[u8; 32]>,
+    dialled: Option<NodeId>,
     ours: Hello,
     theirs: Option<Hello>,
 }
@@ -52,18 +53,19 @@ impl Handshake {
     /// Also returns the first message to send.
     pub(super) fn start(
         credentials: &Credentials,
-        has_dialled: bool,
+        dialled: Option<NodeId>,
     ) -> io::Result<(Self, Vec<u8>)> {
         let ours = Hello {
             version: VERSION,
             cluster: credentials.cluster,
             node: credentials.node,
-            has_dialled,
+            has_dialled: dialled.is_some(),
             nonce: random()?,
         };
         let handshake = Self {
             secret: credentials.secret,
             other_secret: credentials.other_secret,
+            dialled,
             ours,
             theirs: None,
         };
@@ -93,6 +95,10 @@ impl Handshake {
         // Or dial two nodes, and have each answer the other's challenge.
         if theirs.has_dialled == self.ours.has_dialled {
             return Err("someone stands between two nodes, and has dialled both");
+        }
+        // Before any proof, or a node that has taken over the address would give up its link for this one.
+        if self.dialled.is_some_and(|it| it != theirs.node) {
+            return Err("it is not the node that was dialled");
         }
         self.theirs = Some(theirs);
         let proof = proof(&self.secret, &self.ours, &theirs);

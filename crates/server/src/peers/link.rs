@@ -33,7 +33,7 @@ impl Link {
         dialled: Option<NodeId>,
         credentials: &Credentials,
     ) -> io::Result<Self> {
-        let (handshake, hello) = Handshake::start(credentials, dialled.is_some())?;
+        let (handshake, hello) = Handshake::start(credentials, dialled)?;
         let tls = (credentials.tls.as_ref()).map(|tls| tls.connection(dialled.is_some()));
         let tls = tls.transpose().map_err(io::Error::other)?;
         let now = clock::steady();
@@ -104,9 +104,6 @@ impl Link {
                     Stage::Peer(_) => events.push(ReplicatorEvent::Peer(message.to_vec())),
                     Stage::Stranger(handshake) => match handshake.step(message).map_err(refuse)? {
                         Step::Reply(reply) => write_frame(&mut self.queued, &reply),
-                        Step::Proven(node) if self.dialled.is_some_and(|it| it != node) => {
-                            return Err(refuse("it is not the node that was dialled"));
-                        }
                         Step::Proven(node) => {
                             (self.stage, self.heard_at) = (Stage::Peer(node), now)
                         }

@@ -104,7 +104,9 @@ impl Simulation {
                 "world {world} goes on to revision {revision} ahead of the directory"
             );
             let was_able = |it| self.settings.has_machine(it) && self.binary(it).best >= revision;
-            let unable: Vec<_> = nodes.into_iter().filter(|&it| !was_able(it)).collect();
+            let counts = |&it: &NodeId| !self.checker.ledger.is_declared_lost(it);
+            let unable =
+                Vec::from_iter(nodes.into_iter().filter(counts).filter(|&it| !was_able(it)));
             require!(
                 Promise::Revisions,
                 unable.is_empty(),
@@ -138,11 +140,17 @@ impl Simulation {
         Ok(())
     }
 
-    /// Any node that is listed and cannot be heard holds every world back.
+    /// The machines that are gone, and keep the cluster from the newest revision until an operator says so.
+    pub(super) fn lost_and_holding_back(&self) -> Vec<NodeId> {
+        let is_behind = self.checker.histories[0].revision() < Revision::NEWEST;
+        let listed = directory::nodes(self.directory()).map(|row| row.id);
+        let holds_back = |it: &NodeId| is_behind && self.fleet.lost.contains(it);
+        listed.filter(holds_back).collect()
+    }
+
+    /// Any node that is listed and cannot be heard holds every world back, unless it has been declared lost.
     pub(crate) fn owed_in_revisions(&self) -> Option<String> {
-        let is_heard = |node| self.settings.has_machine(node) && self.is_in_service(node);
-        let mut listed = directory::nodes(self.directory());
-        if self.storm.lasting.is_some() || !listed.all(|row| is_heard(row.id)) {
+        if self.storm.lasting.is_some() {
             return None;
         }
         let worlds = self.checker.worlds();

@@ -208,6 +208,7 @@ impl Simulation {
             }
         }
         culprits.into_iter().for_each(|it| self.declare_lost(it));
+        (self.lost_and_holding_back().into_iter()).for_each(|it| self.say_lost(it));
     }
 
     fn is_stuck(&self, world: WorldId) -> bool {
@@ -230,6 +231,10 @@ impl Simulation {
     pub(crate) fn declare_lost(&mut self, node: NodeId) {
         probe::reached("sim: an operator declares a machine lost");
         self.storm.has_needed_operator = true;
+        self.say_lost(node);
+    }
+
+    fn say_lost(&mut self, node: NodeId) {
         self.checker.ledger.declare_lost(node);
 
         let text = format!("an operator says that node {node} is lost");

@@ -6,7 +6,7 @@
 
 use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Request, RequestKind};
 use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, WorldNonce};
-use reprise_world::directory::{self, Duty, Newcomer, NodeRow};
+use reprise_world::directory::{self, Duty, Newcomer};
 
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Mail;
@@ -78,7 +78,7 @@ impl Simulation {
     /// Nodes join in order, and before any retires, so that a node's id is its machine's number.
     pub(crate) fn next_join(&mut self) -> Option<FleetRequest> {
         let absent = self.settings.node_ids().find(|it| !self.has_joined(*it))?;
-        Some(FleetRequest::Join(Newcomer {
+        let newcomer = Newcomer {
             name: absent.to_string(),
             url: url(absent),
             peer: absent.to_string(),
@@ -86,18 +86,15 @@ impl Simulation {
                 true => Duty::Votes,
                 false => *self.dice.pick(&[Duty::Reads, Duty::ReadsEveryWorld]),
             },
-        }))
+        };
+        let retirements = directory::retirements(self.directory());
+        Some(FleetRequest::Join(newcomer, Some(retirements)))
     }
 
     /// An order, and the name of the world that it is about.
     fn choose_order(&mut self) -> Option<(FleetRequest, String)> {
         let game = self.dice.within(1..=self.settings.worlds);
         let game = self.checker.histories[game].name.clone();
-        // A request to join that was held up lists a retired node again, under a new id.
-        let is_ghost = |row: &NodeRow| !self.settings.has_machine(row.id);
-        if let Some(ghost) = directory::nodes(self.directory()).find(is_ghost) {
-            return Some((FleetRequest::Retire(ghost.name), game));
-        }
         (!self.is_calm()).then_some(())?;
 
         let join = self.next_join();

@@ -6,7 +6,6 @@ use reprise_world::World;
 use reprise_world::directory::{self, Duty, NodeRow};
 
 use crate::checks::describe_seats;
-use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -18,6 +17,7 @@ impl Simulation {
         let mut nodes = self.settings.node_ids().filter(is_bound);
         nodes
             .find_map(|node| self.owed_by(node))
+            .or_else(|| self.owed_in_nodes())
             .or_else(|| self.owed_in_seats())
             .or_else(|| self.owed_in_revisions())
     }
@@ -25,25 +25,33 @@ impl Simulation {
     fn owed_by(&self, node: NodeId) -> Option<String> {
         if directory::is_retired(self.directory(), node) {
             let debt = || format!("node {node} is retired, and has not exited");
-            return self.can_find_directory(node).then(debt);
+            return self.can_be_told(node).then(debt);
         }
         let mut worlds = self.checker.worlds().skip(1);
         worlds.find_map(|(world, _)| self.owed_by_copy(node, world))
     }
 
-    /// No one calls a retired node. One that has missed a move, or lost its disk, may have no one to ask.
-    fn can_find_directory(&self, node: NodeId) -> bool {
-        let ledger = &self.checker.ledger;
+    /// No one has the address of a node that was listed only in what an accepted loss gave up.
+    fn can_be_told(&self, node: NodeId) -> bool {
+        let (ledger, tables) = (&self.checker.ledger, self.directory());
         let latest = ledger.configuration(WorldId::DIRECTORY);
         let listing = self.copy(node, WorldId::DIRECTORY).map(World::tables);
         let has_address = |voter| listing.is_some_and(|it| directory::node(it, voter).is_some());
-        let is_in_touch = ledger
-            .configuration_on(node, WorldId::DIRECTORY)
-            .nodes()
-            .eq(latest.nodes())
-            && latest.nodes().all(has_address);
-        let has_never_moved = ledger.past_voters(WorldId::DIRECTORY) == FOUNDERS.into();
-        is_in_touch || has_never_moved && FOUNDERS.contains(&node)
+        let known = ledger.configuration_on(node, WorldId::DIRECTORY);
+        let is_in_touch = known.nodes().eq(latest.nodes()) && latest.nodes().all(has_address);
+        directory::era(tables) == 0
+            || directory::retirees(tables).any(|it| it.node == node)
+            || is_in_touch
+    }
+
+    /// A request to join that was held up must not list a retired node again.
+    fn owed_in_nodes(&self) -> Option<String> {
+        let ghost =
+            directory::nodes(self.directory()).find(|it| !self.settings.has_machine(it.id))?;
+        Some(format!(
+            "node {} is listed again, as {}",
+            ghost.name, ghost.id
+        ))
     }
 
     fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {

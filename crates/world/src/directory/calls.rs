@@ -12,9 +12,10 @@ pub fn found(founders: Vec<(Newcomer, NodeLife)>) -> Invocation {
     Rule::Found.call(&founders)
 }
 
-/// Lists a node. One that has lost its disk finds itself listed already, and keeps its id.
-pub fn join(newcomer: &Newcomer) -> Invocation {
-    Rule::Join.call(newcomer)
+/// Lists a node. One that has lost its disk finds itself listed already, and keeps its id. Any other
+/// is refused unless it knows of all the [`retirements`](super::retirements), since one of those may be its own.
+pub fn join(newcomer: &Newcomer, retirements: u64) -> Invocation {
+    Rule::JoinAfter.call(&(newcomer.clone(), retirements))
 }
 
 /// Notes what the steward sees of a node.
@@ -27,15 +28,21 @@ pub fn drain(node: NodeId, is_draining: bool) -> Invocation {
     Rule::Drain.call(&(node, is_draining))
 }
 
-/// Removes a node that has no votes, and its read copies.
+/// Removes a node that has no votes, and its read copies. Its address is kept, so that it can be told.
 pub fn retire(node: NodeId) -> Invocation {
-    Rule::Retire.call(&node)
+    Rule::RetireAndCall.call(&node)
 }
 
 /// Adds and places a world, unless one has that name. Either way its value is the world's id.
 pub fn create_world(name: &str, nonce: u64, creator: Identity) -> Invocation {
     let token = creator.administrator_number();
     Rule::CreateWorld.call(&(name.to_owned(), nonce, token))
+}
+
+/// The same, for a world that is about to be loaded with so many bytes of rows.
+pub fn create_world_for(name: &str, nonce: u64, creator: Identity, bytes: u64) -> Invocation {
+    let token = creator.administrator_number();
+    Rule::CreateWorldFor.call(&(name.to_owned(), nonce, token, bytes))
 }
 
 /// Removes a world, and so has every node drop its copy. The next of its name begins beyond `last`.

@@ -56,10 +56,14 @@ impl Chart {
         }
     }
 
-    pub(super) fn voters_for_new_world(&self, seats: usize) -> Vec<NodeId> {
+    pub(super) fn voters_for_new_world(&self, seats: usize, bytes: u64) -> Vec<NodeId> {
+        let weight = Weight {
+            bytes: bytes.max(NEW_WORLD.bytes),
+            ..NEW_WORLD
+        };
         let mut voters = Vec::new();
         for _ in 0..seats {
-            let best = self.candidates(&voters, NEW_WORLD).min();
+            let best = self.candidates(&voters, weight).min();
             voters.extend(best.map(|(_, node)| node));
         }
         voters

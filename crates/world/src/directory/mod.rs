@@ -28,7 +28,7 @@ pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
 use self::schema::{
     BURDENS, BY_NAME, BY_NODE, COPIES, DELETIONS, DEPARTURES, NODES, PLACEMENTS, PREDECESSORS,
-    WORLDS,
+    RETIREES, WORLDS,
 };
 pub use self::tokens::{
     Grant, covers, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
@@ -109,6 +109,16 @@ pub fn find_node(tables: &Tables, name: &str) -> Option<NodeRow> {
 /// Whether a node was once listed, or may have been before an accepted loss, and never will be again.
 pub fn is_retired(tables: &Tables, id: NodeId) -> bool {
     is_founded(tables) && (1..=tables.counter(NODES)).contains(&id.0) && node(tables, id).is_none()
+}
+
+/// How many ids that is true of. It never falls.
+pub fn retirements(tables: &Tables) -> u64 {
+    tables.counter(NODES).saturating_sub(tables.len(NODES))
+}
+
+/// The retired nodes that may still be running at their addresses, in order of id.
+pub fn retirees(tables: &Tables) -> impl Iterator<Item = Retiree> {
+    tables.rows(RETIREES).map(unpack)
 }
 
 /// Where every world votes, in order of id, and so the directory first.

@@ -119,6 +119,14 @@ records! {
         is_draining: bool,
     }
 
+    /// Where a retired node can be called, in case it has not heard.
+    Retiree {
+        /// Which node.
+        node: NodeId,
+        /// Where its peer port is. No listed node has joined with that address since.
+        peer: String,
+    }
+
     /// What the steward sees of a node.
     Sighting {
         /// Whether it is within reach, or was a moment ago, and can run the directory's revision.

@@ -12,7 +12,7 @@ use reprise_types::{
 
 use super::{
     Burden, CopyRow, Deletion, Departure, Newcomer, NodeLife, NodeRow, Placement, Predecessor,
-    Seating, Sighting, Weight, WorldRow,
+    Retiree, Seating, Sighting, Weight, WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -25,6 +25,7 @@ pub(super) const QUOTAS: TableId = TableId(6);
 pub(super) const DELETIONS: TableId = TableId(7);
 pub(super) const PREDECESSORS: TableId = TableId(8);
 pub(super) const DEPARTURES: TableId = TableId(9);
+pub(super) const RETIREES: TableId = TableId(10);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -52,10 +53,13 @@ pub(super) enum Rule {
     DeleteWorldAt,
     ClearDeparture,
     BeginEra,
+    JoinAfter,
+    RetireAndCall,
+    CreateWorldFor,
 }
 
 impl Rule {
-    const ALL: [Self; 19] = [
+    const ALL: [Self; 22] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -75,6 +79,9 @@ impl Rule {
         Self::DeleteWorldAt,
         Self::ClearDeparture,
         Self::BeginEra,
+        Self::JoinAfter,
+        Self::RetireAndCall,
+        Self::CreateWorldFor,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -123,13 +130,23 @@ impl Rule {
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
             Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
             Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
+            Self::JoinAfter => {
+                let newcomer = field::<Newcomer>("newcomer");
+                ("join_after", vec![newcomer, field::<u64>("retirements")])
+            }
+            Self::RetireAndCall => ("retire_and_call", vec![node]),
+            Self::CreateWorldFor => {
+                let mut parameters = Self::CreateWorld.describe().parameters;
+                parameters.push(field::<u64>("bytes"));
+                ("create_world_for", parameters)
+            }
         };
         Reducer {
             name: name.into(),
             trigger: Trigger::Owner,
             parameters,
             returns: match self {
-                Self::CreateWorld => Type::U64,
+                Self::CreateWorld | Self::CreateWorldFor => Type::U64,
                 _ => Type::UNIT,
             },
             budget_us: None,
@@ -155,6 +172,7 @@ pub(crate) fn schema() -> Arc<Schema> {
                 table::<Deletion>("deletion", vec![unique("world", &[0])]),
                 table::<Predecessor>("predecessor", vec![unique("names", &[0])]),
                 table::<Departure>("departure", vec![unique("world", &[0])]),
+                table::<Retiree>("retiree", vec![unique("node", &[0])]),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

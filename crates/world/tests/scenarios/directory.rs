@@ -41,7 +41,11 @@ fn newcomer(name: &str, duty: Duty) -> Newcomer {
 }
 
 pub(crate) fn join(name: &str, duty: Duty) -> Action {
-    Action::Invoke(calls::join(&newcomer(name, duty)))
+    join_after(name, duty, 0)
+}
+
+fn join_after(name: &str, duty: Duty, retirements: u64) -> Action {
+    Action::Invoke(calls::join(&newcomer(name, duty), retirements))
 }
 
 pub(crate) fn founded() -> Stage {
@@ -69,7 +73,7 @@ fn a_node_keeps_its_id_until_it_retires_and_no_other_is_given_it() {
         join("e", Duty::Reads),
         join("d", Duty::Reads),
         retire,
-        join("e", Duty::Reads),
+        join_after("e", Duty::Reads, 1),
     ] {
         value(stage.ask(action));
     }
@@ -79,6 +83,21 @@ fn a_node_keeps_its_id_until_it_retires_and_no_other_is_given_it() {
     assert_eq!(ids, [1, 2, 3, 4, 6]);
     let retired = (1..=7).filter(|&id| directory::is_retired(tables, NodeId(id)));
     assert_eq!(retired.collect::<Vec<_>>(), [5]);
+}
+
+#[test]
+fn a_join_that_was_held_up_does_not_undo_a_retirement() {
+    let mut stage = founded();
+    value(stage.ask(join("d", Duty::Votes)));
+    value(stage.ask(Action::Invoke(calls::retire(NodeId(4)))));
+
+    result(stage.ask(join("d", Duty::Votes))).unwrap_err();
+    assert_eq!(directory::nodes(stage.world.tables()).count(), 3);
+    assert_eq!(directory::retirees(stage.world.tables()).count(), 1);
+
+    // A new machine at the address is not called under the old id.
+    value(stage.ask(join_after("d", Duty::Votes, 1)));
+    assert_eq!(directory::retirees(stage.world.tables()).count(), 0);
 }
 
 #[test]

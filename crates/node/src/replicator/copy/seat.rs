@@ -51,13 +51,22 @@ impl WorldCopy {
         self.group.primary()
     }
 
-    /// What it costs, if it serves.
-    pub(in crate::replicator) fn weigh(&mut self, now: Moment) -> Option<Weight> {
+    /// What it costs, if it serves. Until it opens, that is at least what has been `listed` for it.
+    pub(in crate::replicator) fn weigh(
+        &mut self,
+        listed: impl FnOnce() -> u64,
+        now: Moment,
+    ) -> Option<Weight> {
         if !self.is_serving() {
             self.scale.pause();
             return None;
         }
-        Some(self.scale.read(self.delivery.progress(), now))
+        let progress = self.delivery.progress();
+        let mut weight = self.scale.read(progress, now);
+        if !progress.is_published {
+            weight.bytes = weight.bytes.max(listed());
+        }
+        Some(weight)
     }
 
     pub(in crate::replicator) fn nominate(&mut self) {

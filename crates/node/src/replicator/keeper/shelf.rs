@@ -248,7 +248,7 @@ impl Shelf {
         // With no anchor and the third copy gone for good or both others harmed, this copy's word is all there can be.
         let is_third_lost = turn
             .other_voters()
-            .any(|it| turn.host.declared_lost.contains(&it) && !turn.host.peers.is_up(it));
+            .any(|it| reprise_replication::Host::is_lost(turn, it));
         let must_trust_itself = (is_third_lost || is_forced)
             && matches!(self.anchor, Anchor::Lost)
             && !checks.is_disputed;

@@ -2,7 +2,7 @@
 
 use reprise_actor::{Effect, Progress};
 use reprise_types::{Moment, NodeId, WorldId};
-use reprise_world::directory::{Machine, Weight};
+use reprise_world::directory::{self, Machine, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::WEIGHT_SMOOTHING_ROUNDS;
@@ -60,9 +60,10 @@ impl Replicator {
         let config = &self.host.process.config;
         *due = now + config.tuning.survey_interval;
 
-        let copies = self.copies.iter_mut();
+        let (copies, tables) = (self.copies.iter_mut(), self.host.listing.tables());
         let reigns = copies.filter_map(|(&world, copy)| {
-            let weight = copy.weigh(now)?;
+            let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
+            let weight = copy.weigh(listed, now)?;
             (copy.primary() == Some(config.node)).then_some((world, weight))
         });
         let census = Census {

@@ -60,6 +60,11 @@ impl Ledger {
         (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
     }
 
+    /// Whether an operator has said that of any machine with this id.
+    pub(crate) fn is_declared_lost(&self, node: NodeId) -> bool {
+        self.lost.disks.iter().any(|it| it.0 == node)
+    }
+
     /// Whether a machine that has ever had a seat in a world has been declared lost.
     pub(crate) fn has_lost_a_voter(&self, world: WorldId) -> bool {
         let mut lost = self.lost.disks.iter();

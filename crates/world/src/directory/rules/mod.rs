@@ -48,7 +48,11 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::Sight => nodes::sight(store, unpack(arguments))?,
         Rule::Drain => nodes::drain(store, unpack(arguments))?,
         Rule::Retire => nodes::retire(store, unpack(arguments))?,
-        Rule::CreateWorld => return Ok(worlds::create(store, unpack(arguments))?.to_packed()),
+        Rule::CreateWorld => return Ok(worlds::create(store, unpack(arguments), 0)?.to_packed()),
+        Rule::CreateWorldFor => {
+            let (world, bytes) = unpack(arguments);
+            return Ok(worlds::create(store, world, bytes)?.to_packed());
+        }
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
         Rule::Order => worlds::order(store, unpack(arguments))?,
         Rule::Seat => worlds::seat(store, unpack(arguments))?,
@@ -62,6 +66,8 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments))?,
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
         Rule::BeginEra => eras::begin(store, unpack(arguments)),
+        Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,
+        Rule::RetireAndCall => nodes::retire_and_call(store, unpack(arguments))?,
     }
     Ok(Vec::new())
 }

@@ -4,8 +4,10 @@ use reprise_store::Store;
 use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies, worlds};
-use crate::directory::schema::{BURDENS, NODES};
-use crate::directory::{self, Duty, MAX_FOUNDERS, Newcomer, NodeLife, NodeRow, Sighting, key};
+use crate::directory::schema::{BURDENS, NODES, RETIREES};
+use crate::directory::{
+    self, Duty, MAX_FOUNDERS, Newcomer, NodeLife, NodeRow, Retiree, Sighting, key,
+};
 use crate::limits::MAX_ADDRESS_BYTES;
 
 pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> Ruled {
@@ -20,6 +22,21 @@ pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> R
         list(store, NodeLife { node, ..life }, founder)?;
     }
     worlds::place(store, WorldId::DIRECTORY, ids)
+}
+
+pub(super) fn join_after(store: &mut Store, (newcomer, retirements): (Newcomer, u64)) -> Ruled {
+    let tables = store.tables();
+    let is_listed = directory::find_node(tables, &newcomer.name).is_some();
+    if !is_listed && retirements != directory::retirements(tables) {
+        return Err(Refusal(
+            "a node has been retired since this request to join was made; ask again".into(),
+        ));
+    }
+    let replaced = directory::retirees(tables).filter(|it| it.peer == newcomer.peer);
+    for retiree in Vec::from_iter(replaced) {
+        store.delete(RETIREES, &key(&retiree.node.0));
+    }
+    join(store, newcomer)
 }
 
 pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
@@ -99,6 +116,17 @@ pub(super) fn drain(store: &mut Store, (node, is_draining): (NodeId, bool)) -> R
         remove_read_copies(store, node)?;
     }
     store.update(NODES, &NodeRow { is_draining, ..row }.to_packed())?;
+    Ok(())
+}
+
+pub(super) fn retire_and_call(store: &mut Store, node: NodeId) -> Ruled {
+    let Some(NodeRow { peer, .. }) = directory::node(store.tables(), node) else {
+        return Ok(());
+    };
+    retire(store, node)?;
+    if directory::nodes(store.tables()).all(|it| it.peer != peer) {
+        store.insert(RETIREES, &Retiree { node, peer }.to_packed())?;
+    }
     Ok(())
 }
 

@@ -24,6 +24,7 @@ pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
 pub(super) fn create(
     store: &mut Store,
     (name, nonce, token): (String, u64, Option<u64>),
+    bytes: u64,
 ) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
@@ -33,7 +34,7 @@ pub(super) fn create(
     if let Some(token) = token {
         tokens::check_room_for_world(tables, token)?;
     }
-    let voters = Chart::of(tables).voters_for_new_world(seats(tables)?);
+    let voters = Chart::of(tables).voters_for_new_world(seats(tables)?, bytes);
     let rows = voters.iter().filter_map(|&it| directory::node(tables, it));
     let founders = rows.map(|row| row.sighting.life).collect();
 
@@ -46,6 +47,19 @@ pub(super) fn create(
     };
     store.insert(WORLDS, &row.to_packed())?;
     place(store, id, voters)?;
+    if bytes > 0 {
+        let work_us_per_s = 0;
+        weigh(
+            store,
+            (
+                id,
+                Weight {
+                    bytes,
+                    work_us_per_s,
+                },
+            ),
+        )?;
+    }
 
     let nodes = directory::nodes(store.tables());
     let readers = nodes.filter(|node| node.duty == Duty::ReadsEveryWorld && !node.is_draining);
