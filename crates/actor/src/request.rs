@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use reprise_types::input::Restoration;
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, NodeId, Position, WorldId, WorldNonce};
+use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
 use reprise_world::directory::{Grant, Newcomer};
 
 use crate::Need;
@@ -94,7 +94,12 @@ pub enum RequestKind {
 #[allow(missing_docs)]
 pub enum RecoveryRequest {
     /// The machine with this name is gone for good. An id comes before the name, which may have been used again.
-    Lost { name: String, id: Option<NodeId> },
+    /// The id passes to a replacement too, so with `disks` it is refused if the node has been seen with another.
+    Lost {
+        name: String,
+        id: Option<NodeId>,
+        disks: Option<Vec<DiskId>>,
+    },
     /// This node's [`Inventory`](crate::survey::Inventory).
     Survey,
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
@@ -131,6 +136,10 @@ pub enum FleetRequest {
     Drain(String, bool),
     /// Removes a node that has no votes, and answers as `Nodes` does.
     Retire(String),
+    /// The same two by id, so that an order which is held up cannot reach a later node of the name.
+    DrainById(NodeId, bool),
+    /// See `DrainById`.
+    RetireById(NodeId),
     /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
     /// This and those above ignore the request's world.
     Worlds,

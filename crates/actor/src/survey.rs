@@ -3,9 +3,10 @@
 //! No one node can judge that a loss must be accepted: all that it knows of the others may be out of date.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use reprise_types::membership::EntryId;
-use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::{DiskId, NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
@@ -26,6 +27,9 @@ pub struct Inventory {
     pub worlds: Vec<(WorldId, String)>,
     /// The nodes that it has been told are lost, and has not seen replaced.
     pub lost: Vec<NodeId>,
+    /// The disks that it knows each node by.
+    #[serde(default)]
+    pub disks: BTreeSet<(NodeId, DiskId)>,
     /// The copies that it holds.
     pub copies: Vec<Holding>,
 }

@@ -11,7 +11,9 @@ use reprise_types::input::Attestation;
 use reprise_types::membership::EntryId;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
-use reprise_types::{BootId, Guarded, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
+use reprise_types::{
+    BootId, DiskId, Guarded, LogIndex, NodeId, Position, Revision, Timestamp, WorldId,
+};
 use reprise_world::Candidate;
 
 use crate::{Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
@@ -151,8 +153,8 @@ pub struct CheckProgress {
 
 /// An operator's word, as a gateway passes it on.
 pub enum Loss {
-    /// This machine is gone for good.
-    Node(NodeId),
+    /// This machine is gone for good, unless it has a disk other than those that the operator knows of.
+    Node(NodeId, Option<Vec<DiskId>>),
     /// This world is to go on from this copy, if its log ends here, even if it lacks acknowledged entries.
     Accepted(WorldId, EntryId),
     /// This copy, if its log ends here and cannot be run, is to keep only the part that can.

@@ -5,9 +5,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use reprise_types::ErrorCode;
 use serde_json::{Value, json};
 
-use crate::api::{Cluster, Request, Target, path_step};
+use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, list, table};
 use crate::recover::declare_lost;
 
@@ -65,36 +66,52 @@ pub(crate) struct Named {
     cluster: Cluster,
 }
 
+impl Named {
+    /// Of the node that has the name now. However late an order to it comes, no other is touched.
+    fn node_id(&self) -> Result<u64, Refusal> {
+        let answer = self.cluster.send(&Request::get("nodes"))?;
+        let node = list(&answer["nodes"])
+            .iter()
+            .find(|it| it["name"] == self.name);
+        let unknown = format!("no node named `{}` has joined", self.name);
+        let id = node.and_then(|it| it["id"].as_u64());
+        Ok(id.ok_or(ErrorCode::UnknownNode.because(unknown))?)
+    }
+}
+
 impl Nodes {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let drain = |node: &Named| format!("nodes/{}/drain", node.name);
+        let drain = |node: &Named, id| format!("nodes/{}/drain?id={id}", node.name);
         let answer = match self {
             Self::List(cluster) => cluster.send(&Request::get("nodes"))?,
             Self::Drain { named, no_wait } => {
-                let answer = named.cluster.send(&Request::put(drain(&named), ""))?;
+                let id = named.node_id()?;
+                let answer = named.cluster.send(&Request::put(drain(&named, id), ""))?;
                 if no_wait {
                     answer
                 } else {
-                    await_empty(&named)?
+                    await_empty(&named, id)?
                 }
             }
             Self::Lost(node) => return declare_lost(&node.name, &node.cluster, output),
-            Self::Resume(node) => node.cluster.send(&Request::delete(drain(&node)))?,
-            Self::Retire(Named { name, cluster }) => {
-                cluster.send(&Request::delete(format!("nodes/{name}")))?
+            Self::Resume(node) => {
+                let path = drain(&node, node.node_id()?);
+                node.cluster.send(&Request::delete(path))?
+            }
+            Self::Retire(node) => {
+                let path = format!("nodes/{}?id={}", node.name, node.node_id()?);
+                node.cluster.send(&Request::delete(path))?
             }
         };
         show(output, &answer, "nodes", NODE_COLUMNS)
     }
 }
 
-fn await_empty(Named { name, cluster }: &Named) -> Result<Value> {
+fn await_empty(Named { name, cluster }: &Named, id: u64) -> Result<Value> {
     let mut reported = None;
     loop {
         let answer = cluster.send(&Request::get("nodes"))?;
-        let node = list(&answer["nodes"])
-            .iter()
-            .find(|it| it["name"] == **name);
+        let node = list(&answer["nodes"]).iter().find(|it| it["id"] == id);
         let node = node.with_context(|| format!("node `{name}` has been retired"))?;
         ensure!(node["draining"] == true, "node `{name}` has been resumed");
         let votes = node["votes"].as_u64().unwrap_or_default();

@@ -186,7 +186,11 @@ pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Res
     let listed = survey.nodes().iter().find(|it| it.name == name);
     let id = listed.map(|it| it.id).or(name.parse().ok().map(NodeId));
     let id = id.with_context(|| format!("no node named `{name}` has joined"))?;
-    let request = Request::put(format!("nodes/{name}/lost?id={id}"), "");
+    // However late the request comes, it then harms no machine that has replaced this one.
+    let disks = survey.0.iter().flat_map(|it| &it.disks);
+    let disks = disks.filter(|it| it.0 == id).map(|it| it.1.0.to_string());
+    let disks = Vec::from_iter(BTreeSet::from_iter(disks)).join(",");
+    let request = Request::put(format!("nodes/{name}/lost?id={id}&disks={disks}"), "");
     let first = cluster.send(&request)?;
 
     let mut worlds = BTreeSet::from_iter(names(&first));

@@ -47,6 +47,6 @@ pub use disk::{default_mark_folder, holder, mark_path, reach_path};
 pub use issuer::{JwtIssuer, KeySource};
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
-pub use supervisor::Exit;
+pub use supervisor::{Exit, may_start_again};
 pub use verify::{Verification, WorldVerification, read_kept_log, verify};
 pub use visitors::AddressLimits;

@@ -3,7 +3,8 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
@@ -36,6 +37,21 @@ pub enum Exit {
     Stopped,
     /// Its id has been retired, or its disk declared lost.
     Dismissed,
+}
+
+const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
+
+/// Whether one of those has come, even if the node was no longer there to hear it.
+static IS_ASKED_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// For a process that is about to replace itself, and would forget that it has been asked to stop.
+/// From now on such a signal ends it at once.
+pub fn may_start_again() -> bool {
+    for signal in STOP_SIGNALS {
+        // SAFETY: the default action runs none of our code.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+    !IS_ASKED_TO_STOP.load(Ordering::SeqCst)
 }
 
 impl Supervisor {
@@ -80,6 +96,9 @@ impl Reports {
     ) -> Result<Exit> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        for signal in STOP_SIGNALS {
+            signal_hook::flag::register(signal, IS_ASKED_TO_STOP.clone())?;
+        }
         let accepting = tokio::spawn(front.clone().serve(listener));
         tokio::select! {
             ended = self.until_drained() => return ended,

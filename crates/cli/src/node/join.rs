@@ -14,7 +14,7 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use reprise_node::{MAX_FOUNDERS, Member, Newcomer};
-use reprise_server::{Exit, holder};
+use reprise_server::{Exit, holder, may_start_again};
 use reprise_types::{NodeId, Position};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -114,6 +114,7 @@ impl Joined {
     fn review(&mut self) -> Result<()> {
         let (own, mut cluster) = (self.member(), self.cluster.clone());
         (cluster.urls).extend(self.known.others.iter().map(|it| it.url.clone()));
+        cluster.urls.push(own.url.clone());
         cluster.urls.sort();
         cluster.urls.dedup();
         let (survey, urls) = survey(&cluster, &own.name)?;
@@ -121,12 +122,18 @@ impl Joined {
             return Ok(());
         };
 
-        let is_successor =
-            |it: &&Member| it.name == own.name && it.url == own.url && it.id != own.id;
+        // An accepted loss can bring back a lower id. That is no reason to give up this one's log.
+        let is_successor = |it: &&Member| {
+            (&it.name, &it.url, &it.peer) == (&own.name, &own.url, &own.peer) && it.id > own.id
+        };
         if let Some(listed) = newest.nodes.iter().find(is_successor)
             && Some(newest.stamp) > self.known.as_of
         {
             let (old, new) = (own.id, listed.id);
+            ensure!(
+                !urls.contains_key(&new),
+                "another machine runs as node {new}"
+            );
             tracing::warn!("an old listing gave this node the id {old}; starting again as {new}");
             let known = Known {
                 member: Member { id: new, ..own },
@@ -135,6 +142,7 @@ impl Joined {
                 others: newest.nodes.clone(),
             };
             known.save(&self.data)?;
+            ensure!(may_start_again(), "it has been asked to stop");
             let mut again = Command::new(env::current_exe()?);
             return Err(again.args(env::args_os().skip(1)).exec().into());
         }

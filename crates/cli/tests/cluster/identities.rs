@@ -1,11 +1,14 @@
 //! A node's name and addresses are used again, and its id is not.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::Path;
 use std::process::{Child, Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value as Json, json};
 
-use crate::rig::{Crowd, Newcomer, Stage, find, wait_until};
+use crate::rig::{Crowd, Newcomer, Stage, find, held_request, read_status, send_raw, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -32,15 +35,27 @@ struct Rejoiner(Child);
 
 impl Rejoiner {
     fn start(stage: &Stage, node: usize, sponsor: usize) -> Self {
+        Self::start_in(&stage.data(node), &[], stage, node, sponsor)
+    }
+
+    fn start_in(data: &Path, flags: &[&str], stage: &Stage, node: usize, sponsor: usize) -> Self {
         let usual = stage.node_command(node);
-        let words = usual.get_args().map(|it| it.to_str().unwrap());
+        let moved = |word| {
+            if word == stage.data(node) {
+                data.as_os_str()
+            } else {
+                word
+            }
+        };
+        let words = usual.get_args().map(|it| moved(it).to_str().unwrap());
         let places = ["--member=", "--join=", "--url=", "--peer="];
-        let log = File::create(stage.data(node).with_extension("log")).unwrap();
+        let log = File::create(data.with_extension("log")).unwrap();
 
         let mut command = Command::new(usual.get_program());
         command.args(words.filter(|word| !places.iter().any(|it| word.starts_with(it))));
         command.args(["--join", &stage.urls[sponsor], "--url", &stage.urls[node]]);
         command.args(["--peer", stage.peer_address(node)]);
+        command.args(flags);
         command.stdout(log.try_clone().unwrap()).stderr(log);
         Self(command.spawn().unwrap())
     }
@@ -101,6 +116,135 @@ fn a_node_that_is_told_a_retired_namesakes_id_finds_its_own() {
         known(&stage, D)["as_of"].is_null()
     });
     assert_eq!(known(&stage, D)["id"], 5);
+}
+
+/// Node d was 4, and is now 5.
+fn with_a_successor() -> Stage {
+    let mut stage = Stage::fleet(4, &[], &[], NO_REPAIRS);
+    retire(&stage, "d");
+    replace_d(&mut stage);
+    stage
+}
+
+fn replace_d(stage: &mut Stage) {
+    wait_for_exit(stage, D);
+    stage.wipe(D).unwrap();
+    stage.restart(D).unwrap();
+    wait_until("the new d to be up", || stage.nodes()[D]["up"] == true);
+}
+
+/// Fills a folder as if an old listing had just given d the id 4, and had had a node at `other`.
+fn misinform(stage: &Stage, data: &Path, other: &str) {
+    let mut known = known(stage, D);
+    (known["id"], known["as_of"]) = (json!(4), json!([0, 0]));
+    known["others"][B]["url"] = json!(other);
+    fs::create_dir(data).unwrap();
+    fs::write(data.join("node.json"), known.to_string()).unwrap();
+}
+
+fn wait_to_read(data: &Path, words: &str) {
+    let log = data.with_extension("log");
+    wait_until(words, || fs::read_to_string(&log).unwrap().contains(words));
+}
+
+#[test]
+fn a_node_does_not_take_the_id_of_a_successor_that_is_running() {
+    let (stage, folder) = (with_a_successor(), tempfile::tempdir().unwrap());
+    let data = folder.path().join("old");
+    misinform(&stage, &data, &stage.urls[B]);
+
+    let elsewhere = ["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"];
+    let _old = Rejoiner::start_in(&data, &elsewhere, &stage, D, A);
+
+    wait_to_read(&data, "another machine runs as node 5");
+}
+
+#[test]
+fn a_node_that_finds_its_id_while_it_hands_over_still_stops() {
+    let (mut stage, folder) = (with_a_successor(), tempfile::tempdir().unwrap());
+    let (data, slow) = (
+        folder.path().join("d"),
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    misinform(
+        &stage,
+        &data,
+        &format!("http://{}", slow.local_addr().unwrap()),
+    );
+    stage.kill(D).unwrap();
+    let mut d = Rejoiner::start_in(&data, &[], &stage, D, A);
+    slow.set_nonblocking(true).unwrap();
+    let survey = find("its survey", || slow.accept().ok());
+    let is_alive = || stage.http(D, "GET", "alive", &stage.token, &[]).is_ok();
+    wait_until("node d to run", is_alive);
+    // The hand-over waits for the rest of this.
+    let token = &stage.token;
+    let head = format!(
+        "PUT /v1/nodes/e HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: 9\r\n\r\n"
+    );
+    let _request = send_raw(&stage.urls[D], head.as_bytes());
+    wait_until("node d to have taken it", is_alive);
+
+    kill_process(Pid::from_child(&d.0), Signal::TERM).unwrap();
+    wait_until("node d to hear that", || !is_alive());
+    drop((survey, slow));
+
+    wait_until("node d to exit", || d.0.try_wait().unwrap().is_some());
+}
+
+fn held_order(stage: &Stage, verb: &str, name: &str, words: &str) -> Vec<u8> {
+    held_request(
+        stage.command().args(["node", verb, name]),
+        &stage.urls[A],
+        words,
+    )
+}
+
+/// The status that settles it.
+fn deliver(stage: &Stage, request: &[u8]) -> u16 {
+    find("an answer", || {
+        let status = read_status(&send_raw(&stage.urls[A], request)).ok();
+        status.filter(|it| ![307, 503, 504].contains(it))
+    })
+}
+
+#[test]
+fn an_order_that_was_held_up_does_not_reach_a_later_node_of_the_name() {
+    let mut stage = Stage::fleet(4, &[], &[], NO_REPAIRS);
+    let drain = held_order(&stage, "drain", "d", "PUT");
+    let retirement = held_order(&stage, "retire", "d", "DELETE");
+    retire(&stage, "d");
+    replace_d(&mut stage);
+
+    assert_eq!([drain, retirement].map(|it| deliver(&stage, &it)), [404; 2]);
+    assert_eq!(stage.nodes()[D]["draining"], false);
+}
+
+#[test]
+fn a_word_of_loss_that_was_held_up_does_not_fence_the_replacement() {
+    let mut stage = Stage::start("mischief", &["ash"], &[]);
+    stage.kill(C).unwrap();
+    let word = held_order(&stage, "lost", "c", "/lost");
+    stage.wipe(C).unwrap();
+    stage.restart(C).unwrap();
+    stage.settle();
+    let disks = |node| {
+        let survey = stage
+            .http(node, "GET", "survey", &stage.token, &[])
+            .unwrap();
+        let all = survey.body["disks"].as_array().cloned().unwrap_or_default();
+        Vec::from_iter(all.into_iter().filter(|it| it[0] == 3))
+    };
+    wait_until("node a to have met it", || {
+        disks(C).iter().all(|it| disks(A).contains(it))
+    });
+
+    stage.kill(C).unwrap();
+    wait_until("node c to be missed", || stage.nodes()[C]["up"] == false);
+    assert_eq!(deliver(&stage, &word), 400);
+
+    stage.restart(C).unwrap();
+    stage.wait_to_serve(C);
 }
 
 #[test]

@@ -39,6 +39,8 @@ impl Gateway {
             FleetRequest::Nodes
             | FleetRequest::Join(..)
             | FleetRequest::Drain(..)
+            | FleetRequest::DrainById(..)
+            | FleetRequest::RetireById(_)
             | FleetRequest::Retire(_) => self.list_nodes(),
             FleetRequest::Worlds => self.list_worlds(),
             FleetRequest::CreateWorld | FleetRequest::CreateWorldFor(_) => {
@@ -107,6 +109,8 @@ impl Gateway {
             }
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
+            &FleetRequest::DrainById(node, is_on) => calls::drain(self.still_listed(node)?, is_on),
+            &FleetRequest::RetireById(node) => calls::retire(self.still_listed(node)?),
             FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
             &FleetRequest::CreateWorldFor(bytes) => {
                 let bytes = bytes.min(self.quota_to_come(errand)?);
@@ -134,6 +138,12 @@ impl Gateway {
         Ok(row
             .ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?
             .id)
+    }
+
+    fn still_listed(&self, node: NodeId) -> Result<NodeId, Error> {
+        let unknown = || ErrorCode::UnknownNode.because(format!("node {node} is not listed"));
+        let row = directory::node(self.listing.tables(), node);
+        row.map(|it| it.id).ok_or_else(unknown)
     }
 
     fn placement(&self, world: WorldId) -> Placement {

@@ -20,7 +20,7 @@ impl Gateway {
     ) -> Stepped {
         let world = || self.listed_world(errand).map(|row| row.id);
         let loss = match request {
-            RecoveryRequest::Lost { name, id } => {
+            RecoveryRequest::Lost { name, id, disks } => {
                 let unknown = || format!("no node named `{name:.64}` has joined");
                 let named = || {
                     self.listing
@@ -28,7 +28,8 @@ impl Gateway {
                         .find(|it| it.name == *name)
                 };
                 let node = id.or_else(|| Some(named()?.id));
-                Loss::Node(node.ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?)
+                let node = node.ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?;
+                Loss::Node(node, disks.clone())
             }
             RecoveryRequest::Survey => return self.ask_replicator(ToReplicator::Survey(ticket)),
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),

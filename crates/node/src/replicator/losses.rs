@@ -52,8 +52,21 @@ impl Replicator {
             lost: (self.host.declared_lost.iter().copied())
                 .filter(|&node| self.host.is_lost(node))
                 .collect(),
+            disks: self.known_lives().map(|it| (it.node, it.disk)).collect(),
             copies: held.map(|(&world, copy)| copy.holding(world)).collect(),
         }
+    }
+
+    /// Every life that this node last saw, or that has a seat in one of its worlds.
+    fn known_lives(&self) -> impl Iterator<Item = Life> {
+        let listed = directory::nodes(self.host.listing.tables()).map(|it| it.id);
+        let nodes = listed.chain(self.host.peers.linked());
+        let seats = self
+            .copies
+            .values()
+            .flat_map(|it| it.configuration().lives());
+        let lives = nodes.flat_map(|it| self.host.last_lives(it)).chain(seats);
+        lives.filter(|&it| it != Life::unknown(it.node))
     }
 
     /// Returns the worlds that it concerns on this node.
@@ -64,7 +77,7 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) -> Result<Vec<WorldId>, Error> {
         match loss {
-            Loss::Node(node) => self.declare_lost(node, effects),
+            Loss::Node(node, disks) => self.declare_lost(node, disks, effects),
             Loss::Accepted(world, last) => {
                 let mut stands = false;
                 self.with_copy(world, now, effects, |copy, turn| {
@@ -91,6 +104,7 @@ impl Replicator {
     fn declare_lost(
         &mut self,
         node: NodeId,
+        meant: Option<Vec<DiskId>>,
         effects: &mut Vec<Effect>,
     ) -> Result<Vec<WorldId>, Error> {
         let (peers, listing) = (&self.host.peers, &self.host.listing);
@@ -103,18 +117,20 @@ impl Replicator {
                 ErrorCode::Malformed.because(format!("node `{name}` is running; stop it first"))
             );
         }
-        reached("node: a machine is declared lost");
-        let mut lives: Vec<Life> = self.host.last_lives(node).collect();
-        let mut worlds = Vec::new();
-        for (&world, copy) in self
-            .copies
+        let lives = Vec::from_iter(self.known_lives().filter(|it| it.node == node));
+        let is_meant = |it: &Life| meant.as_ref().is_none_or(|all| all.contains(&it.disk));
+        if !lives
             .iter()
-            .filter(|(_, it)| it.configuration().names(node))
+            .all(|it| is_meant(it) || self.host.is_fenced(*it))
         {
-            lives.extend(copy.configuration().lives().filter(|it| it.node == node));
-            worlds.push(world);
+            return Err(ErrorCode::Malformed.because(
+                "that node has been seen with another disk since; if this is gone too, say so again",
+            ));
         }
-        for life in lives.into_iter().filter(|&it| it != Life::unknown(node)) {
+        reached("node: a machine is declared lost");
+        let seated = (self.copies.iter()).filter(|(_, it)| it.configuration().names(node));
+        let worlds = seated.map(|(&world, _)| world).collect();
+        for life in lives {
             self.fence(life.disk, effects);
         }
         if !self.host.declared_lost.contains(&node) {

@@ -13,7 +13,8 @@ use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
 use reprise_types::{
-    Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, WorldNonce,
+    Bytes, DiskId, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId,
+    WorldNonce,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -82,13 +83,20 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
                 parameter(http, "retirements")?,
             ))
         }
-        ("DELETE", &["nodes", node]) => RequestKind::Fleet(FleetRequest::Retire(node.to_owned())),
+        ("DELETE", &["nodes", node]) => RequestKind::Fleet(match parameter(http, "id")? {
+            Some(id) => FleetRequest::RetireById(NodeId(id)),
+            None => FleetRequest::Retire(node.to_owned()),
+        }),
         (method @ ("PUT" | "DELETE"), &["nodes", node, "drain"]) => {
-            RequestKind::Fleet(FleetRequest::Drain(node.to_owned(), method == "PUT"))
+            RequestKind::Fleet(match parameter(http, "id")? {
+                Some(id) => FleetRequest::DrainById(NodeId(id), method == "PUT"),
+                None => FleetRequest::Drain(node.to_owned(), method == "PUT"),
+            })
         }
         ("PUT", &["nodes", node, "lost"]) => RequestKind::Recover(RecoveryRequest::Lost {
             name: node.to_owned(),
             id: parameter(http, "id")?.map(NodeId),
+            disks: disks(http)?,
         }),
         ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
         ("POST", ["accept-loss"]) => {
@@ -108,6 +116,15 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         ("DELETE", &["tokens", name]) => RequestKind::Tokens(TokenRequest::Revoke(name.to_owned())),
         _ => return Err(unknown_path(http)),
     })
+}
+
+fn disks(http: &HttpRequest) -> Result<Option<Vec<DiskId>>, Error> {
+    let read = |text: String| {
+        let disks = text.split_terminator(',').map(|it| it.parse().map(DiskId));
+        let disks = disks.collect::<Result<_, _>>();
+        disks.map_err(|_| malformed("`disks` must be numbers, separated by commas"))
+    };
+    parameter(http, "disks")?.map(read).transpose()
 }
 
 fn surveyed_log(http: &HttpRequest) -> Result<(WorldId, EntryId), Error> {

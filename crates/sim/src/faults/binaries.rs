@@ -141,7 +141,11 @@ impl Simulation {
     }
 
     /// The machines that are gone, and keep the cluster from the newest revision until an operator says so.
+    /// That is said last, so that it helps no world which should recover or be repaired by itself.
     pub(super) fn lost_and_holding_back(&self) -> Vec<NodeId> {
+        if !self.has_served || self.owed_in_seats().is_some() {
+            return Vec::new();
+        }
         let is_behind = self.checker.histories[0].revision() < Revision::NEWEST;
         let listed = directory::nodes(self.directory()).map(|row| row.id);
         let holds_back = |it: &NodeId| is_behind && self.fleet.lost.contains(it);

@@ -244,6 +244,7 @@ impl Simulation {
             || RecoveryRequest::Lost {
                 name: name.clone(),
                 id: Some(node),
+                disks: None,
             },
             "",
         );

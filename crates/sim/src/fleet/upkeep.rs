@@ -78,7 +78,7 @@ impl Simulation {
 
     /// Every world is back to three sound voters, if there are three, and the directory knows. A node
     /// that some can reach and that does no work may hold up any move, so then nothing is owed.
-    fn owed_in_seats(&self) -> Option<String> {
+    pub(crate) fn owed_in_seats(&self) -> Option<String> {
         let is_fit = |row: &NodeRow| {
             let is_sound = self.is_in_service(row.id) && !self.storm.is_casualty(row.id);
             is_sound && row.duty == Duty::Votes && !row.is_draining
