@@ -35,7 +35,7 @@ struct Rejoiner(Child);
 
 impl Rejoiner {
     fn start(stage: &Stage, node: usize, sponsor: usize) -> Self {
-        Self::start_in(&stage.data(node), &[], stage, node, sponsor)
+        Self::start_in(stage.data(node), &[], stage, node, sponsor)
     }
 
     fn start_in(data: &Path, flags: &[&str], stage: &Stage, node: usize, sponsor: usize) -> Self {
