@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use reprise_types::input::Restoration;
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, NodeId, Position, WorldId, WorldNonce};
+use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
 use reprise_world::directory::{Grant, Newcomer};
 
 use crate::Need;
@@ -94,7 +94,12 @@ pub enum RequestKind {
 #[allow(missing_docs)]
 pub enum RecoveryRequest {
     /// The machine with this name is gone for good. An id comes before the name, which may have been used again.
-    Lost { name: String, id: Option<NodeId> },
+    /// The id passes to a replacement too, so with `disks` it is refused if the node has been seen with another.
+    Lost {
+        name: String,
+        id: Option<NodeId>,
+        disks: Option<Vec<DiskId>>,
+    },
     /// This node's [`Inventory`](crate::survey::Inventory).
     Survey,
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
@@ -124,17 +129,24 @@ pub enum FleetRequest {
     /// `{"nodes": [{"id", "name", "url", "peer", "duty", "zone", "up", "draining", "directory",
     /// "revision", "copies", "votes", "memory_bytes", "used_bytes", "work_us_per_s"}]}`.
     Nodes,
-    /// Lists a node, and answers as `Nodes` does.
-    Join(Newcomer),
+    /// Lists a node, and answers as `Nodes` does. With the number of retirements that it knows of, a
+    /// request that is held up cannot undo a later one.
+    Join(Newcomer, Option<u64>),
     /// Has a node emptied, or calls that off, and answers as `Nodes` does.
     Drain(String, bool),
     /// Removes a node that has no votes, and answers as `Nodes` does.
     Retire(String),
+    /// The same two by id, so that an order which is held up cannot reach a later node of the name.
+    DrainById(NodeId, bool),
+    /// See `DrainById`.
+    RetireById(NodeId),
     /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
     /// This and those above ignore the request's world.
     Worlds,
     /// Creates the world if it is new, and answers with its part of `Worlds`.
     CreateWorld,
+    /// The same, where there is room for so many bytes of rows. It weighs at least that until it opens.
+    CreateWorldFor(u64),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {

@@ -3,7 +3,8 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
@@ -27,6 +28,30 @@ pub(crate) struct Supervisor(UnboundedSender<Result<Report>>);
 pub(crate) struct Reports {
     receiver: UnboundedReceiver<Result<Report>>,
     gauges: Arc<Gauges>,
+}
+
+/// Why a node has stopped, if it has not failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was asked to.
+    Stopped,
+    /// Its id has been retired, or its disk declared lost.
+    Dismissed,
+}
+
+const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
+
+/// Whether one of those has come, even if the node was no longer there to hear it.
+static IS_ASKED_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// For a process that is about to replace itself, and would forget that it has been asked to stop.
+/// From now on such a signal ends it at once.
+pub fn may_start_again() -> bool {
+    for signal in STOP_SIGNALS {
+        // SAFETY: the default action runs none of our code.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+    !IS_ASKED_TO_STOP.load(Ordering::SeqCst)
 }
 
 impl Supervisor {
@@ -68,9 +93,12 @@ impl Reports {
         front: Arc<Front>,
         listener: TcpListener,
         replicator: &Mailbox<ReplicatorEvent>,
-    ) -> Result<()> {
+    ) -> Result<Exit> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        for signal in STOP_SIGNALS {
+            signal_hook::flag::register(signal, IS_ASKED_TO_STOP.clone())?;
+        }
         let accepting = tokio::spawn(front.clone().serve(listener));
         tokio::select! {
             ended = self.until_drained() => return ended,
@@ -84,13 +112,13 @@ impl Reports {
         let finished = async { tokio::join!(self.until_drained(), front.close()) };
         let Ok((ended, _closed)) = timeout(limits::HAND_OVER_TIMEOUT, finished).await else {
             tracing::warn!("stopping, though not everything has been handed over");
-            return Ok(());
+            return Ok(Exit::Stopped);
         };
         sleep(limits::EXIT_GRACE).await;
-        ended
+        ended.map(|_| Exit::Stopped)
     }
 
-    async fn until_drained(&mut self) -> Result<()> {
+    async fn until_drained(&mut self) -> Result<Exit> {
         while let Some(report) = self.receiver.recv().await.transpose()? {
             self.gauges.note(&report);
             let (event, world) = report.subject();
@@ -101,14 +129,13 @@ impl Reports {
                 Severity::Warning => tracing::warn!(event, world, "{text}"),
                 Severity::Error => tracing::error!(event, world, "{text}"),
             }
-            if matches!(
-                report,
-                Report::Drained | Report::Retired | Report::DeclaredLost
-            ) {
-                break;
+            match report {
+                Report::Drained => break,
+                Report::Retired | Report::DeclaredLost => return Ok(Exit::Dismissed),
+                _ => {}
             }
         }
-        Ok(())
+        Ok(Exit::Stopped)
     }
 }
 
