@@ -7,10 +7,7 @@ back an hour. Also found as P5.
 
 **Fix.** A new step, `Restoration::Carry`, brings the old state's position and time. The new world goes on from that time at least, and 2²⁶ positions
 further, for what the archive lacked. It also begins beyond any deleted world of its name ([C1](bug-C1-old-session-in-a-new-world.md)). Both numbers
-are the caller's word, and are believed only up to 2⁵². The owner's position is believed half as far again, since a tenant who claims 2⁵² and deletes its world
-makes the names that share its row begin beyond that.
-
-**What is left.** A world of such a name that is restored by a tenant's token, under another name or in a new cluster, opens at 2⁵², below the old one (N13).
+are the caller's word, and are believed only up to 2⁵². The owner's position is believed half as far again. [N13](bug-N13-claimed-position.md) says what becomes of a claim beyond that.
 
 The simulator bounded a restored world's time by its own voters' calendars. It now allows the bound of the world that it came from too.
 

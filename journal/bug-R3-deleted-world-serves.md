@@ -10,7 +10,7 @@ later one, so no voters can answer a call or a fresh query. The end is ordered o
 a deletion that cannot be done changes nothing, and names `--force`. If the node that asked goes away, the primary tells the
 directory itself. Nothing waits for an executor.
 
-**Test.** `names::a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced`, and the scenarios
+**Test.** `names::a_world_whose_voters_are_away_keeps_its_name_until_they_are_declared_lost`, and the scenarios
 `deleted_while_cut_off` (with the planted bug `delete-without-end`) and `deletion_cut_short`. The simulator no longer keeps what a
 deleted world says from its clients, until another world takes the name.
 
@@ -18,4 +18,4 @@ deleted world says from its clients, until another world takes the name.
 check in the log, and two messages between nodes.
 
 **Found on review.** A deletion that was cut short was never finished if the primary could not reach the directory, so the world neither
-served nor went. Any voter now finishes it after a while. Test: the scenario `ended_far_from_the_directory`. What `--force` leaves open is N10.
+served nor went. Any voter now finishes it after a while. Test: the scenario `ended_far_from_the_directory`. What `--force` left open is [N10](bug-N10-forced-deletion-left-voters-serving.md).

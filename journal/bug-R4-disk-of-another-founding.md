@@ -9,8 +9,7 @@ others' floors to an entry that they could never have.
 **Fix.** A founding has a random id ([REPLICATION.md](../docs/REPLICATION.md#founding)). It is in every log before the first entry, and in every message between nodes.
 Nodes with different ids get no link, ignore each other's word on lost disks, and say so.
 
-**What is left.** Founders that all start on empty folders, out of reach of every other node, still found a cluster unasked (K22): nothing that they have
-tells this from their first start. It can no longer mix with the real one. Two foundings that were both made before format 5 have the same id.
+**What is left.** A founding that no one asked for is [K22](bug-K22-founded-again-unasked.md). Two foundings that were both made before format 5 have the same id.
 An empty node that hears a stale disk before any sound one joins that disk's founding, and must be emptied again.
 
 **Test.** `foundings::a_disk_from_before_a_cluster_was_founded_again_is_refused_and_stops_nothing`.

@@ -25,6 +25,8 @@ pub struct Config {
     /// The directory's first voters, three at most, as this node reaches them. A node that has
     /// joined need know none, since whoever votes in the directory now will call it.
     pub founders: Vec<Member>,
+    /// Why it may not take part in founding the cluster, if it may not.
+    pub objection_to_founding: Option<String>,
     /// What the steward is told, and which revisions it runs.
     pub machine: Machine,
     /// Signs players' tokens. The same on every node.

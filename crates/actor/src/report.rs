@@ -85,6 +85,10 @@ pub enum Report {
     Retired,
     /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
     DeclaredLost,
+    /// This node's log belongs to this founding.
+    Founding(FoundingId),
+    /// Every founder is empty, and for this reason this one will not found the cluster.
+    NotFounding(String),
     /// A peer has this cluster's secrets and the data of another founding, so it gets no link.
     OtherFounding {
         peer: String,
@@ -145,6 +149,7 @@ impl Report {
             | Self::Stopped { .. }
             | Self::Incomplete { .. }
             | Self::DeclaredLost
+            | Self::NotFounding(_)
             | Self::OtherFounding { .. }
             | Self::Outdated { .. }
             | Self::Disputed { .. }
@@ -191,6 +196,8 @@ impl fmt::Display for Report {
             Self::Seated { .. } => write!(out, "caught up, and voting again"),
             Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
             Self::DeclaredLost => out.write_str(DECLARED_LOST),
+            Self::Founding(id) => write!(out, "this node is of the founding {id}"),
+            Self::NotFounding(objection) => out.write_str(objection),
             Self::OtherFounding { peer, ours, theirs } => write!(
                 out,
                 "node {peer} is refused: its data folder is of another founding of this cluster \

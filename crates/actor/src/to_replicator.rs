@@ -72,6 +72,12 @@ pub enum ToReplicator {
         /// Whether to log the end, and not only to get ready.
         is_order: bool,
     },
+    /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
+    Abandon {
+        ticket: Ticket,
+        /// Whether they are to do so, and not only to say that they would.
+        is_order: bool,
+    },
     /// The directory has changed.
     Listed(Listing),
     /// An operator asks what this node holds.

@@ -125,8 +125,8 @@ pub(crate) enum Worlds {
         /// Do not ask first
         #[arg(long)]
         yes: bool,
-        /// Go ahead even if the archive lacks writes, or the world cannot be ended in its own log. Voters
-        /// that are cut off may then go on serving it
+        /// Go ahead even if the archive lacks writes, or the world has no primary. All but one of its
+        /// voters must still be within reach, or have been declared lost
         #[arg(long)]
         force: bool,
     },

@@ -82,22 +82,51 @@ impl Recover {
                             order("cut-back", node, last)
                         )
                     }
-                    Verdict::Stand(node, last) => format!(
-                        "node {} has the best log, and reaches no second copy; {}start a lost voter's node on \
-                         an empty folder, and declare any other lost again",
-                        order("accept-loss", node, last),
-                        if world == WorldId::DIRECTORY {
-                            ""
-                        } else {
-                            "run `reprise copy add`, or "
+                    Verdict::Stand(node, last) => {
+                        let best = order("accept-loss", node, last);
+                        let is_awaited = self.provide_second_copy(&survey, world, name);
+                        if is_awaited && began.elapsed() < PATIENCE {
+                            news_at = Instant::now();
                         }
-                    ),
+                        format!(
+                            "node {best} has the best log, and reaches no second copy; start a lost voter's \
+                             node on an empty folder, and declare any other lost again"
+                        )
+                    }
                 };
                 stopped.insert(name.to_owned(), lack);
             }
             thread::sleep(WATCH_POLL);
         }
         report(&revived, &stopped, output)
+    }
+
+    /// An entry must be on two disks, so a world that has one copy left is given a read copy, on the node
+    /// with the fewest. Returns whether a second is on its way.
+    fn provide_second_copy(&self, survey: &Survey, world: WorldId, name: &str) -> bool {
+        let has_copy = |node: &&Inventory| node.copies.iter().any(|it| it.world == world);
+        let is_alone = survey.0.iter().filter(has_copy).count() == 1;
+        if !is_alone || survey.judge(WorldId::DIRECTORY) != Verdict::Serves {
+            return false;
+        }
+        let ask = |path: String| self.cluster.send(&Request::get(path));
+        let path = format!("worlds/{name}/copies");
+        let (Ok(copies), Ok(nodes)) = (ask(path.clone()), ask("nodes".to_owned())) else {
+            return false;
+        };
+        let has_answered = |node: &&Value| survey.0.iter().any(|it| node["id"] == it.node.0);
+        let is_listed =
+            |node: &&Value| (list(&copies["copies"]).iter()).any(|it| it["node"] == node["name"]);
+        let (holders, others): (Vec<_>, Vec<_>) =
+            (list(&nodes["nodes"]).iter().filter(has_answered)).partition(is_listed);
+        let others = others.into_iter().filter(|it| it["duty"] == "votes");
+        let best = others.min_by_key(|it| (it["draining"] == true, it["copies"].as_u64()));
+        let add = |node| {
+            self.cluster
+                .send(&Request::put(format!("{path}/{node}"), ""))
+        };
+        holders.len() > 1
+            || (best.and_then(|it| it["name"].as_str())).is_some_and(|it| add(it).is_ok())
     }
 
     fn concerns(&self, world: &str) -> bool {

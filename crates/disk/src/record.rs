@@ -123,6 +123,8 @@ pub enum RecordBody {
     Founding(FoundingId),
     /// The copy is of the world whose row in the directory has this nonce.
     Nonce(u64),
+    /// The copy takes no more part in its world, which is being deleted by force.
+    Abandon,
 }
 
 impl RecordBody {
@@ -161,6 +163,8 @@ pub struct WorldLog {
     pub incarnation: u32,
     /// Its world's, unless the copy is of the directory or has yet to record it.
     pub nonce: Option<u64>,
+    /// Whether it has [abandoned](RecordBody::Abandon) its world.
+    pub has_abandoned: bool,
     /// As it was created with.
     pub floor: EntryId,
     /// Its epoch and vote.

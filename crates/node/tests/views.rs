@@ -340,6 +340,7 @@ fn process(inline_rows: usize, now: Now) -> Arc<Process> {
         node: NodeId(1),
         name: "a".into(),
         founders: Vec::new(),
+        objection_to_founding: None,
         machine: Default::default(),
         secret: [0; 32],
         admin_token: String::new(),

@@ -43,7 +43,9 @@ mod visitors;
 
 pub use bucket::open_bucket;
 pub use compiler::{COMPILER_ARGUMENT, compile_for_parent};
-pub use disk::{default_mark_folder, holder, mark_path, reach_path};
+pub use disk::{
+    Found, FoundingNotes, default_mark_folder, holder, mark_path, note_path, reach_path,
+};
 pub use issuer::{JwtIssuer, KeySource};
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;

@@ -16,7 +16,7 @@ use reprise_types::ClusterId;
 use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::AddressLimits;
+use crate::{AddressLimits, FoundingNotes};
 
 /// Everything that [`run`](crate::run) needs.
 pub struct Settings {
@@ -26,6 +26,8 @@ pub struct Settings {
     pub data: PathBuf,
     /// Where the mark is kept. Without one, every start is treated like a reboot.
     pub mark_folder: Option<PathBuf>,
+    /// What keeps it from founding the cluster a second time.
+    pub founding: FoundingNotes,
     /// Where clients are accepted.
     pub listen: SocketAddr,
     /// Where peers are accepted.

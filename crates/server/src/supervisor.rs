@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
+use crate::disk::FoundingNotes;
 use crate::http::Front;
 use crate::limits;
 use crate::mailbox::Mailbox;
@@ -27,12 +28,20 @@ pub(crate) struct Supervisor(UnboundedSender<Result<Report>>);
 pub(crate) struct Reports {
     receiver: UnboundedReceiver<Result<Report>>,
     gauges: Arc<Gauges>,
+    notes: FoundingNotes,
 }
 
 impl Supervisor {
-    pub(crate) fn new(gauges: Arc<Gauges>) -> (Self, Reports) {
+    pub(crate) fn new(gauges: Arc<Gauges>, notes: FoundingNotes) -> (Self, Reports) {
         let (sender, receiver) = unbounded_channel();
-        (Self(sender), Reports { receiver, gauges })
+        (
+            Self(sender),
+            Reports {
+                receiver,
+                gauges,
+                notes,
+            },
+        )
     }
 
     pub(crate) fn report(&self, report: Report) {
@@ -93,6 +102,9 @@ impl Reports {
     async fn until_drained(&mut self) -> Result<()> {
         while let Some(report) = self.receiver.recv().await.transpose()? {
             self.gauges.note(&report);
+            if let Report::Founding(id) = report {
+                self.notes.keep(id);
+            }
             let (event, world) = report.subject();
             let world = world.and_then(|world| self.gauges.actors.name(world));
             let text = Escaped(&report);

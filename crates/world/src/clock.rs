@@ -112,15 +112,15 @@ impl Clock {
         self.position.0 = self.position.0.saturating_add(positions);
     }
 
-    /// Leaps, and goes on from where an older world stood even if the calendars have gone back since.
-    /// That is the word of whoever restores it, so it is believed only within bounds.
+    /// Where an older world stood is the word of whoever restores it, so it is believed only within bounds.
+    pub(crate) fn may_leap_beyond(&self, position: Position, caller: Identity) -> bool {
+        position < self.position.max(furthest_leap(caller))
+    }
+
+    /// Leaps, and goes on from there even if the calendars have gone back since.
     pub(crate) fn leap_beyond(&mut self, position: Position, time: Timestamp, caller: Identity) {
-        let furthest = match caller {
-            Identity::OWNER => MAX_OWNERS_POSITION,
-            _ => MAX_LEAP_POSITION.unsigned_abs(),
-        };
         let beyond = position.0.saturating_add(UNKNOWN_POSITIONS);
-        let beyond = Position(beyond.min(furthest));
+        let beyond = Position(beyond).min(furthest_leap(caller));
         self.position = self.position.max(beyond);
         self.raise_time(time.min(Timestamp(MAX_LEAP_POSITION)));
         self.leap();
@@ -132,6 +132,13 @@ impl Clock {
         let end = (self.time + RECEIPT_LIFETIME).0;
         Timestamp(end.saturating_add((-end).rem_euclid(step)))
     }
+}
+
+fn furthest_leap(caller: Identity) -> Position {
+    Position(match caller {
+        Identity::OWNER => MAX_OWNERS_POSITION,
+        _ => MAX_LEAP_POSITION.unsigned_abs(),
+    })
 }
 
 /// What a world adds to its positions to make its sessions' ids, if it draws that in a batch with this seed.

@@ -61,8 +61,7 @@ pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// The highest position that a restored world opens at, which JSON can still count on from.
 pub const MAX_LEAP_POSITION: i64 = 1 << 52;
-/// The owner is believed further. Names share the row that holds a deleted world's last position, so a
-/// tenant's world can have made another begin beyond [`MAX_LEAP_POSITION`].
+/// The owner is believed further, and so can restore a world that has gone on from there.
 pub const MAX_OWNERS_POSITION: u64 = 3 << 51;
 /// How far a history may have gone beyond the last position that is known of it: half an hour of a busy
 /// world. It matters only if the calendars have gone back, and the time overtakes it in about a minute.
@@ -89,6 +88,9 @@ pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
 
 /// The rows in which the directory remembers how far deleted worlds had come.
 pub(crate) const PREDECESSOR_ROWS: u64 = 1024;
+/// Names share those rows. A position beyond this has a row of its own, so that no tenant's claim can make
+/// another's world begin anywhere near [`MAX_LEAP_POSITION`].
+pub(crate) const MAX_SHARED_POSITION: u64 = 3 << 50;
 
 /// A new world is placed so that no node shares votes with more than this many others...
 pub(crate) const USUAL_PARTNERS: usize = 12;

@@ -49,6 +49,7 @@ impl Down {
         // Nodes that all start together can vouch for one another, so nothing is left in memory.
         for mark in nodes.iter().filter_map(|node| node.mark.as_ref()) {
             _ = fs::remove_file(mark);
+            _ = fs::remove_file(mark.with_extension("founding"));
             _ = fs::remove_file(reprise_server::reach_path(mark));
         }
         let summary = || format!("stopped {stopped} of {} nodes", nodes.len());

@@ -10,7 +10,7 @@ use std::{env, iter, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use reprise_node::MAX_FOUNDERS;
-use reprise_server::{Secrets, default_mark_folder, holder, mark_path};
+use reprise_server::{Secrets, default_mark_folder, holder, mark_path, note_path};
 use reprise_types::NodeId;
 use serde_json::json;
 
@@ -112,6 +112,7 @@ impl Up {
             node.log = node.data.with_extension("log");
             node.command = self.command(node, &flags)?;
         }
+        self.forget_founding_if_empty(&nodes, &secrets);
         let token = secrets.token;
         let authority = self.certify(&mut nodes)?;
         Ok(Manifest {
@@ -119,6 +120,20 @@ impl Up {
             authority,
             nodes,
         })
+    }
+
+    /// If no node has a data folder, this command is the operator's word to found the cluster.
+    fn forget_founding_if_empty(&self, nodes: &[Node], secrets: &Secrets) {
+        let has_files =
+            |node: &Node| fs::read_dir(&node.data).is_ok_and(|mut it| it.next().is_some());
+        if nodes.iter().any(has_files) {
+            return;
+        }
+        for folder in default_mark_folder().iter().chain([&self.data]) {
+            for id in 1..=MAX_FOUNDERS {
+                _ = fs::remove_file(note_path(folder, secrets.cluster(), NodeId(id)));
+            }
+        }
     }
 
     /// Returns the authority's certificate, if the cluster was made with `--tls`.

@@ -9,14 +9,16 @@ mod security;
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
-use reprise_server::{Secrets, Settings, default_mark_folder, mark_path};
+use reprise_server::{
+    Found, FoundingNotes, Secrets, Settings, default_mark_folder, mark_path, note_path,
+};
 use reprise_types::NodeId;
 
 use self::archive::ArchiveFlags;
@@ -74,6 +76,15 @@ struct Node {
     #[arg(long = "member", value_name = "NAME,URL,HOST:PORT")]
     #[arg(required_unless_present = "join", conflicts_with = "join")]
     members: Vec<Listed>,
+    /// Whether founders that are all empty found the cluster: `first` unless this one has a note of a
+    /// founding, `never`, or the id of the founding that is to be given up
+    #[arg(
+        long,
+        value_name = "WHEN",
+        env = "REPRISE_FOUND",
+        default_value = "first"
+    )]
+    found: Found,
     /// Join the cluster that has a node at this URL, and take a share of its worlds. Later starts ask no one
     #[arg(long, value_name = "URL", requires = "url", requires = "peer")]
     join: Option<String>,
@@ -190,11 +201,13 @@ impl Node {
         let listen = self.listen.map_or_else(|| on_loopback(&own.url), Ok)?;
         let peer_listen = (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?;
         self.security.check(&own.url, listen, peer_listen)?;
+        let mark_folder = self.mark_folder(&config);
         Ok(Settings {
             listen,
             peer_listen,
             defences: self.security.defences(&self.name)?,
-            mark_folder: self.mark_folder(&config),
+            founding: self.founding_notes(mark_folder.as_deref(), &config),
+            mark_folder,
             data: self.data.clone(),
             config,
         })
@@ -255,6 +268,7 @@ impl Node {
             node,
             name: self.name.clone(),
             founders,
+            objection_to_founding: None,
             machine: self.machine.describe(),
             secret: secrets.secret,
             also_accepted: secrets.also_accepted(),
@@ -286,6 +300,16 @@ impl Node {
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual
+        }
+    }
+
+    /// One is beside the mark, since the folder of the secrets may be read-only.
+    fn founding_notes(&self, marks: Option<&Path>, config: &Config) -> FoundingNotes {
+        let folders = marks.into_iter().chain(self.secrets.parent());
+        let paths = folders.map(|it| note_path(it, config.cluster, config.node));
+        FoundingNotes {
+            found: self.found,
+            paths: paths.filter(|_| self.join.is_none()).collect(),
         }
     }
 

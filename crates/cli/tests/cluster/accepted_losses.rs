@@ -9,7 +9,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::rig::files::{edit, files};
-use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, output, wait_until};
+use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, find, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -157,6 +157,49 @@ fn a_directory_that_goes_back_repeats_no_id_revives_no_token_and_erases_no_world
     );
 }
 
+/// The same, but d has lost its log, and only its snapshots have the world's rows.
+#[test]
+fn the_last_snapshots_of_a_world_that_is_no_longer_listed_are_set_aside() {
+    let mut stage = Stage::fleet(4, &[WORLD], &[], NO_REPAIRS);
+    // A node's disk learns that an entry is committed along with a later one.
+    stage.order(&format!("world create other --url {}", stage.urls[C]));
+    stage.kill(C).unwrap();
+    stage.order("world create vault");
+    stage.order("copy add d --world vault");
+    let module = bundled_module("mischief").unwrap();
+    let publish = |node| stage.http(node, "POST", "worlds/vault/publish", &stage.token, &module);
+    stage.insist([3], publish).success().unwrap();
+    let vault = stage.listed("vault")["id"].as_u64().unwrap();
+    let snapshots = |stage: &Stage| files(stage.data(3), &format!("snapshot-{vault}-"));
+    let bump = |node| stage.call(node, "vault", "bump", &json!({"name": "gold"}), None);
+    stage.insist([3], bump).success().unwrap();
+    let crowd = Crowd::gather_at(&stage, &["vault"], &[3]);
+    for _ in 0..2 {
+        let newest = || {
+            let proven = |it: &PathBuf| it.to_string_lossy().ends_with(".proven.manifest");
+            snapshots(&stage).into_iter().rfind(proven)
+        };
+        let before = newest();
+        wait_until("a later snapshot", || newest() > before);
+    }
+    crowd.disperse();
+
+    stage.kill_together(&[A, B, 3]);
+    for path in files(stage.data(3), "log-") {
+        fs::remove_file(path).unwrap();
+    }
+    stage.restart(3).unwrap();
+    wipe_and_restart_founders(&mut stage);
+    wait_until("d to give its copy up", || {
+        _ = recover(&stage);
+        snapshots(&stage).is_empty()
+    });
+
+    let kept = files(stage.data(3), &format!("aside-{vault}-"));
+    assert!(!kept.is_empty(), "they have been erased");
+    assert_says(tallies_set_aside(&stage, stage.data(3), vault), "gold");
+}
+
 /// b loses its log and keeps its snapshots, and starts after the world has gone on from c's log.
 #[test]
 fn a_snapshot_of_the_history_that_was_given_up_is_set_aside_and_not_loaded() {
@@ -268,6 +311,24 @@ fn entries_between_two_holes_are_set_aside_too() {
 }
 
 #[test]
+fn disks_that_are_brought_back_make_it_needless() {
+    let mut stage = Stage::start("mischief", &[WORLD], &[]);
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.kill_together(&NODES);
+    let volumes = [A, B].map(|node| stage.back_up(node).unwrap());
+    wipe_and_restart_founders(&mut stage);
+
+    stage.kill_together(&[A, B]);
+    for node in [A, B] {
+        stage.restore(node, &volumes[node]).unwrap();
+        stage.restart(node).unwrap();
+    }
+
+    stage.settle();
+    acknowledged.assert_kept(&stage);
+}
+
+#[test]
 fn a_cluster_of_one_node_goes_on_from_an_old_disk() {
     let mut stage = Stage::of_size(1, "mischief", &[WORLD], &[]);
     stage.run("bump", json!({"name": "early"}));
@@ -309,6 +370,49 @@ fn recover_says_what_a_world_lacks_and_its_advice_works() {
     assert_eq!(stage.copy(C, WORLD)["serving"], false);
     wait_until("the world to go on", || only(WORLD).is_ok());
     acknowledged.assert_kept(&stage);
+}
+
+fn lose(stage: &mut Stage, nodes: &[usize]) {
+    stage.kill_together(nodes);
+    let urls = Vec::from_iter(stage.running().map(|it| stage.urls[it].clone())).join(",");
+    for &node in nodes {
+        let name = char::from(b'a' + node as u8).to_string();
+        let mut command = stage.command();
+        command.args(["node", "lost", &name, "--url", &urls]);
+        wait_until("a node to be lost", || output(&mut command).is_ok());
+    }
+}
+
+#[test]
+fn a_world_that_has_one_copy_left_is_given_a_second() {
+    let mut stage = Stage::fleet(6, &[WORLD], &[], NO_REPAIRS);
+    let voters = find("the world to leave the founders", || {
+        Some(stage.voters(WORLD)).filter(|it| it[1] > C)
+    });
+    let acknowledged = Crowd::gather_at(&stage, &[WORLD], &voters[..1]).disperse();
+    acknowledged.assert_kept_by(&stage, &voters[..1]);
+    lose(&mut stage, &voters[1..]);
+
+    revive(&stage, voters[0]);
+    acknowledged.assert_kept_by(&stage, &voters[..1]);
+}
+
+#[test]
+fn a_directory_that_has_only_learners_left_goes_on_from_them() {
+    let mut stage = Stage::fleet(6, &[WORLD], &[], NO_REPAIRS);
+    let nodes = stage.nodes();
+    let (voters, learners): (Vec<_>, Vec<_>) =
+        (0..6).partition(|&it| nodes[it]["directory"] == true);
+    for &node in &learners {
+        stage.order(&format!("world create w{node} --url {}", stage.urls[node]));
+    }
+    lose(&mut stage, &voters);
+
+    let mut command = stage.command();
+    command.args(["recover", "--accept-loss", "--only=(directory)", "--url"]);
+    command.arg(&stage.urls[learners[0]]);
+    wait_until("the directory to go on", || output(&mut command).is_ok());
+    assert_eq!(stage.listed_worlds().len(), 4);
 }
 
 #[test]

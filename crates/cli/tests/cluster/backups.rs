@@ -60,7 +60,7 @@ fn a_world_whose_every_disk_is_destroyed_comes_back_from_s3_with_the_same_hash()
     );
     assert_eq!(operator.gets(&["restore", "--dry-run"])["hash"], hashes[0]);
 
-    stage.restart_all(&NODES);
+    stage.found_again();
     let restored = operator.gets(&["restore"]);
 
     assert_eq!(stage.settle(), hashes);

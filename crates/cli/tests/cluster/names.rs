@@ -133,9 +133,9 @@ fn a_bare_publish_that_was_being_compiled_in_a_paused_node_spares_a_later_world(
     assert_eq!(stage.copy(0, "bank")["upgrade"], Json::Null);
 }
 
-#[test]
-fn a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced() {
-    let mut stage = Stage::fleet(6, &["ash", "elm"], &[], 600_000);
+/// A fleet, one of its worlds, and at least two of that one's voters which the directory can spare.
+fn apart_from_the_directory() -> (Stage, &'static str, Vec<usize>) {
+    let stage = Stage::fleet(6, &["ash", "elm"], &[], 600_000);
     let (world, away) = find("two voters that the directory can spare", || {
         let nodes = stage.nodes();
         ["ash", "elm"].into_iter().find_map(|world| {
@@ -144,6 +144,16 @@ fn a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced() {
             (voters.len() >= 2).then_some((world, voters))
         })
     });
+    (stage, world, away)
+}
+
+fn letter(node: usize) -> char {
+    char::from(b'a' + node as u8)
+}
+
+#[test]
+fn a_world_whose_voters_are_away_keeps_its_name_until_they_are_declared_lost() {
+    let (mut stage, world, away) = apart_from_the_directory();
     let count = |stage: &Stage| stage.rows_from(away.clone(), world, "SELECT count(*) FROM note");
     let before = count(&stage);
     stage.kill_together(&away);
@@ -152,11 +162,44 @@ fn a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced() {
     let refusal = output(&mut command(&stage, &delete)).unwrap_err();
     assert_says(&refusal, "nothing has changed");
     assert_says(&refusal, "--force");
+    let force = format!("{delete} --force");
+    let refusal = output(&mut command(&stage, &force)).unwrap_err();
+    assert_says(&refusal, "nothing has changed");
+    assert_says(&refusal, "reprise node lost");
     stage.restart_all(&away);
     assert_eq!(count(&stage), before);
 
     stage.kill_together(&away);
-    stage.order(&format!("{delete} --force"));
+    for &node in &away[1..] {
+        let lost = format!("node lost {}", letter(node));
+        wait_until("its loss", || output(&mut command(&stage, &lost)).is_ok());
+    }
+    stage.order(&force);
+    assert_eq!(stage.listed_worlds().len(), 1);
+}
+
+/// One voter is away and another has rebooted, so the world has no primary.
+#[test]
+fn voters_abandon_a_world_that_has_no_primary_before_its_name_is_freed() {
+    let (mut stage, world, _) = apart_from_the_directory();
+    let mut voters = stage.voters(world);
+    let nodes = stage.nodes();
+    voters.sort_by_key(|&it| nodes[it]["directory"] == true);
+    let [absent, rebooted, third] = voters[..] else {
+        panic!("a world has three voters")
+    };
+    stage.kill_together(&[absent, rebooted]);
+    stage.erase_mark(rebooted).unwrap();
+    stage.restart(rebooted).unwrap();
+    let force = format!("world delete {world} --yes --force");
+    let mut deletion = command(&stage, &force);
+    deletion.env("REPRISE_URL", &stage.urls[third]);
+
+    wait_until("the deletion", || {
+        output(&mut deletion).is_ok() || stage.listed_worlds().len() == 1
+    });
+
+    assert_says(stage.log(rebooted).unwrap(), "the world is being deleted");
     assert_eq!(stage.listed_worlds().len(), 1);
 }
 

@@ -43,7 +43,9 @@ impl Contents {
         let (world, live) = (self.worlds.entry(world).or_default(), &mut self.live);
         match item {
             Item::Record(record) => world.apply(record.body, place, live),
-            Item::Summary(_, summary) => (world.summary, world.nonce) = (*summary, None),
+            Item::Summary(_, summary) => {
+                (world.summary, world.nonce, world.has_abandoned) = (*summary, None, false)
+            }
             Item::Progress(_, progress) => world.advance(progress),
             Item::Carried(_, index, entry) => world.hold(index.0, entry, place, live),
             Item::Life(_) => {}
@@ -68,10 +70,19 @@ impl Contents {
     }
 
     pub(super) fn summary(&self, world: WorldId) -> impl Iterator<Item = Item> {
-        let World { summary, nonce, .. } = self.worlds[&world];
-        let nonce = nonce.map(RecordBody::Nonce);
-        let nonce = nonce.map(|body| Item::Record(Record { world, body }));
-        std::iter::once(Item::Summary(world, Box::new(summary))).chain(nonce)
+        let World {
+            summary,
+            nonce,
+            has_abandoned,
+            ..
+        } = self.worlds[&world];
+        let rest = [
+            nonce.map(RecordBody::Nonce),
+            has_abandoned.then_some(RecordBody::Abandon),
+        ];
+        let rest =
+            (rest.into_iter().flatten()).map(move |body| Item::Record(Record { world, body }));
+        std::iter::once(Item::Summary(world, Box::new(summary))).chain(rest)
     }
 
     pub(super) fn progress(&self, world: WorldId) -> Item {

@@ -12,6 +12,8 @@ pub(super) const CARRY_PIECES: u64 = 256;
 pub(super) const CARRY_SEARCH_ENTRIES: usize = 4096;
 /// Copies of damaged segments that are kept.
 pub(super) const EVIDENCE_FILES: usize = 4;
+/// The logs that a mark remembers besides the present one.
+pub(super) const DISPLACED_LOGS: usize = 4;
 /// One frame in so many has a long recap.
 pub(super) const LONG_RECAP_EVERY: u64 = 32;
 /// The frames that a long recap covers. It sees past 96 lost frames, and a 4 KiB sector holds fewer.

@@ -10,6 +10,7 @@ mod error;
 mod format;
 mod holes;
 mod limits;
+mod marks;
 mod recap;
 mod recover;
 mod replay;
@@ -29,6 +30,7 @@ use self::contents::Contents;
 pub use self::error::{LogError, OpenError};
 use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link, Place};
 use self::format::{SEGMENT_HEADER_BYTES, SegmentHeader};
+use self::marks::Marks;
 use self::recap::Recaps;
 use self::recover::Found;
 pub use self::scrub::{Flaw, Scrub};
@@ -60,7 +62,7 @@ pub struct Log {
     owner: Owner,
     options: LogOptions,
     segments: Segments,
-    mark: Option<Arc<dyn Mark>>,
+    marks: Marks,
     /// As of the last frame.
     contents: Contents,
     /// Appended, and in no frame yet.
@@ -95,8 +97,8 @@ impl Log {
         let mut found = Found::in_folder(&*folder, owner)?;
         found.confirm_bad_sectors(&*folder)?;
         let (mut contents, damage) = found.replay()?;
-        let marked = mark.as_ref().and_then(|it| Link::from_bytes(&it.load()?));
-        let doubt = found.doubt(marked);
+        let mut marks = Marks::load(mark);
+        let doubt = found.doubt(marks.found, &marks.displaced);
         let doubt = doubt.filter(|it| *it == Doubt::Empty || !probe::planted("trust-any-disk"));
 
         if let Some(doubt) = &doubt {
@@ -106,18 +108,19 @@ impl Log {
             contents.life = next_life(contents.life, doubt, owner, options.nonce);
         }
         found.keep_evidence(&*folder)?;
-        found.make_durable(&*folder, marked)?;
-        // A life that has ended must not go on, even if the next never reaches the disk and the old disk returns.
-        if let (Some(mark), Some(_)) = (&mark, marked) {
-            let link = doubt.as_ref().map_or(found.last(), |_| Link::NONE);
-            mark.store(&link.to_bytes())?;
+        found.make_durable(&*folder, marks.found)?;
+        match doubt {
+            Some(_) => marks.end_life()?,
+            None => marks.store(found.last())?,
         }
+        // From the next frame on, a copy of the log as it is now is an old one.
+        marks.displaced.retain(|&it| !found.agrees_with(it));
 
         let recovered = contents.recovered(doubt, damage);
         let mut log = Self {
             owner,
             options,
-            mark,
+            marks,
             contents,
             pending: Vec::new(),
             to_carry: Carry::through(found.damaged_through()),
@@ -147,7 +150,10 @@ impl Log {
         };
         let found = Found::in_folder(folder, owner)?;
         let (contents, damage) = found.replay()?;
-        Ok(Some((owner, contents.recovered(found.doubt(None), damage))))
+        Ok(Some((
+            owner,
+            contents.recovered(found.doubt(None, &[]), damage),
+        )))
     }
 
     /// Adds records, in memory only.
@@ -237,9 +243,7 @@ impl Log {
         }
         self.segments.sync()?;
         self.synced = self.last.sequence;
-        if let Some(mark) = &self.mark {
-            mark.store(&self.last.to_bytes())?;
-        }
+        self.marks.store(self.last)?;
         self.segments.remove_before(self.floor)
     }
 
@@ -273,6 +277,7 @@ impl Log {
                 let last = self.contents.last_index(record.world);
                 assert!((1..=last.0 + 1).contains(&first.0), "entries leave a gap");
             }
+            self.marks.before(&record.body).map_err(LogError::Failed)?;
             self.recaps.note(&record, sequence, &self.contents);
             self.add(Item::Record(record));
         }

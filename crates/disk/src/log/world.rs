@@ -16,6 +16,8 @@ pub(super) struct World {
     pub(super) summary: Summary,
     /// It is part of the summary in all but the format.
     pub(super) nonce: Option<u64>,
+    /// So is this.
+    pub(super) has_abandoned: bool,
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
     pub(super) entries: BTreeMap<u64, Held>,
@@ -51,9 +53,10 @@ impl World {
                     rewritten: summary.rewritten,
                     ..Summary::default()
                 };
-                (self.last, self.nonce) = (LogIndex(0), None);
+                (self.last, self.nonce, self.has_abandoned) = (LogIndex(0), None, false);
             }
             RecordBody::Nonce(nonce) => self.nonce = Some(nonce),
+            RecordBody::Abandon => self.has_abandoned = true,
             RecordBody::Lost(_) | RecordBody::Founding(_) => {}
             RecordBody::Trim { index, epoch } => {
                 for bound in [&mut summary.trimmed, &mut summary.base] {
@@ -138,6 +141,7 @@ impl World {
             is_held: summary.is_held,
             incarnation: summary.incarnation,
             nonce: self.nonce,
+            has_abandoned: self.has_abandoned,
             floor: summary.floor,
             hard_state: summary.hard_state,
             earlier: self.earlier_runs(),

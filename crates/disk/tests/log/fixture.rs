@@ -59,6 +59,7 @@ fn configuration() -> Configuration {
 fn a_log_of_format_4_reads_as_it_did() {
     let (_, found) = open_as(&load("format-4"), OWNER, 1000).unwrap();
     let holed = WorldLog {
+        has_abandoned: false,
         is_held: true,
         incarnation: 1,
         nonce: None,

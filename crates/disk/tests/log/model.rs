@@ -78,7 +78,11 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             log.configuration = Configuration::founding([Life::unknown(NodeId(serial))]);
             RecordBody::Configuration(Box::new(log.configuration))
         }
-        4 if log.is_held && some % 2 == 0 => {
+        4 if log.is_held && some % 4 == 3 => {
+            log.has_abandoned = true;
+            RecordBody::Abandon
+        }
+        4 if log.is_held => {
             log.nonce = Some(some);
             RecordBody::Nonce(some)
         }

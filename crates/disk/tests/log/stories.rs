@@ -281,6 +281,7 @@ fn the_mark_of_a_wiped_log_does_not_vouch_for_an_image_from_before_the_wipe() {
     let empty = disk.state().clone();
     commit(&mut open(&disk).0, 1..=1, 0);
     let image = disk.state().clone();
+    commit(&mut open(&disk).0, 2..=2, 0);
 
     disk.restore(&empty);
     assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
@@ -301,4 +302,35 @@ fn a_life_stays_ended_even_if_the_next_never_reaches_the_disk() {
     disk.restore(&image);
     disk.state().room = None;
     assert_ne!(open(&disk).1.life, life);
+}
+
+#[test]
+fn a_log_that_comes_back_just_as_it_was_left_is_a_new_life_on_the_same_disk() {
+    let disk = disk_with(2);
+    let life = open(&disk).1.life;
+    let volume = disk.state().clone();
+    for _ in 0..2 {
+        disk.restore(&Disk::default().state());
+        assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+    }
+
+    disk.restore(&volume);
+    let (mut log, found) = open(&disk);
+    assert_eq!(found.doubt, Some(Doubt::NoMark));
+    assert!(found.life != life && found.life.disk == life.disk);
+
+    commit(&mut log, 3..=3, 0);
+    disk.restore(&volume);
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+}
+
+#[test]
+fn a_log_is_old_once_the_one_that_took_its_place_has_an_entry() {
+    let disk = disk_with(2);
+    let volume = disk.state().clone();
+    disk.restore(&Disk::default().state());
+    commit(&mut open(&disk).0, 1..=1, 0);
+
+    disk.restore(&volume);
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
 }

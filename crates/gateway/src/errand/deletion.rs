@@ -1,5 +1,6 @@
 //! Deleting a world. Its primary is asked to get ready, and then to log its end. Only when that is
-//! complete is the directory told, which frees the name and has the copies dropped.
+//! complete is the directory told, which frees the name and has the copies dropped. If it is
+//! forced, the end need not be archived, and if there is none the copies are asked to abandon the world.
 
 use reprise_actor::{Ending, Ticket, ToReplicator};
 use reprise_types::input::Action;
@@ -12,8 +13,8 @@ use super::steps::Stepped;
 use super::{Errand, Step, Wait};
 use crate::Gateway;
 
-const OVERRIDE: &str = "`reprise world delete --force` (`?force=true`) goes ahead all the same, though \
-    the archive may then lack writes, and voters that are cut off may go on serving the world";
+const OVERRIDE: &str = "`reprise world delete --force` (`?force=true`) needs no primary and no archive, \
+    which may then lack writes";
 
 /// How far a deletion has come.
 #[derive(Clone, Default)]
@@ -22,6 +23,8 @@ pub(super) struct Deletion {
     is_ordered: bool,
     /// The primary's last word.
     heard: Option<Ending>,
+    /// How near its copies are to abandoning it.
+    abandoning: Option<Ending>,
     /// How far the world may have come.
     reach: Position,
 }
@@ -53,7 +56,8 @@ impl Gateway {
         let waited = self.now.since(errand.began_at);
         let patience = self.process.config.tuning.request_timeout;
         let is_complete = deletion.heard == Some(Ending::Complete) || planted("delete-without-end");
-        if is_complete || is_forced && waited >= patience / 2 {
+        let is_forcing = is_forced && waited >= patience / 2;
+        if is_complete || is_forcing && deletion.is_over() {
             let seen = self.venues.by_world.get(&world).map(|it| it.position);
             let reach = deletion.reach.max(seen.unwrap_or_default());
             let delete = Action::Invoke(calls::delete_world(world, reach));
@@ -63,7 +67,12 @@ impl Gateway {
             reached("node: a world cannot be deleted without force");
             return Err(deletion.failure(&errand.name));
         }
-        deletion.is_ordered |= is_forced || deletion.is_ready();
+        if is_forcing {
+            let is_order = deletion.abandoning == Some(Ending::Ready);
+            deletion.is_ordered |= is_order;
+            self.tell_replicator(world, ToReplicator::Abandon { ticket, is_order });
+        }
+        deletion.is_ordered |= is_forced && deletion.heard.is_some() || deletion.is_ready();
         let is_order = deletion.is_ordered;
         self.tell_replicator(world, ToReplicator::End { ticket, is_order });
         Ok(Step::Wait(Wait::Ending(deletion)))
@@ -86,26 +95,50 @@ impl Gateway {
         }
         self.errands.insert(ticket, errand);
     }
+
+    pub(super) fn on_abandoning(
+        &mut self,
+        ticket: Ticket,
+        mut errand: Errand,
+        ending: Ending,
+        reach: Position,
+    ) {
+        if let Wait::Ending(deletion) = &mut errand.wait {
+            (deletion.abandoning, deletion.reach) = (Some(ending), deletion.reach.max(reach));
+        }
+        self.errands.insert(ticket, errand);
+    }
 }
 
 impl Deletion {
+    /// Whether no voters can serve the world again.
+    fn is_over(&self) -> bool {
+        matches!(self.heard, Some(Ending::Unarchived(_)))
+            || self.abandoning == Some(Ending::Complete)
+    }
+
     fn is_ready(&self) -> bool {
         matches!(self.heard, Some(Ending::Ready | Ending::Unarchived(_)))
     }
 
     fn failure(&self, name: &str) -> Error {
-        let reason = match &self.heard {
+        let reason = match self.abandoning.as_ref().or(self.heard.as_ref()) {
             Some(Ending::Unready(reason) | Ending::Unarchived(reason)) => reason,
             Some(_) => "its end has not been committed",
             None => "it has no primary that this node can reach",
         };
+        let advice = if self.abandoning.is_none() {
+            OVERRIDE
+        } else {
+            ""
+        };
         match self.is_ordered {
             false => ErrorCode::Unavailable.because(format!(
-                "`{name}` cannot be deleted now, and nothing has changed: {reason}. {OVERRIDE}"
+                "`{name}` cannot be deleted now, and nothing has changed: {reason}. {advice}"
             )),
             true => ErrorCode::Unknown.because(format!(
                 "the deletion of `{name}` has begun, and may yet finish by itself: {reason}. Repeat \
-                 it to be sure. {OVERRIDE}"
+                 it to be sure. {advice}"
             )),
         }
     }

@@ -276,6 +276,7 @@ impl Gateway {
                 self.respond(errand.asker, answer);
             }
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, errand, ending, reach),
+            (Done::Abandoning(it, reach), _) => self.on_abandoning(ticket, errand, it, reach),
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }
     }

@@ -20,6 +20,8 @@ pub(super) struct Fence {
     at: Option<LogIndex>,
     /// The first committed end.
     end: Option<LogIndex>,
+    /// The write by which this copy has [abandoned](super::abandoning) its world.
+    pub abandoned: Option<u64>,
     /// The log has been searched after the first of these, and up to the second.
     searched: (LogIndex, LogIndex),
     /// Whether an entry there lifts a fence, so that no earlier entry matters.

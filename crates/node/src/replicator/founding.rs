@@ -3,6 +3,7 @@
 //! A cluster can be founded again with the same secrets, and then uses the same ids, epochs and indexes
 //! for another history. So the first founder draws an id, every log records it before it takes anything from a peer,
 //! and only nodes that have flushed the same id have a link. An empty node takes the first that it hears.
+//! No id is drawn while any founder objects, as one does that knows of an earlier founding.
 
 use rand::Rng;
 use reprise_actor::{Effect, Report};
@@ -18,15 +19,17 @@ use crate::limits::FOUNDING_GRACE;
 pub(super) enum Founding {
     /// With the moment since which every founder has been heard to have none, while that lasts.
     Unknown(Option<Moment>),
+    /// It has said why it will not found the cluster, and waits to hear of a founding.
+    Objecting,
     /// It is told to no one until this write is flushed, or a crash could leave two ids in one cluster.
     Writing(FoundingId, u64),
     Known,
 }
 
 impl Replicator {
-    pub(super) fn recover_founding(&mut self, recovered: &Recovered) {
+    pub(super) fn recover_founding(&mut self, recovered: &Recovered, effects: &mut Vec<Effect>) {
         match recovered.founding {
-            Some(id) => self.know_founding(id),
+            Some(id) => self.know_founding(id, effects),
             None if self.is_first_founder() && self.host.process.config.founders.len() == 1 => {
                 self.draw_founding();
             }
@@ -36,7 +39,7 @@ impl Replicator {
 
     /// Takes what a peer's present process says that its founding is.
     pub(super) fn hear_founding(&mut self, id: FoundingId) {
-        if let Founding::Unknown(_) = self.founding {
+        if let Founding::Unknown(_) | Founding::Objecting = self.founding {
             self.adopt(id);
         }
     }
@@ -51,22 +54,33 @@ impl Replicator {
     }
 
     /// The pings of a node that has peers give this its turns.
-    pub(super) fn review_founding(&mut self, now: Moment) {
+    pub(super) fn review_founding(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         match self.founding {
-            Founding::Unknown(since) if self.is_first_founder() => {
+            Founding::Unknown(since) if !self.host.process.config.founders.is_empty() => {
                 let Host { process, peers, .. } = &self.host;
                 let are_all_empty =
                     (process.config.fellow_founders()).all(|it| peers.has_no_founding(it));
                 let since = are_all_empty.then(|| since.unwrap_or(now));
                 self.founding = Founding::Unknown(since);
                 if since.is_some_and(|since| now >= since + FOUNDING_GRACE) {
-                    self.draw_founding();
+                    self.found_or_object(effects);
                 }
             }
             Founding::Writing(id, write) if write <= self.host.writes.flushed() => {
-                self.know_founding(id);
+                self.know_founding(id, effects);
             }
             _ => {}
+        }
+    }
+
+    fn found_or_object(&mut self, effects: &mut Vec<Effect>) {
+        let Host { process, peers, .. } = &self.host;
+        let is_agreed = !(process.config.fellow_founders()).any(|it| peers.objects_to_founding(it));
+        if let Some(objection) = process.config.objection_to_founding.clone() {
+            effects.push(Effect::Report(Report::NotFounding(objection)));
+            self.founding = Founding::Objecting;
+        } else if is_agreed && self.is_first_founder() {
+            self.draw_founding();
         }
     }
 
@@ -85,7 +99,8 @@ impl Replicator {
         self.founding = Founding::Writing(id, write);
     }
 
-    fn know_founding(&mut self, id: FoundingId) {
+    fn know_founding(&mut self, id: FoundingId, effects: &mut Vec<Effect>) {
+        effects.push(Effect::Report(Report::Founding(id)));
         self.founding = Founding::Known;
         self.host.peers.set_founding(id);
     }

@@ -10,13 +10,13 @@ use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot::{self, SnapshotError};
+use reprise_disk::snapshot;
 use reprise_disk::{RecordBody, aside};
 use reprise_replication::Group;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::replicator::copy::loss::{has_unlisted_seat, image, is_succeeded};
+use crate::replicator::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
 use crate::replicator::turn::Turn;
 
 pub(super) struct Lifecycle {
@@ -24,6 +24,8 @@ pub(super) struct Lifecycle {
     step: Step,
     /// Whether the copy that is being given up keeps its snapshots and the start of its log.
     keeps_start: bool,
+    /// Whether there may be snapshots whose log was lost, and so could not say whether they are needed.
+    has_strays: bool,
 }
 
 enum Step {
@@ -37,7 +39,8 @@ enum Step {
     Erasing(u64),
     /// Until this moment, and until no job can be writing the world's files.
     Settling(Moment),
-    Sweeping(Pending<Result<(), SnapshotError>>),
+    /// The job gives the prefixes of what it has set aside.
+    Sweeping(Pending<Result<Vec<String>, String>>),
     Vacant,
 }
 
@@ -57,6 +60,7 @@ impl Lifecycle {
         Self {
             is_wanted: false,
             step: Step::Vacant,
+            has_strays: false,
             keeps_start: false,
         }
     }
@@ -65,6 +69,7 @@ impl Lifecycle {
     pub(super) fn new(is_held: bool, now: Moment) -> Self {
         Self {
             is_wanted: is_held,
+            has_strays: false,
             keeps_start: false,
             step: if is_held {
                 Step::Held
@@ -107,8 +112,9 @@ impl Lifecycle {
         }
     }
 
-    /// Removes whatever files a copy that is not held may have left.
+    /// Removes whatever files a copy that is not held may have left, or sets them aside.
     pub(super) fn sweep(&mut self, now: Moment) {
+        self.has_strays = !self.is_following() && !self.is_wanted;
         if self.is_vacant() && !self.is_wanted {
             self.step = Step::Settling(now);
         }
@@ -141,7 +147,10 @@ impl Lifecycle {
         let next = self.next(group, nonce, turn)?;
         turn.again();
         match (std::mem::replace(&mut self.step, next), &self.step) {
-            (Step::Vacant, Step::Held) => Some(Transition::Create),
+            (Step::Vacant, Step::Held) => {
+                self.has_strays = false;
+                Some(Transition::Create)
+            }
             (Step::SettingAside(_), Step::Held) => {
                 self.keeps_start = false;
                 Some(Transition::CutBack)
@@ -192,17 +201,24 @@ impl Lifecycle {
             Step::Settling(until) if !turn.has_come(until) || turn.has_jobs() => None,
             Step::Settling(_) => {
                 let folder = turn.folder();
-                let sweep = move || snapshot::remove_unused(&*folder, world, &[]);
+                let strays = Strays::of(turn).filter(|_| self.has_strays);
+                let sweep = move || {
+                    let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
+                    snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
+                    Ok(kept)
+                };
                 Some(Step::Sweeping(turn.spawn("remove a copy's files", sweep)))
             }
             Step::Sweeping(ref swept) => Some(match swept.take()? {
-                Ok(()) => {
+                Ok(kept) => {
                     reached("node: a copy is dropped");
+                    for prefix in kept {
+                        turn.report(Report::SetAside { world, prefix });
+                    }
                     turn.report(Report::Dropped { world });
                     Step::Vacant
                 }
-                Err(error) => {
-                    let problem = error.to_string();
+                Err(problem) => {
                     turn.report(Report::SnapshotFailed { world, problem });
                     Step::Settling(turn.now() + MAX_RETRY_WAIT)
                 }

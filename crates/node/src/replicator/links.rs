@@ -32,6 +32,9 @@ impl Replicator {
         for world in self.host.deletions.worlds() {
             wanted.extend(self.host.likely_voters(world));
         }
+        for world in self.host.abandonments.worlds() {
+            wanted.extend(self.host.possible_voters(world));
+        }
         let voters = *self.directory().configuration();
         if voters.names(config.node) {
             wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
@@ -143,6 +146,8 @@ impl Replicator {
     ) {
         if let Message::Ending(ending, reach) = &message {
             self.host.deletions.answer(world, ending, *reach, effects);
+        } else if let Message::Abandoning { is_done, reach } = message {
+            self.host.abandonments.hear(world, from, is_done, reach);
         } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
             self.with_copy(world, now, effects, |copy, turn| {
                 copy.on_message(from, message, turn);

@@ -37,7 +37,7 @@ impl Replicator {
     }
 
     /// Those that the steward and this process last saw a node to have.
-    fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
+    pub(super) fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
         let row = directory::node(self.host.listing.tables(), node);
         let sighted = row.map(|it| it.sighting.life.into());
         sighted.into_iter().chain(self.host.peers.life(node))
@@ -106,6 +106,7 @@ impl Replicator {
         }
         if !self.host.declared_lost.contains(&node) {
             self.host.declared_lost.push(node);
+            self.host.are_links_stale = true;
         }
         self.stir_all();
         Ok(worlds)

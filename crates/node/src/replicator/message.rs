@@ -81,6 +81,8 @@ pub(super) struct Health {
     pub revision: Revision,
     /// Whether it has been given an archive.
     pub archives: bool,
+    /// Whether the cluster must not be founded, even if every founder is empty.
+    pub objects_to_founding: bool,
     /// The era and the position that it knows the directory up to.
     pub listing: (u64, Position),
 }
@@ -133,6 +135,17 @@ pub(super) enum Message {
     Ending(reprise_actor::Ending, Position),
     /// The primary has forgotten this copy, which must say hello until it is answered.
     ShutOut,
+    /// The sender would delete the world by force, and it has not ended.
+    Abandon {
+        /// Whether to take no more part in it, and not only to say that it would.
+        is_order: bool,
+    },
+    /// The answer to that, from a copy that would.
+    Abandoning {
+        /// Whether its log has flushed that it has.
+        is_done: bool,
+        reach: Position,
+    },
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -4,6 +4,7 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
+mod abandoning;
 mod address_file;
 mod archivist;
 mod beginning;
@@ -48,6 +49,7 @@ use reprise_disk::{Entry, Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use self::abandoning::Abandonments;
 use self::address_file::AddressFile;
 use self::copy::WorldCopy;
 use self::ending::Deletions;
@@ -129,6 +131,10 @@ impl Actor for Replicator {
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
                 self.ask_for_end((world, ticket), is_order, now, effects);
             }
+            ReplicatorEvent::Local(world, ToReplicator::Abandon { ticket, is_order }) => {
+                let (ending, reach) = self.ask_to_abandon(world, is_order, now, effects);
+                effects.push(ticket.done(world, Done::Abandoning(ending, reach)));
+            }
             ReplicatorEvent::Local(world, ToReplicator::Survey(ticket)) => {
                 effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
             }
@@ -145,7 +151,7 @@ impl Actor for Replicator {
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.start(now, effects);
         self.review_links(now, effects);
-        self.review_founding(now.steady);
+        self.review_founding(now.steady, effects);
         self.review_disk(now);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
@@ -157,6 +163,7 @@ impl Actor for Replicator {
         }
         self.take_turns(now, effects);
         self.keep_fleet(now, effects);
+        self.review_abandonments(now, effects);
         self.take_turns(now, effects);
         self.host.are_links_stale |= self.host.deletions.prune(now.steady);
         self.review_wanted_links(now, effects);
@@ -170,6 +177,7 @@ impl Actor for Replicator {
             votes_in_directory: self.directory().configuration().names(config.node),
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
+            objects_to_founding: config.objection_to_founding.is_some(),
             archives: config.archiving.is_some(),
             listing: self.host.listing.stamp(),
         };
@@ -226,6 +234,7 @@ impl Replicator {
                 world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
                 deletions: Deletions::default(),
+                abandonments: Abandonments::default(),
             },
             recovered: Some(recovered),
             founding: Founding::Unknown(None),
@@ -252,7 +261,7 @@ impl Replicator {
         let Some(mut recovered) = self.recovered.take() else {
             return;
         };
-        self.recover_founding(&recovered);
+        self.recover_founding(&recovered, effects);
         if let Some(doubt) = recovered.doubt {
             effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
         }

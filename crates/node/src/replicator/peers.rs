@@ -196,6 +196,10 @@ impl Peers {
         link.is_some_and(|it| it.heard_at.is_some() && it.hears_us && it.founding.is_none())
     }
 
+    pub(super) fn objects_to_founding(&self, peer: NodeId) -> bool {
+        (self.links.get(&peer)).is_some_and(|link| link.health.objects_to_founding)
+    }
+
     /// Refuses a disk from now on. Returns whether that is news.
     pub(super) fn fence(&mut self, disk: DiskId) -> bool {
         if self.lost.contains(&disk) {

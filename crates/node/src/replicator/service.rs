@@ -76,7 +76,7 @@ impl Service {
             None => Role::Replica,
         };
         let trouble = match (stopped, keeper.explain()) {
-            _ if fence.has_ended() => Some(ENDED.to_owned()),
+            _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
             _ if fence.is_up() => Some(FENCED.to_owned()),
             (Some(reason), _) => {
                 let advice = poison::advice(stop, turn);

@@ -16,6 +16,7 @@ use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{BootId, DiskId, Identity, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::directory;
 
+use super::abandoning::Abandonments;
 use super::archivist::Backlog;
 use super::ending::Deletions;
 use super::message::{Body, Message};
@@ -47,6 +48,7 @@ pub(super) struct Host {
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
     pub deletions: Deletions,
+    pub abandonments: Abandonments,
 }
 
 impl Host {
@@ -63,11 +65,26 @@ impl Host {
 
     /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
     pub(super) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
+        if world == WorldId::DIRECTORY && self.has_lost_the_stewards() {
+            let nodes = directory::nodes(self.listing.tables()).map(|it| it.id);
+            return nodes
+                .filter(|it| !self.declared_lost.contains(it))
+                .collect();
+        }
         if world == WorldId::DIRECTORY {
             return self.peers.directory_voters().collect();
         }
         let placement = directory::placement(self.listing.tables(), world);
         placement.map(|it| it.seating.voters).unwrap_or_default()
+    }
+
+    /// Whether every voter of the directory has been declared lost. Its learners must then find each other.
+    fn has_lost_the_stewards(&self) -> bool {
+        let is_lost =
+            |&node: &NodeId| self.declared_lost.contains(&node) && !self.peers.is_up(node);
+        let placement = || directory::placement(self.listing.tables(), WorldId::DIRECTORY);
+        !self.declared_lost.is_empty()
+            && placement().is_some_and(|it| it.seating.voters.iter().all(is_lost))
     }
 
     pub(super) fn call_directory(&mut self, invocation: Invocation) {

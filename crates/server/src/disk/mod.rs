@@ -2,6 +2,7 @@
 
 mod breadcrumbs;
 mod folder;
+mod founding;
 mod mark;
 mod pinned;
 mod scrubber;
@@ -12,6 +13,7 @@ pub use breadcrumbs::reach_path;
 pub(crate) use breadcrumbs::{CrumbFiles, read_aborts};
 pub(crate) use folder::DataFolder;
 pub use folder::holder;
+pub use founding::{Found, FoundingNotes, note_path};
 pub(crate) use mark::MarkFile;
 pub use mark::{default_mark_folder, mark_path};
 pub(crate) use pinned::PinnedSnapshots;

@@ -81,13 +81,24 @@ pub fn find(tables: &Tables, name: &str) -> Option<WorldRow> {
 
 /// How far the deleted worlds of this name had come, or further. `None` if there has been none.
 pub fn last_position(tables: &Tables, name: &str) -> Option<Position> {
-    let row = get::<Predecessor>(tables, PREDECESSORS, row_for_name(name));
+    let rows = [shared_row(name), own_row(name)].map(|row| position_in(tables, row));
     // What an accepted loss gave up may have had a world of any name.
     let forgotten = (era(tables) > 0).then_some(0);
-    row.map(|it| it.position).or(forgotten).map(Position)
+    rows.into_iter().flatten().max().or(forgotten).map(Position)
 }
 
-fn row_for_name(name: &str) -> u64 {
+fn position_in(tables: &Tables, row: u64) -> Option<u64> {
+    get::<Predecessor>(tables, PREDECESSORS, row).map(|it| it.position)
+}
+
+/// No one can choose a name that has another's.
+fn own_row(name: &str) -> u64 {
+    let hash = blake3::hash(name.as_bytes());
+    let start = hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
+    u64::from_le_bytes(*start).max(PREDECESSOR_ROWS)
+}
+
+fn shared_row(name: &str) -> u64 {
     xxh3_64(name.as_bytes()) % PREDECESSOR_ROWS
 }
 

@@ -76,6 +76,14 @@ impl World {
             return refuse(ErrorCode::TooLarge, problem);
         }
 
+        if let Restoration::Carry { position, .. } = step
+            && !self.clock.may_leap_beyond(*position, caller)
+        {
+            let problem = "the old world's position is too high for this token to go on from; restore it \
+                           under its own name, or with the cluster's admin token";
+            return refuse(ErrorCode::Forbidden, problem);
+        }
+
         let taken = match step {
             Restoration::Begin {
                 module,

@@ -1,7 +1,7 @@
 //! The world that lists the others.
 
 use reprise_types::input::Action;
-use reprise_types::{Data, ErrorCode, Identity, NodeId, WorldId};
+use reprise_types::{Data, ErrorCode, Identity, NodeId, Position, WorldId};
 use reprise_world::World;
 use reprise_world::directory::{self, Duty, Newcomer, calls};
 
@@ -29,6 +29,21 @@ fn a_name_is_given_one_id_however_often_it_is_asked_for() {
         directory::find(restored.tables(), "val").as_ref(),
         worlds.get(1)
     );
+}
+
+#[test]
+fn a_position_that_only_a_claim_can_reach_moves_no_other_name() {
+    let mut stage = founded();
+    let far = Position(1 << 52);
+    for last in [far, Position(7)] {
+        let id = u64::from_packed(&value(stage.ask(create("liar", last.0)))).unwrap();
+        value(stage.ask(Action::Invoke(calls::delete_world(WorldId(id), last))));
+    }
+
+    let last = |name: &str| directory::last_position(stage.world.tables(), name);
+    assert_eq!(last("liar"), Some(far));
+    let others = (0..20_000).filter_map(|it| last(&format!("w{it}")));
+    assert_eq!(others.max(), Some(Position(7)));
 }
 
 fn newcomer(name: &str, duty: Duty) -> Newcomer {

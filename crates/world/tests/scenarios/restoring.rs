@@ -223,32 +223,42 @@ fn receipts_are_refused_if_they_are_malformed_or_of_another_state() {
     value(restored.ask(open));
 }
 
-fn restore_from_beyond_a_tenants_furthest_leap(caller: Identity) {
-    let mut original = Stage::unpublished();
-    original.apply([Input::Begin(Beginning {
+/// The next world of a name whose last has claimed the furthest position that a tenant may.
+fn beyond_a_tenants_furthest_leap(by: u64) -> Stage {
+    let mut stage = Stage::unpublished();
+    stage.apply([Input::Begin(Beginning {
         era: 0,
         revision: Revision::NEWEST,
-        predecessors: Some(Position((1 << 52) + 1000)),
+        predecessors: Some(Position((1 << 52) + by)),
     })]);
+    stage
+}
+
+fn restore_from_beyond_a_tenants_furthest_leap(mut restored: Stage, caller: Identity) -> bool {
+    let mut original = beyond_a_tenants_furthest_leap(1000);
     value(original.ask(publish(recorder::module(), None)));
 
-    let mut restored = Stage::unpublished();
     for (key, step) in (0..).zip(steps(&original)) {
-        value(restored.answer(keyed(caller, key, step)));
+        if let Answer::NeverRuns(error) = restored.answer(keyed(caller, key, step)) {
+            assert_eq!(error.code, ErrorCode::Forbidden);
+            return false;
+        }
     }
-
     let has_risen = restored.world.position() > original.world.position();
     assert!(has_risen, "the position has gone down");
+    true
 }
 
 #[test]
 fn a_world_that_began_beyond_a_tenants_furthest_leap_is_restored_further_still() {
-    restore_from_beyond_a_tenants_furthest_leap(Identity::OWNER);
+    let restore = restore_from_beyond_a_tenants_furthest_leap;
+    assert!(restore(Stage::unpublished(), Identity::OWNER));
 }
 
-/// N13.
 #[test]
-#[should_panic(expected = "the position has gone down")]
-fn such_a_world_is_restored_further_still_by_a_tenant() {
-    restore_from_beyond_a_tenants_furthest_leap(Identity::administrator(1));
+fn a_tenant_restores_such_a_world_under_its_own_name_and_is_refused_under_another() {
+    let restore = restore_from_beyond_a_tenants_furthest_leap;
+    let tenant = Identity::administrator(1);
+    assert!(restore(beyond_a_tenants_furthest_leap(2000), tenant));
+    assert!(!restore(Stage::unpublished(), tenant));
 }

@@ -206,6 +206,27 @@ impl Stage {
         nodes.iter().for_each(|&node| self.restart(node).unwrap());
     }
 
+    /// The id that a node last said that its founding has.
+    pub(crate) fn founding(&self, node: usize) -> String {
+        find("a node to name its founding", || {
+            let log = self.log(node).ok()?;
+            Some(
+                log.rsplit_once("is of the founding ")?
+                    .1
+                    .get(..16)?
+                    .to_owned(),
+            )
+        })
+    }
+
+    /// Starts the three founders, which have been wiped, with the word to give up their last founding.
+    pub(crate) fn found_again(&mut self) {
+        for node in NODES {
+            let word = format!("--found={}", self.founding(node));
+            self.restart_with(node, &[&word]).unwrap();
+        }
+    }
+
     fn show_logs(&self) {
         for node in 0..self.urls.len() {
             let log = self.log(node).unwrap_or_default();

@@ -1,13 +1,38 @@
 //! What a copy's parts know of its world's [end](crate::replicator::ending).
 
-use reprise_types::LogIndex;
+use reprise_disk::RecordBody;
+use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_world::directory;
 
 use super::WorldCopy;
+use crate::replicator::message::Message;
 use crate::replicator::turn::Turn;
 use crate::replicator::{ending, poison};
 
 impl WorldCopy {
+    pub(in crate::replicator) fn has_abandoned(&self) -> bool {
+        self.fence.abandoned.is_some()
+    }
+
+    pub(super) fn on_abandon(&mut self, from: NodeId, is_order: bool, turn: &mut Turn<'_>) {
+        if turn.world == WorldId::DIRECTORY
+            || turn.host.writes.is_stalled() && !self.has_abandoned()
+        {
+            return;
+        }
+        if is_order && !self.has_abandoned() {
+            self.fence.abandoned = Some(turn.write(RecordBody::Abandon));
+            let later = turn.now() + turn.tuning().node_lost;
+            turn.host.abandonments.finish_at(turn.world, later);
+        }
+        let is_done = self.fence.abandoned.is_some_and(|it| turn.is_flushed(it));
+        let reach = self.delivery.progress().position;
+        match from == turn.config().node {
+            true => (turn.host.abandonments).hear(turn.world, from, is_done, reach),
+            false => turn.send(from, Message::Abandoning { is_done, reach }),
+        }
+    }
+
     pub(super) fn finish(&mut self, turn: &mut Turn<'_>) {
         if !self.fence.has_ended() && !self.finisher.is_asked() {
             return;

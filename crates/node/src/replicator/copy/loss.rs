@@ -2,6 +2,8 @@
 //! world goes on without it.
 
 use reprise_actor::survey::{Condition, Holding};
+use reprise_disk::aside::{self, Aside};
+use reprise_disk::snapshot::{self, Snapshot, SnapshotError};
 use reprise_disk::{RecordBody, Run, WorldLog};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
@@ -119,6 +121,44 @@ pub(in crate::replicator) fn is_succeeded(group: &Group, turn: &Turn<'_>) -> boo
 fn listed_seating(turn: &Turn<'_>) -> Option<EntryId> {
     let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
     placement.map(|it| it.seating.at())
+}
+
+/// Snapshots that have outlived their log, of a world that no one has deleted.
+pub(in crate::replicator) struct Strays {
+    place: Aside,
+    seating: Option<EntryId>,
+}
+
+impl Strays {
+    pub(in crate::replicator) fn of(turn: &Turn<'_>) -> Option<Self> {
+        let is_deleted = directory::is_deleted(turn.host.agreed_listing.tables(), turn.world);
+        (!is_deleted).then(|| Self {
+            place: turn.aside(EntryId::default()),
+            seating: listed_seating(turn),
+        })
+    }
+
+    /// Keeps each that the listed voters are not known to have gone on from, and returns the prefixes.
+    pub(in crate::replicator) fn set_aside(mut self) -> Result<Vec<String>, String> {
+        let (folder, world) = (self.place.folder.clone(), self.place.world);
+        let mut listed = snapshot::list(&*folder).map_err(|it| it.to_string())?;
+        let mut kept = Vec::new();
+        for index in listed.remove(&world).unwrap_or_default() {
+            let snapshot = match Snapshot::open(&*folder, world, index) {
+                Err(SnapshotError::Damaged { .. }) => continue,
+                opened => opened.map_err(|it| it.to_string())?,
+            };
+            let label = snapshot.label();
+            let is_succeeded =
+                |it: EntryId| era(it.epoch) == era(label.epoch) && it >= label.configuration.at;
+            if !self.seating.is_some_and(is_succeeded) {
+                self.place.last = label.into();
+                (self.place.take_snapshot(&snapshot)).map_err(|it| it.to_string())?;
+                kept.push(aside::prefix(world, self.place.last));
+            }
+        }
+        Ok(kept)
+    }
 }
 
 /// The log as it would be read from the disk.

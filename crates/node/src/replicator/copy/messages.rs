@@ -21,6 +21,8 @@ impl WorldCopy {
         turn: &mut Turn<'_>,
     ) {
         match message {
+            Message::Abandon { is_order } => self.on_abandon(from, is_order, turn),
+            _ if self.has_abandoned() => {}
             Message::Replication(message) => self.on_replication(from, message, turn),
             Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
             Message::NoCopy { has_left: false } => self.group.forget(from),
@@ -34,7 +36,7 @@ impl WorldCopy {
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &mut self.group, turn)
             }
-            Message::Ending(..) => {}
+            Message::Ending(..) | Message::Abandoning { .. } => {}
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),
             Message::Slow => self.spread.on_slow_peer(from, turn),

@@ -67,6 +67,12 @@ pub(super) struct WorldCopy {
 impl WorldCopy {
     pub(super) fn new(log: WorldLog, lifecycle: Lifecycle, turn: &mut Turn<'_>) -> Self {
         start_executor(turn);
+        let mut fence = Fence::default();
+        if log.has_abandoned {
+            fence.abandoned = Some(0);
+            let now = turn.now();
+            turn.host.abandonments.finish_at(turn.world, now);
+        }
         Self {
             nonce: log.nonce,
             era_begun: 0,
@@ -78,7 +84,7 @@ impl WorldCopy {
             keeper: Keeper::new(),
             archivist: Archivist::default(),
             poison: Poison::new(turn),
-            fence: Fence::default(),
+            fence,
             finisher: Finisher::default(),
             pace: Pace::default(),
             reads: Reads::default(),
@@ -110,7 +116,7 @@ impl WorldCopy {
         match message {
             // A gateway hears of a new copy a moment before it is made.
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
-            _ if !self.is_held() => {}
+            _ if !self.is_held() || self.has_abandoned() => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::Failover => self.group.transfer(None, turn),
@@ -130,6 +136,7 @@ impl WorldCopy {
             | ToReplicator::Listed(_)
             | ToReplicator::Loss(..)
             | ToReplicator::End { .. }
+            | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
             | ToReplicator::Stir => {}
         }
@@ -163,7 +170,7 @@ impl WorldCopy {
             Some(Transition::Drop) => self.vacate(turn),
             None => {}
         }
-        if self.is_held() {
+        if self.is_held() && !self.has_abandoned() {
             self.take_part(turn);
         }
         let parts = Parts {

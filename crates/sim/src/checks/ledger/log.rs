@@ -60,6 +60,7 @@ impl Log {
             RecordBody::Trim { .. }
             | RecordBody::Lost(_)
             | RecordBody::Founding(_)
+            | RecordBody::Abandon
             | RecordBody::Nonce(_) => {}
         }
     }

@@ -9,12 +9,21 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// Two voters can serve the world, and hear from no other node. Its name must not be freed meanwhile.
     pub(super) fn deleted_while_cut_off(&mut self) -> Checked {
+        self.delete_while_cut_off(false)
+    }
+
+    /// Not even by force.
+    pub(super) fn forced_while_cut_off(&mut self) -> Checked {
+        self.delete_while_cut_off(true)
+    }
+
+    fn delete_while_cut_off(&mut self, is_forced: bool) -> Checked {
         let (world, [a, b, _]) = self.play_apart_from_the_directory()?;
         let others: Vec<NodeId> =
             (self.settings.node_ids().filter(|it| ![a, b].contains(it))).collect();
         [a, b].into_iter().for_each(|it| self.sever(it, &others));
         for _ in 0..8 {
-            self.order_deletion(world, false);
+            self.order_deletion(world, is_forced);
             self.run_for(ms(1000))?;
         }
         self.run_for(ms(10_000))?;
@@ -41,6 +50,34 @@ impl Simulation {
         for node in self.settings.node_ids() {
             self.reboot(node, ms(300));
         }
+        self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.until_forgotten(world)?;
+        self.finish()
+    }
+
+    /// A world with no primary is abandoned. Its voters then reboot, far from the directory, and no one asks again.
+    pub(super) fn forced_deletion_cut_short(&mut self) -> Checked {
+        let (world, [a, b, c]) = self.play_apart_from_the_directory()?;
+        let stewards = self.cast(WorldId::DIRECTORY);
+        self.switch_off(c);
+        self.reboot(b, ms(300));
+        self.run_for(ms(2000))?;
+        self.order_deletion(world, true);
+        self.until("a copy to abandon it", |it| {
+            it.fleet.deletions.has_ended(world)
+        })?;
+        [a, b, c]
+            .into_iter()
+            .for_each(|it| self.sever(it, &stewards));
+        stewards.into_iter().for_each(|it| self.reboot(it, ms(300)));
+        self.run_for(ms(2000))?;
+        [a, b].into_iter().for_each(|it| self.reboot(it, ms(300)));
+        self.switch_on(c)?;
+        self.stays_down(world)?;
+
+        [a, b, c]
+            .into_iter()
+            .for_each(|it| self.mend(it, &stewards));
         self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
         self.until_forgotten(world)?;
         self.finish()

@@ -13,6 +13,7 @@ use crate::directory::{
     self, Burden, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
     copy_key, key, tokens,
 };
+use crate::limits::MAX_SHARED_POSITION;
 
 /// Every world has as many voters as the cluster had founders.
 pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
@@ -70,10 +71,14 @@ pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> R
 
 pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Ruled {
     if let Some(row) = directory::world(store.tables(), world) {
-        let before = directory::last_position(store.tables(), &row.name);
+        let names = match last <= MAX_SHARED_POSITION {
+            true => directory::shared_row(&row.name),
+            false => directory::own_row(&row.name),
+        };
+        let before = directory::position_in(store.tables(), names);
         let predecessor = Predecessor {
-            names: directory::row_for_name(&row.name),
-            position: last.max(before.unwrap_or_default().0),
+            names,
+            position: last.max(before.unwrap_or_default()),
         };
         store.upsert(PREDECESSORS, &predecessor.to_packed())?;
     }

@@ -1,0 +1,143 @@
+//! Deleting, by force, a world that cannot commit its [end](super::ending).
+//!
+//! Its name must still not be freed while any voters could serve it. So each copy that could vote is asked to
+//! *abandon* it: to note in its log that it takes no more part. A commit or a fresh read takes two copies, so
+//! the world is over once all but one have done so or been declared lost.
+//!
+//! They are first asked only whether they would, so that a deletion that is bound to fail changes nothing. A
+//! copy that has abandoned its world goes on to ask the others, so one that is cut short is still finished.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_actor::{Effect, Ending, Now};
+use reprise_types::membership::Life;
+use reprise_types::{Moment, NodeId, Position, WorldId};
+use reprise_world::directory::{self, calls};
+
+use super::Replicator;
+use super::message::{Body, Message};
+use super::turn::Host;
+
+/// What copies have said is kept for this many of `Tuning::input_retry` after the last question.
+const RETRIES_REMEMBERED: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Abandonments {
+    tallies: BTreeMap<WorldId, Tally>,
+    /// The worlds that this node has abandoned, and when it next sees to each.
+    own: BTreeMap<WorldId, Moment>,
+}
+
+#[derive(Default)]
+struct Tally {
+    until: Moment,
+    /// The nodes that would abandon the world, and whether each has.
+    answers: BTreeMap<NodeId, bool>,
+    reach: Position,
+}
+
+impl Abandonments {
+    pub(super) fn worlds(&self) -> impl Iterator<Item = WorldId> {
+        self.tallies.keys().copied()
+    }
+
+    pub(super) fn finish_at(&mut self, world: WorldId, at: Moment) {
+        self.own.insert(world, at);
+    }
+
+    pub(super) fn hear(&mut self, world: WorldId, from: NodeId, is_done: bool, reach: Position) {
+        if let Some(tally) = self.tallies.get_mut(&world) {
+            tally.answers.insert(from, is_done);
+            tally.reach = tally.reach.max(reach);
+        }
+    }
+}
+
+impl Host {
+    /// Until a world has carried out its last order, any of its copies may have a seat.
+    pub(super) fn possible_voters(&self, world: WorldId) -> BTreeSet<NodeId> {
+        let tables = self.listing.tables();
+        let Some(placement) = directory::placement(tables, world) else {
+            return BTreeSet::new();
+        };
+        let holders = directory::copies_of(tables, world).into_iter();
+        let holders = holders.map(|copy| copy.node);
+        (holders.filter(|&node| placement.involves(node) || !placement.is_settled())).collect()
+    }
+}
+
+impl Replicator {
+    /// Asks again, and says how things stand by the answers so far.
+    pub(super) fn ask_to_abandon(
+        &mut self,
+        world: WorldId,
+        is_order: bool,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) -> (Ending, Position) {
+        let config = &self.host.process.config;
+        let (own, retry) = (config.node, config.tuning.input_retry);
+        let tallies = &mut self.host.abandonments.tallies;
+        self.host.are_links_stale |= !tallies.contains_key(&world);
+        tallies.entry(world).or_default().until = now.steady + retry * RETRIES_REMEMBERED;
+        for node in self.host.possible_voters(world) {
+            let message = Message::Abandon { is_order };
+            match node == own {
+                true => self.deliver(own, world, message, now, effects),
+                false => (self.host.peers).send(node, Body::World(world, message), effects),
+            }
+        }
+        let tally = &self.host.abandonments.tallies[&world];
+        (self.judge_tally(world, tally), tally.reach)
+    }
+
+    fn judge_tally(&self, world: WorldId, tally: &Tally) -> Ending {
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let seats = directory::placement(listing.tables(), world).map(|it| it.goal.len());
+        let spare = usize::from(seats != Some(1));
+        let mut left = self.host.possible_voters(world);
+        left.retain(|node| tally.answers.get(node) != Some(&true) && !self.is_written_off(*node));
+        if left.len() <= spare {
+            return Ending::Complete;
+        }
+        left.retain(|node| !tally.answers.contains_key(node));
+        if left.len() <= spare {
+            return Ending::Ready;
+        }
+        let names = Vec::from_iter(left.iter().map(|&it| listing.name(it, config)));
+        Ending::Unready(format!(
+            "nodes {} are out of reach or cannot write, and could go on serving it; bring them back, or \
+             if they are gone for good run `reprise node lost` with their names",
+            names.join(", ")
+        ))
+    }
+
+    /// Whether it has been declared lost, and no new machine has been seen in its place.
+    fn is_written_off(&self, node: NodeId) -> bool {
+        let lives = self
+            .last_lives(node)
+            .filter(|&it| it != Life::unknown(node));
+        let lives = Vec::from_iter(lives);
+        (!lives.is_empty() || self.host.declared_lost.contains(&node))
+            && (lives.iter()).all(|it| self.host.peers.lost().contains(&it.disk))
+    }
+
+    pub(super) fn review_abandonments(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let Abandonments { tallies, own } = &mut self.host.abandonments;
+        let lapsed = tallies.extract_if(.., |_, it| it.until <= now.steady);
+        self.host.are_links_stale |= lapsed.count() > 0;
+        own.retain(|world, _| self.copies.get(world).is_some_and(|it| it.has_abandoned()));
+
+        let due = own.iter().filter(|it| *it.1 <= now.steady);
+        for world in Vec::from_iter(due.map(|it| *it.0)) {
+            let next = now.steady + self.host.process.config.tuning.input_retry;
+            self.host.abandonments.finish_at(world, next);
+            // A listing that is being replayed may name voters of long ago.
+            if self.directory().is_serving()
+                && let (Ending::Complete, reach) = self.ask_to_abandon(world, true, now, effects)
+            {
+                self.host.call_directory(calls::delete_world(world, reach));
+            }
+        }
+    }
+}
