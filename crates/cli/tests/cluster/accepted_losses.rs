@@ -316,6 +316,7 @@ fn disks_that_are_brought_back_make_it_needless() {
     let acknowledged = Crowd::gather(&stage).disperse();
     stage.kill_together(&NODES);
     let volumes = [A, B].map(|node| stage.back_up(node).unwrap());
+    stage.erase_mark(A).unwrap();
     wipe_and_restart_founders(&mut stage);
 
     stage.kill_together(&[A, B]);

@@ -7,19 +7,19 @@
 use std::io;
 use std::sync::Arc;
 
+use reprise_types::DiskId;
+
 use super::format::Link;
 use super::limits::DISPLACED_LOGS;
+use super::recover::Found;
 use crate::{Mark, RecordBody};
 
 pub(super) struct Marks {
     place: Option<Arc<dyn Mark>>,
     /// As it was when the log was opened.
     pub(super) found: Option<Link>,
-    stored: Link,
-    /// Whether what is stored names any other log.
-    has_displaced: bool,
     /// The latest first.
-    pub(super) displaced: Vec<Link>,
+    displaced: Vec<Link>,
 }
 
 impl Marks {
@@ -29,8 +29,6 @@ impl Marks {
         Self {
             place,
             found: links.next(),
-            stored: Link::NONE,
-            has_displaced: false,
             displaced: links
                 .filter(|&it| it != Link::NONE)
                 .take(DISPLACED_LOGS)
@@ -38,9 +36,30 @@ impl Marks {
         }
     }
 
+    /// Whether this log, which is of that disk, may be one that was displaced.
+    pub(super) fn has_displaced(&self, log: &Found, disk: DiskId) -> bool {
+        self.displaced.iter().any(|&it| is_of(it, log, disk))
+    }
+
+    /// From the next frame on, a copy of this log as it is now is an old one.
+    pub(super) fn take_back(&mut self, log: &Found, disk: DiskId) {
+        self.displaced.retain(|&it| !is_of(it, log, disk));
+    }
+
+    /// The log agrees with the mark. If it has gone further, its last frames may hold a promise.
+    pub(super) fn go_on(&mut self, last: Link) -> io::Result<()> {
+        self.displaced.retain(|_| self.found == Some(last));
+        self.store(last)
+    }
+
     /// A life that has ended must not go on, even if the next never reaches the disk and the old disk returns.
-    pub(super) fn end_life(&mut self) -> io::Result<()> {
+    pub(super) fn end_life(&mut self, next: DiskId) -> io::Result<()> {
         let Some(found) = self.found else {
+            // After a reboot no one knows which log was the last, so it may be that of any other disk.
+            self.displaced = vec![Link {
+                sequence: 0,
+                checksum: next.0,
+            }];
             return Ok(());
         };
         if found != Link::NONE {
@@ -51,26 +70,29 @@ impl Marks {
     }
 
     /// Called before a record is written. If it promises anything, every other log is an old one.
-    pub(super) fn before(&mut self, body: &RecordBody) -> io::Result<()> {
+    pub(super) fn before(&mut self, body: &RecordBody) {
         let is_promise = match body {
             RecordBody::Entries { .. } | RecordBody::Reset { .. } | RecordBody::Abandon => true,
             RecordBody::HardState(it) => it.vote.is_some(),
             _ => false,
         };
-        if !is_promise || !std::mem::take(&mut self.has_displaced) {
-            return Ok(());
-        }
-        self.displaced.clear();
-        self.store(self.stored)
+        self.displaced.retain(|_| !is_promise);
     }
 
     /// It is always of one length, so that nothing of an earlier one is left behind it.
-    pub(super) fn store(&mut self, last: Link) -> io::Result<()> {
-        (self.stored, self.has_displaced) = (last, !self.displaced.is_empty());
+    pub(super) fn store(&self, last: Link) -> io::Result<()> {
         let mut links = [Link::NONE; 1 + DISPLACED_LOGS];
         links[0] = last;
         links[1..][..self.displaced.len()].copy_from_slice(&self.displaced);
         let bytes = links.map(Link::to_bytes);
         (self.place.as_ref()).map_or(Ok(()), |it| it.store(bytes.as_flattened()))
+    }
+}
+
+/// No frame has the sequence 0, which stands for every disk but one.
+fn is_of(displaced: Link, log: &Found, disk: DiskId) -> bool {
+    match displaced.sequence {
+        0 => displaced.checksum != disk.0,
+        _ => log.agrees_with(displaced),
     }
 }

@@ -98,7 +98,11 @@ impl Log {
         found.confirm_bad_sectors(&*folder)?;
         let (mut contents, damage) = found.replay()?;
         let mut marks = Marks::load(mark);
-        let doubt = found.doubt(marks.found, &marks.displaced);
+        let disk = contents.life.disk;
+        let doubt = match found.doubt(marks.found) {
+            Some(Doubt::Old) if marks.has_displaced(&found, disk) => found.doubt(None),
+            doubt => doubt,
+        };
         let doubt = doubt.filter(|it| *it == Doubt::Empty || !probe::planted("trust-any-disk"));
 
         if let Some(doubt) = &doubt {
@@ -110,11 +114,12 @@ impl Log {
         found.keep_evidence(&*folder)?;
         found.make_durable(&*folder, marks.found)?;
         match doubt {
-            Some(_) => marks.end_life()?,
-            None => marks.store(found.last())?,
+            Some(_) => marks.end_life(contents.life.disk)?,
+            None => marks.go_on(found.last())?,
         }
-        // From the next frame on, a copy of the log as it is now is an old one.
-        marks.displaced.retain(|&it| !found.agrees_with(it));
+        if doubt == Some(Doubt::NoMark) {
+            marks.take_back(&found, disk);
+        }
 
         let recovered = contents.recovered(doubt, damage);
         let mut log = Self {
@@ -150,10 +155,7 @@ impl Log {
         };
         let found = Found::in_folder(folder, owner)?;
         let (contents, damage) = found.replay()?;
-        Ok(Some((
-            owner,
-            contents.recovered(found.doubt(None, &[]), damage),
-        )))
+        Ok(Some((owner, contents.recovered(found.doubt(None), damage))))
     }
 
     /// Adds records, in memory only.
@@ -277,7 +279,7 @@ impl Log {
                 let last = self.contents.last_index(record.world);
                 assert!((1..=last.0 + 1).contains(&first.0), "entries leave a gap");
             }
-            self.marks.before(&record.body).map_err(LogError::Failed)?;
+            self.marks.before(&record.body);
             self.recaps.note(&record, sequence, &self.contents);
             self.add(Item::Record(record));
         }

@@ -151,7 +151,7 @@ impl Found {
         self.last_frame().map_or(Link::default(), |last| last.link)
     }
 
-    pub(super) fn doubt(&self, mark: Option<Link>, displaced: &[Link]) -> Option<Doubt> {
+    pub(super) fn doubt(&self, mark: Option<Link>) -> Option<Doubt> {
         if let Some(number) = self.cut {
             let file = segment_name(number);
             return Some(Doubt::Damaged { file });
@@ -164,7 +164,6 @@ impl Found {
             }),
             None => Some(Doubt::NoMark),
             Some(mark) if self.agrees_with(mark) => None,
-            Some(_) if displaced.iter().any(|&it| self.agrees_with(it)) => self.doubt(None, &[]),
             Some(_) => Some(Doubt::Old),
         }
     }

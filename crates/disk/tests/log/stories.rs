@@ -306,31 +306,37 @@ fn a_life_stays_ended_even_if_the_next_never_reaches_the_disk() {
 
 #[test]
 fn a_log_that_comes_back_just_as_it_was_left_is_a_new_life_on_the_same_disk() {
-    let disk = disk_with(2);
-    let life = open(&disk).1.life;
-    let volume = disk.state().clone();
-    for _ in 0..2 {
-        disk.restore(&Disk::default().state());
-        assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+    for has_rebooted in [false, true] {
+        let disk = disk_with(2);
+        let life = open(&disk).1.life;
+        let volume = disk.state().clone();
+        disk.state().mark.take_if(|_| has_rebooted);
+        for _ in 0..2 {
+            disk.restore(&Disk::default().state());
+            assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+        }
+
+        disk.restore(&volume);
+        let (mut log, found) = open(&disk);
+        assert_eq!(found.doubt, Some(Doubt::NoMark));
+        assert!(found.life != life && found.life.disk == life.disk);
+
+        commit(&mut log, 3..=3, 0);
+        disk.restore(&volume);
+        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
     }
-
-    disk.restore(&volume);
-    let (mut log, found) = open(&disk);
-    assert_eq!(found.doubt, Some(Doubt::NoMark));
-    assert!(found.life != life && found.life.disk == life.disk);
-
-    commit(&mut log, 3..=3, 0);
-    disk.restore(&volume);
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
 }
 
 #[test]
 fn a_log_is_old_once_the_one_that_took_its_place_has_an_entry() {
-    let disk = disk_with(2);
-    let volume = disk.state().clone();
-    disk.restore(&Disk::default().state());
-    commit(&mut open(&disk).0, 1..=1, 0);
+    for has_rebooted in [false, true] {
+        let disk = disk_with(2);
+        let volume = disk.state().clone();
+        disk.state().mark.take_if(|_| has_rebooted);
+        disk.restore(&Disk::default().state());
+        commit(&mut open(&disk).0, 1..=1, 0);
 
-    disk.restore(&volume);
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+        disk.restore(&volume);
+        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+    }
 }
