@@ -28,6 +28,8 @@ pub struct Config {
     /// Whom it calls until it has a listing. A founder that comes back by joining needs these, since
     /// the earlier founders wait for it to dial.
     pub contacts: Vec<Member>,
+    /// Why it may not take part in founding the cluster, if it may not.
+    pub objection_to_founding: Option<String>,
     /// What the steward is told, and which revisions it runs.
     pub machine: Machine,
     /// Signs players' tokens. The same on every node.

@@ -170,7 +170,7 @@ impl Found {
 
     /// The mark is stored after every sync and before the next write. So it names either the last
     /// frame, or the last that was durable when that one was written.
-    fn agrees_with(&self, mark: Link) -> bool {
+    pub(super) fn agrees_with(&self, mark: Link) -> bool {
         let Some(last) = self.last_frame() else {
             return false;
         };
