@@ -92,7 +92,5 @@ lost end. The simulator's fault was wrong too, since it was meant to take only e
 - An idle world's last entries are not known on disk to be committed, so damage to them harms that copy.
 - A copy with a snapshot beyond its hole does not fill it. If all three do that before the archive has those entries, the
   archive has a gap.
-- A segment whose end is unreadable cannot be tied to the next by its checksums, so its first frames are taken on trust. A file of
-  the same name from an abandoned history of the same node would pass for them.
 - If every copy of a committed entry falls into a hole, the world elects a primary and never gets a state. It must be restored from
   its archive, and no error says so.

@@ -27,6 +27,7 @@ impl Contents {
     pub(super) fn apply(&mut self, item: Item, place: Place) {
         let world = match item {
             Item::Life(life) => return self.life = life,
+            Item::Lineage(_) => return,
             Item::Record(Record {
                 body: RecordBody::Lost(disk),
                 ..
@@ -46,7 +47,7 @@ impl Contents {
             Item::Summary(_, summary) => (world.summary, world.nonce) = (*summary, None),
             Item::Progress(_, progress) => world.advance(progress),
             Item::Carried(_, index, entry) => world.hold(index.0, entry, place, live),
-            Item::Life(_) => {}
+            Item::Life(_) | Item::Lineage(_) => {}
         }
         world.settle(live);
     }

@@ -1,5 +1,6 @@
 //! The bytes of a segment: a header, then frames. See `docs/FORMATS.md`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use reprise_types::membership::{Configuration, EntryId, Life};
@@ -47,6 +48,21 @@ pub(super) enum Item {
     Life(Life),
     /// Part of a recap. It follows the world's summary, if there is one.
     Progress(WorldId, Progress),
+    /// Opens a recap of everything.
+    Lineage(Lineage),
+}
+
+/// The earlier segments that a log may still need, by number. The checksums tie one to the next only while
+/// the frames between can be read, and a node that has been put back uses the same names again.
+pub(super) type Lineage = BTreeMap<u64, Extent>;
+
+/// Tells a segment from any other of its name. Only the process that wrote its first frame has added to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Extent {
+    /// The checksum of its first frame.
+    pub(super) first: u64,
+    /// The sequence of its last.
+    pub(super) last: u64,
 }
 
 /// Whether these items can be read back, with each entry as it was made.

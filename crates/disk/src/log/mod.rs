@@ -27,7 +27,7 @@ use reprise_types::{DiskId, probe, wire};
 use self::carry::Carry;
 use self::contents::Contents;
 pub use self::error::{LogError, OpenError};
-use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link, Place};
+use self::format::{Extent, FRAME_HEADER_BYTES, FrameHeader, Item, Lineage, Link, Place};
 use self::format::{SEGMENT_HEADER_BYTES, SegmentHeader};
 use self::recap::Recaps;
 use self::recover::Found;
@@ -68,6 +68,8 @@ pub struct Log {
     /// Old entries that the next frames are to carry forward.
     to_carry: Carry,
     recaps: Recaps,
+    /// As of the last frame, and with its segment.
+    lineage: Lineage,
     /// Whether the last frame holds anything that no frame has recapped.
     needs_recap: bool,
     /// The newest segment that is known to be damaged, or 0. It is emptied and removed, with all before it.
@@ -122,6 +124,7 @@ impl Log {
             pending: Vec::new(),
             to_carry: Carry::through(found.damaged_through()),
             recaps: Recaps::default(),
+            lineage: found.lineage(),
             needs_recap: false,
             damaged: found.damaged_through(),
             unwritten: Vec::new(),
@@ -287,6 +290,9 @@ impl Log {
         };
         let seed = format::seed(self.owner, self.head);
         self.last = header.seal(seed, &mut self.unwritten[start..]);
+        let (first, last) = (self.last.checksum, self.last.sequence);
+        let extent = self.lineage.entry(self.head);
+        extent.or_insert(Extent { first, last }).last = last;
 
         // The frame's own checksum vouches for its bytes from here on, so this leaves no gap.
         match format::are_intact(&self.unwritten[recap_end..]) {
@@ -320,7 +326,8 @@ impl Log {
         self.head = header.number;
         self.unwritten.resize(SEGMENT_HEADER_BYTES, 0);
         header.write(&mut self.unwritten);
-        self.recaps = Recaps::from(self.last.sequence + 1);
+        self.lineage = self.lineage.split_off(&self.floor);
+        self.recaps = Recaps::new(self.last.sequence + 1, self.lineage.clone());
         if !self.is_rewriting() {
             self.to_carry = Carry::plan(self.segments.sizes(), &self.contents);
         }

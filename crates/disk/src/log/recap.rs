@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use reprise_types::{WorldId, wire};
 
 use super::contents::Contents;
-use super::format::{EVERYTHING, Item};
+use super::format::{EVERYTHING, Item, Lineage};
 use super::limits::{LONG_RECAP_EVERY, LONG_RECAP_FRAMES};
 use crate::{Record, RecordBody};
 
@@ -17,6 +17,7 @@ use crate::{Record, RecordBody};
 pub(super) struct Recaps {
     /// The sequence of the segment's first frame.
     first: u64,
+    lineage: Lineage,
     worlds: BTreeMap<WorldId, Changed>,
     /// The last frame that had a record which concerns every world.
     shared: u64,
@@ -30,9 +31,10 @@ struct Changed {
 }
 
 impl Recaps {
-    pub(super) fn from(first: u64) -> Self {
+    pub(super) fn new(first: u64, lineage: Lineage) -> Self {
         Self {
             first,
+            lineage,
             ..Self::default()
         }
     }
@@ -65,7 +67,7 @@ impl Recaps {
         let frames = if is_long { LONG_RECAP_FRAMES } else { 1 };
         let since = sequence.saturating_sub(frames);
         if since <= self.first {
-            return write_everything(contents, out);
+            return write_everything(contents, &self.lineage, out);
         }
 
         wire::write(out, &frames);
@@ -87,8 +89,9 @@ impl Recaps {
 }
 
 /// A recap that reaches a segment's first frame stands in for that frame's, which is of everything.
-fn write_everything(contents: &Contents, out: &mut Vec<u8>) {
+fn write_everything(contents: &Contents, lineage: &Lineage, out: &mut Vec<u8>) {
     wire::write(out, &EVERYTHING);
+    wire::write(out, &Item::Lineage(lineage.clone()));
     for world in contents.worlds() {
         contents.summary(world).for_each(|it| wire::write(out, &it));
         wire::write(out, &contents.progress(world));

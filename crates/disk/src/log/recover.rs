@@ -13,7 +13,7 @@ use reprise_types::{FoundingId, probe};
 use super::OpenError;
 use super::contents::Contents;
 use super::format::{CONDEMNED, VERDICT};
-use super::format::{Frame, Link, SegmentHeader, segment_name, segment_number};
+use super::format::{Frame, Lineage, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
 use super::replay::Replay;
 use super::scan::{Scanned, read_file};
@@ -83,6 +83,7 @@ impl Found {
 
     fn follow_back(&mut self, folder: &dyn Folder, owner: Owner) -> Result<(), OpenError> {
         let floor = self.last_frame().map_or(0, |frame| frame.header.floor);
+        let lineage = self.chain.first().and_then(Scanned::lineage);
         for &number in self.files.range(floor.min(self.head())..self.head()).rev() {
             let next = self.chain.last().expect("there is a head");
             if next.previous.is_some_and(|previous| number > previous) {
@@ -90,8 +91,9 @@ impl Found {
             }
             let mut segment = Scanned::read(folder, owner, number)?;
             self.bad.insert(number, segment.bad.clone());
-            if !segment.end_at(next.frames[0].header.previous) && next.has_its_start() {
-                self.damaged.extend(next.previous);
+            if !segment.end_at(next.frames[0].header.previous) {
+                lineage.iter().for_each(|it| segment.keep_within(it));
+                (self.damaged).extend(next.previous.filter(|_| next.has_its_start()));
             }
             if !segment.frames.is_empty() {
                 self.chain.push(segment);
@@ -131,6 +133,11 @@ impl Found {
     pub(super) fn sizes(&self) -> BTreeMap<u64, u64> {
         let ends = self.chain.iter().map(|it| (it.number, it.end() as u64));
         self.files.iter().map(|&it| (it, 0)).chain(ends).collect()
+    }
+
+    pub(super) fn lineage(&self) -> Lineage {
+        let extent = |it: &Scanned| Some((it.number, it.extent()?));
+        self.chain.iter().filter_map(extent).collect()
     }
 
     /// The newest segment that is damaged, or 0.

@@ -5,9 +5,12 @@
 use std::io;
 use std::ops::Range;
 
+use reprise_types::wire;
+
 use super::OpenError;
 use super::format::{
-    self, Frame, Link, OLDEST_VERSION, SEGMENT_HEADER_BYTES, SegmentHeader, VERSION,
+    self, EVERYTHING, Extent, Frame, Item, Lineage, Link, OLDEST_VERSION, SEGMENT_HEADER_BYTES,
+    SegmentHeader, VERSION,
 };
 use crate::sectors::{self, SECTOR_BYTES};
 use crate::{Folder, Owner};
@@ -77,6 +80,29 @@ impl Scanned {
 
     pub(super) fn has_its_start(&self) -> bool {
         self.unbroken() > 0
+    }
+
+    pub(super) fn extent(&self) -> Option<Extent> {
+        self.has_its_start().then(|| Extent {
+            first: self.frames[0].link.checksum,
+            last: self.frames[self.frames.len() - 1].link.sequence,
+        })
+    }
+
+    /// What it says of the segments before it. One of format 4 says nothing.
+    pub(super) fn lineage(&self) -> Option<Lineage> {
+        let frame = (self.frames.iter()).find(|it| it.recaps_from == EVERYTHING)?;
+        match wire::take(&mut &self.bytes[frame.items.clone()]) {
+            Ok(Item::Lineage(lineage)) => Some(lineage),
+            _ => None,
+        }
+    }
+
+    /// Keeps only the frames that a later segment's lineage vouches for.
+    pub(super) fn keep_within(&mut self, lineage: &Lineage) {
+        let first = self.extent().map(|it| it.first);
+        let known = (lineage.get(&self.number)).filter(|it| Some(it.first) == first);
+        (self.frames).retain(|frame| known.is_some_and(|it| frame.link.sequence <= it.last));
     }
 
     /// How many frames come before the first gap.

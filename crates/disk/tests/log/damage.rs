@@ -1,5 +1,8 @@
 //! What damage costs, one case at a time.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use reprise_disk::{Damage, Doubt, Folder, Log, Record, RecordBody, Recovered, WorldLog};
 use reprise_types::membership::Life;
 use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
@@ -298,4 +301,65 @@ fn a_failure_that_is_not_damage_costs_nothing() {
         assert_eq!((found.life, found.damage), (life, None));
         assert_eq!(found.worlds, whole);
     }
+}
+
+/// Entries of this fill, from one index through another, each committed.
+fn go_on(log: &mut Log, indexes: RangeInclusive<u64>, fill: u8) {
+    for index in indexes {
+        append(log, BUSY, index, fill);
+        write(log, BUSY, RecordBody::Commit(LogIndex(index)));
+    }
+    log.upkeep().unwrap();
+}
+
+fn read(disk: &Disk, name: &str) -> Vec<u8> {
+    let file = disk.open(name).unwrap();
+    let mut bytes = vec![0; file.len().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+/// The fills of the entries that are found once a file has been replaced.
+fn fills_with(disk: &Disk, name: &str, bytes: &[u8]) -> BTreeSet<u8> {
+    disk.remove(name).unwrap();
+    disk.create(name).unwrap().write_at(0, bytes).unwrap();
+    let log = open(disk).1.worlds.remove(&BUSY).unwrap();
+    let earlier = log.earlier.into_iter().flat_map(|run| run.entries);
+    let entries = earlier.chain(log.entries);
+    entries.map(|it| *it.data.last().unwrap()).collect()
+}
+
+#[test]
+fn a_file_of_an_abandoned_history_does_not_pass_for_one_whose_end_is_unreadable() {
+    const NAME: &str = "log-0000000002";
+    let (disk, ..) = logged(2);
+    let image = disk.state().clone();
+    go_on(&mut open(&disk).0, 3..=5, 66);
+    let abandoned = read(&disk, NAME);
+
+    disk.restore(&image);
+    go_on(&mut open(&disk).0, 3..=9, 77);
+    go_on(&mut open(&disk).0, 10..=12, 88);
+    let (own, image) = (read(&disk, NAME), disk.state().clone());
+    assert_eq!(fills_with(&disk, NAME, &abandoned), [1, 2, 88].into());
+
+    *disk.state() = image;
+    let fills = fills_with(&disk, NAME, &own[..own.len() / 2]);
+    assert_eq!(fills, [1, 2, 77, 88].into());
+}
+
+#[test]
+fn what_an_abandoned_history_added_to_a_file_does_not_pass_for_the_next_file() {
+    let (disk, mut log, _) = logged(2);
+    let image = disk.state().clone();
+    go_on(&mut log, 3..=5, 66);
+    let abandoned = read(&disk, FIRST_SEGMENT);
+
+    disk.restore(&image);
+    go_on(&mut open(&disk).0, 3..=9, 77);
+    go_on(&mut open(&disk).0, 10..=12, 88);
+    disk.remove("log-0000000002").unwrap();
+
+    let fills = fills_with(&disk, FIRST_SEGMENT, &abandoned);
+    assert_eq!(fills, [1, 2, 88].into());
 }
