@@ -14,5 +14,18 @@ archive had a snapshot only once the alarm rings: a survey can also fall short i
 
 **Cost.** Two more listings for each archived snapshot.
 
-**Still open.** A survey does not look for the pieces of a manifest that is already there, and a new primary does not know that the archive had a snapshot.
-The last test of `upload.rs` shows the first, and is expected to fail.
+## What that left
+
+**How it showed.** By reading. No alarm rang if the pieces of the newest snapshot went and its manifest stayed, or if the past went just as a
+new primary sent its first snapshot.
+
+**Cause.** A survey took a manifest for a snapshot, and knew nothing of the survey before it.
+
+**Fix.** A survey looks for every piece of the newest snapshot, and the primary sends its own in place of a broken one. Each copy also checks
+that what its last survey found is still there, unless the retention has passed it. An archive that is emptied while no running copy has looked
+at it is, file for file, one that has just been turned on, and is treated as one.
+
+**Test.** The last two tests of `cluster/archive_losses.rs`, and the last of `upload.rs`.
+
+**Cost.** Each survey reads up to two manifests, and makes about six more listings, two of them of a period's pieces. Nodes that are given
+different retentions may ring the alarm for a round when one of them prunes.

@@ -90,7 +90,5 @@ lost end. The simulator's fault was wrong too, since it was meant to take only e
 ## Left undone
 
 - An idle world's last entries are not known on disk to be committed, so damage to them harms that copy.
-- A copy with a snapshot beyond its hole does not fill it. If all three do that before the archive has those entries, the
-  archive has a gap.
 - If every copy of a committed entry falls into a hole, the world elects a primary and never gets a state. It must be restored from
   its archive, and no error says so.

@@ -17,7 +17,7 @@ use crate::names::{Period, PieceName, SNAPSHOTS, SnapshotName};
 use crate::{Archive, ArchiveError, Result};
 
 /// The pieces that one period has, by pack and in order.
-pub(crate) struct Pieces(BTreeMap<String, Vec<PieceName>>);
+struct Pieces(BTreeMap<String, Vec<PieceName>>);
 
 struct Reader {
     archive: Archive,
@@ -39,7 +39,7 @@ impl Archive {
 
     /// Reads a snapshot's manifest, and gives the folder to load it from.
     pub fn open(&self, name: SnapshotName) -> Result<(Arc<dyn Folder>, Snapshot)> {
-        let snapshot = Snapshot::decode(&self.path(name), self.get(&name)?, Proof::Proven)?;
+        let snapshot = self.manifest(name)?;
         let reader = Reader {
             archive: self.clone(),
             period: name.period,
@@ -49,7 +49,30 @@ impl Archive {
         Ok((Arc::new(Packs(Arc::new(reader))), snapshot))
     }
 
-    pub(crate) fn pieces(&self, period: Period) -> Result<Pieces> {
+    pub(crate) fn manifest(&self, name: SnapshotName) -> Result<Snapshot> {
+        Ok(Snapshot::decode(
+            &self.path(name),
+            self.get(&name)?,
+            Proof::Proven,
+        )?)
+    }
+
+    /// The numbers of the pieces that it lacks of a snapshot.
+    pub(crate) fn missing_pieces(
+        &self,
+        snapshot: &Snapshot,
+        name: SnapshotName,
+    ) -> Result<Vec<u32>> {
+        let present = self.pieces(name.period)?;
+        let mut missing = Vec::new();
+        for number in 0..snapshot.piece_count() {
+            let (pack, bytes) = snapshot.piece_extent(number)?;
+            missing.extend((!present.cover(&pack, &bytes)).then_some(number));
+        }
+        Ok(missing)
+    }
+
+    fn pieces(&self, period: Period) -> Result<Pieces> {
         let mut packs = BTreeMap::<_, Vec<_>>::new();
         for piece in self.list::<PieceName>(&period.folder(), "")? {
             packs.entry(piece.pack.clone()).or_default().push(piece);
@@ -60,7 +83,7 @@ impl Archive {
 
 impl Pieces {
     /// Whether every one of these bytes is in some piece.
-    pub(crate) fn cover(&self, pack: &str, bytes: &Range<u64>) -> bool {
+    fn cover(&self, pack: &str, bytes: &Range<u64>) -> bool {
         let reach = |end: u64, piece: &PieceName| match piece.start <= end {
             true => end.max(piece.end),
             false => end,

@@ -4,12 +4,14 @@
 use reprise_types::LogIndex;
 
 use crate::limits::COMPARED_ENTRIES;
-use crate::{Archive, ArchiveError, Coverage, Result, Stretch};
+use crate::{Archive, ArchiveError, Coverage, Policy, Result, SnapshotName, Stretch};
 
 /// How far an archive could restore its world, by the names of its files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Survey {
-    /// The last entry that the log leads to from the newest snapshot, or else from the beginning.
+    /// The entry of the newest snapshot, or else 0 for the beginning.
+    pub origin: LogIndex,
+    /// The last entry that the log leads to from there. Both are 0 if that snapshot is broken.
     pub reach: LogIndex,
     /// The last entry that it has at all.
     pub end: LogIndex,
@@ -26,14 +28,44 @@ pub struct Tail {
 }
 
 impl Archive {
-    /// It reads no file.
+    /// It reads no file but the newest manifest.
     pub fn survey(&self) -> Result<Survey> {
-        let origin = self.snapshots()?.pop().map_or(LogIndex(0), |it| it.index);
+        let newest = self.snapshots()?.pop();
+        let origin = newest.map_or(LogIndex(0), |it| it.index);
         let segments = self.segments(origin)?;
-        Ok(Survey {
-            reach: Coverage::of(&segments, origin).through,
-            end: segments.iter().map(|it| it.last).fold(origin, Ord::max),
-        })
+        let end = segments.iter().map(|it| it.last).fold(origin, Ord::max);
+        let (origin, reach) = match newest {
+            Some(name) if self.is_broken(name)? => (LogIndex(0), LogIndex(0)),
+            _ => (origin, Coverage::of(&segments, origin).through),
+        };
+        Ok(Survey { origin, reach, end })
+    }
+
+    /// Whether what an earlier survey found has gone before its time. A newer snapshot hides that from the next.
+    pub fn has_lost(&self, earlier: Survey, policy: Policy) -> Result<bool> {
+        let Survey { origin, reach, .. } = earlier;
+        let has_origin = match self.snapshots()?.into_iter().find(|it| it.index == origin) {
+            Some(name) => !self.is_broken(name)?,
+            None => origin == LogIndex(0),
+        };
+        if has_origin && self.coverage(origin)?.through >= reach {
+            return Ok(false);
+        }
+        // This comes last, since the past may have expired meanwhile.
+        let snapshots = self.snapshots()?;
+        let floor = policy.floor(&snapshots);
+        Ok(floor.is_none_or(|place| snapshots[place].index <= origin))
+    }
+
+    /// Whether a snapshot is listed, though it lacks pieces or its manifest is damaged.
+    pub(crate) fn is_broken(&self, name: SnapshotName) -> Result<bool> {
+        let missing = (self.manifest(name)).and_then(|it| self.missing_pieces(&it, name));
+        match missing {
+            Ok(missing) if missing.is_empty() => Ok(false),
+            _ if !self.snapshots()?.contains(&name) => Ok(false),
+            Ok(_) | Err(ArchiveError::Damaged { .. } | ArchiveError::Foreign { .. }) => Ok(true),
+            Err(error) => Err(error),
+        }
     }
 
     /// Follows the log from the entry after `after`, for a copy that has the entries in `(base, commit]`.

@@ -47,7 +47,7 @@ impl Upload {
             return Ok(None);
         }
 
-        let missing = missing_pieces(&archive, &snapshot, name)?;
+        let missing = archive.missing_pieces(&snapshot, name)?;
         if missing.len() < snapshot.piece_count() as usize {
             reached("archive: a snapshot shares pieces with an earlier one");
         }
@@ -82,9 +82,13 @@ impl Upload {
         self.archive.prune(self.policy).map(|()| None)
     }
 
-    /// A survey trusts the newest manifest, so this one must not hide that files have gone meanwhile.
+    /// A survey starts from the newest manifest, so this one must not hide that files have gone meanwhile.
     fn confirm(&self) -> Result<()> {
-        let loss = if !missing_pieces(&self.archive, &self.snapshot, self.name)?.is_empty() {
+        let loss = if !self
+            .archive
+            .missing_pieces(&self.snapshot, self.name)?
+            .is_empty()
+        {
             self.archive.remove([self.name].into_iter())?;
             "pieces of a snapshot went while it was being sent"
         } else if self.is_sequel && self.archive.snapshots()? == [self.name] {
@@ -108,17 +112,7 @@ impl Upload {
     }
 }
 
-fn missing_pieces(archive: &Archive, snapshot: &Snapshot, name: SnapshotName) -> Result<Vec<u32>> {
-    let present = archive.pieces(name.period)?;
-    let mut missing = Vec::new();
-    for number in 0..snapshot.piece_count() {
-        let (pack, bytes) = snapshot.piece_extent(number)?;
-        missing.extend((!present.cover(&pack, &bytes)).then_some(number));
-    }
-    Ok(missing)
-}
-
-/// A snapshot shortens replays. After a gap in the log, it is also the only way past.
+/// A snapshot shortens replays. After a gap in the log, or a broken snapshot, it is also the only way past.
 fn is_needed(
     archive: &Archive,
     policy: Policy,
@@ -128,6 +122,9 @@ fn is_needed(
     let Some(newest) = newest else {
         return Ok(true);
     };
+    if newest.index <= offered.index && archive.is_broken(newest)? {
+        return Ok(true);
+    }
     if newest.index >= offered.index {
         return Ok(false);
     }

@@ -57,9 +57,7 @@ fn a_new_snapshot_does_not_hide_that_the_earlier_ones_have_gone() {
     assert_eq!(archive.snapshots().unwrap().len(), 1);
 }
 
-/// What is left of N17.
 #[test]
-#[should_panic(expected = "it counts on a snapshot without pieces")]
 fn a_survey_does_not_count_on_a_snapshot_whose_pieces_have_gone() {
     let bucket = Arc::new(MemoryBucket::default());
     let archive = Archive::new(bucket.clone(), "w", Life::first(7));
@@ -70,4 +68,7 @@ fn a_survey_does_not_count_on_a_snapshot_whose_pieces_have_gone() {
 
     let reach = archive.survey().unwrap().reach;
     assert!(reach < name.index, "it counts on a snapshot without pieces");
+
+    _ = plan(&archive, false).step(usize::MAX);
+    assert_eq!(archive.survey().unwrap().reach, name.index);
 }

@@ -10,7 +10,7 @@ use crate::rig::files::files;
 use crate::rig::{Crowd, NODES, Stage, assert_says, wait_until};
 
 /// Logs an entry that can be found on disk. It is alone in its frames, and known there to be committed.
-fn write_marker(stage: &Stage, number: usize) -> String {
+pub(crate) fn write_marker(stage: &Stage, number: usize) -> String {
     let marker = format!("the marker with number {number}");
     for text in ["before", &marker, "after"] {
         stage.run("write", json!({"text": text}));
@@ -19,7 +19,7 @@ fn write_marker(stage: &Stage, number: usize) -> String {
     marker
 }
 
-fn flip_a_bit_in(stage: &Stage, node: usize, marker: &str) -> PathBuf {
+pub(crate) fn flip_a_bit_in(stage: &Stage, node: usize, marker: &str) -> PathBuf {
     let find = |path: PathBuf| {
         let bytes = fs::read(&path).unwrap();
         let mut windows = bytes.windows(marker.len());

@@ -80,7 +80,7 @@ impl Simulation {
             .collect()
     }
 
-    /// One voter that has lost no entry is enough to leave no gap.
+    /// One voter that has lost no entry is enough to leave no gap, and so are three with different holes.
     pub(crate) fn owed_to_archive(&self, finish_line: &[Position]) -> Option<String> {
         let backups = self.backups.as_ref()?;
         self.archived_worlds()
@@ -90,7 +90,10 @@ impl Simulation {
                     let is_gone = self.storm.is_casualty(voter) || !self.is_in_service(voter);
                     is_gone || backups.forgetful.contains(&(voter, world))
                 };
-                let is_excused = self.voters(world).iter().all(cannot_help);
+                let is_holed = |&voter: &NodeId| backups.holed.contains(&(voter, world));
+                let voters = self.voters(world);
+                let is_excused = voters.iter().any(cannot_help)
+                    && voters.iter().all(|it| cannot_help(it) || is_holed(it));
                 let history = &self.checker.histories[realm];
                 let problem = backups
                     .is_complete(history, finish_line[realm], is_excused)

@@ -30,6 +30,8 @@ pub(crate) struct Backups {
     /// The copies that may have dropped entries without seeing them archived: by a harmed disk, by
     /// skipping to a snapshot, for want of room, or while they had no vote.
     forgetful: BTreeSet<(NodeId, WorldId)>,
+    /// Those that may have lost some, but only ones that the other two still had.
+    holed: BTreeSet<(NodeId, WorldId)>,
     restorer: Option<Restorer>,
     dice: Dice,
 }
@@ -72,6 +74,7 @@ impl Backups {
         Some(Self {
             outages: outages.collect(),
             forgetful: BTreeSet::new(),
+            holed: BTreeSet::new(),
             restorer: None,
             store,
             settings,
@@ -108,6 +111,16 @@ impl Simulation {
         let hang = outage.filter(|it| it.odds == 0)?;
         reached("sim: the archive hangs");
         Some(hang.during.end + Duration::from_micros(1))
+    }
+
+    pub(crate) fn may_have_a_hole(&mut self, node: NodeId, world: WorldId) {
+        let Some(backups) = &mut self.backups else {
+            return;
+        };
+        // A second may take what the others have lost before.
+        if !backups.holed.insert((node, world)) {
+            backups.forgetful.insert((node, world));
+        }
     }
 
     pub(crate) fn may_have_lost_entries(&mut self, node: NodeId, world: WorldId) {

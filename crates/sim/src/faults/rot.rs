@@ -45,7 +45,7 @@ impl Simulation {
             blow.text += &format!("; on node {node}, {harm}");
             self.storm.holed.insert(node);
             for world in self.played_worlds() {
-                self.may_have_lost_entries(node, world);
+                self.may_have_a_hole(node, world);
             }
         }
         if self.storm.holed.len() >= 3 {

@@ -14,6 +14,13 @@ pub(crate) fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
 }
 
 /// A file that a running node has just removed has none.
+/// The manifests of the first world's proven snapshots, the oldest first.
+pub(crate) fn proven_snapshots(data: &Path) -> Vec<PathBuf> {
+    let mut names = files(data, "snapshot-1-");
+    names.retain(|it| it.to_str().unwrap().ends_with(".proven.manifest"));
+    names
+}
+
 pub(crate) fn length(path: &Path) -> usize {
     fs::metadata(path).map_or(0, |file| file.len() as usize)
 }

@@ -4,7 +4,7 @@
 //! and then asks only about the entries that it had when it began to wait. Those are normally there.
 //! Every few rounds each makes sure that the world could be restored, and sends again whatever has gone.
 
-use reprise_archive::{Coverage, Life, Stretch};
+use reprise_archive::{Coverage, Life, Stretch, Survey};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, Position};
@@ -44,6 +44,8 @@ pub(super) struct LogSender {
     flaw: Option<String>,
     /// Where the last gap that it found begins.
     gap: Option<LogIndex>,
+    /// What the last thorough look found.
+    survey: Option<Survey>,
     /// The rounds that may pass before the next thorough look.
     rounds_to_survey: u32,
     /// For the archivist to take.
@@ -177,6 +179,7 @@ impl LogSender {
         if let Round::Idle = self.round
             && (self.position < Some(self.cleared.1)
                 || self.restorable() < self.cleared.0
+                || self.flaw.is_some()
                 || brief.copy.is_urgent && self.rounds_to_survey == 0
                 || self.is_last_survey_due(brief, turn))
         {
@@ -262,6 +265,7 @@ impl LogSender {
             return;
         };
 
+        self.survey = Some(survey);
         self.rounds_to_survey = match survey.end > commit && !copy.is_primary {
             true => 0,
             false => ARCHIVE_ROUNDS_PER_SURVEY,
@@ -272,6 +276,10 @@ impl LogSender {
             let reach = survey.reach;
             format!("it lacks a snapshot or some of the log, and can restore only to entry {reach}")
         });
+        if finding.has_lost {
+            (self.flaw)
+                .get_or_insert_with(|| "some of the world's past has gone from it".to_owned());
+        }
         if survey.reach < self.settled || self.flaw.is_some() {
             let is_gap = copy.is_primary && LogIndex(0) < survey.reach && survey.reach < self.base;
             let is_new_gap = is_gap && self.gap.replace(survey.reach) != Some(survey.reach);
@@ -299,14 +307,15 @@ impl LogSender {
             }
             Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, turn),
             _ => {
-                let archive = brief.archive.clone();
+                let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
                 let question = Question {
                     floor: self.floor,
                     settled: after,
                     commit: brief.copy.commit,
                     is_thorough: self.must_survey(),
+                    earlier: self.survey,
                 };
-                let look = move || question.ask(&archive).map(Done::Looked);
+                let look = move || question.ask(&archive, policy).map(Done::Looked);
                 self.errand.send("look at the archive", turn, look);
             }
         }

@@ -3,7 +3,7 @@
 //! A file is named only by its entries' indexes, and a log that has gone back uses those again. So nothing
 //! counts as archived until the last entries there that this copy has too have been compared with its own.
 
-use reprise_archive::{Archive, Life, Survey, Tail};
+use reprise_archive::{Archive, Life, Policy, Survey, Tail};
 use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::planted;
@@ -21,6 +21,8 @@ pub(super) struct Question {
     pub commit: LogIndex,
     /// Whether to take nothing for granted, and ask how far the world could be restored.
     pub is_thorough: bool,
+    /// What it found when it last did.
+    pub earlier: Option<Survey>,
 }
 
 pub(super) enum Answer {
@@ -32,13 +34,15 @@ pub(super) enum Answer {
 pub(super) struct Finding {
     pub question: Question,
     pub survey: Option<Survey>,
+    /// Whether some of what the earlier survey found has gone.
+    pub has_lost: bool,
     pub tail: Tail,
 }
 
 impl Question {
     /// It blocks on the archive.
-    pub(super) fn ask(self, archive: &Archive) -> Outcome<Answer> {
-        let (mut after, mut survey) = (self.settled, None);
+    pub(super) fn ask(self, archive: &Archive, policy: Policy) -> Outcome<Answer> {
+        let (mut after, mut survey, mut has_lost) = (self.settled, None, false);
         if self.is_thorough {
             let mut sequels = archive.sequels()?.into_iter().map(|it| it.life());
             if let Some(life) = sequels.rfind(|it| it.era == archive.life().era) {
@@ -48,6 +52,9 @@ impl Question {
                 .insert(archive.survey()?)
                 .reach
                 .clamp(self.floor, after);
+            if let Some(earlier) = self.earlier {
+                has_lost = archive.has_lost(earlier, policy)?;
+            }
         }
         if planted("archive-ignores-failure") {
             after = self.settled;
@@ -55,6 +62,7 @@ impl Question {
         Ok(Answer::Found(Finding {
             question: self,
             survey,
+            has_lost,
             tail: archive.tail(self.floor, after, self.commit)?,
         }))
     }

@@ -13,6 +13,7 @@ mod backlog;
 mod errand;
 mod log;
 mod look;
+mod salvage;
 mod snapshots;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
@@ -27,6 +28,7 @@ use self::alarm::Alarm;
 pub(super) use self::backlog::Backlog;
 use self::backlog::Share;
 use self::log::{LogSender, Mark, News};
+use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
 use super::turn::Turn;
 use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
@@ -40,6 +42,7 @@ pub(super) struct Archivist {
     /// `None` until the directory has said which world this is.
     archive: Option<Archive>,
     log: LogSender,
+    salvage: Salvage,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -76,7 +79,7 @@ impl Archivist {
     pub(super) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
         let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
-        let is_in_debt = self.is_on_duty && self.log.settled() < self.log.owed();
+        let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
         if !is_wanted || !(turn.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
                 *self = Self::default();
@@ -106,6 +109,7 @@ impl Archivist {
             };
             self.log.advance(&brief, pressure || copy.is_urgent, turn);
             if self.log.is_checked() {
+                self.salvage.advance(&brief, self.log.owed(), turn);
                 self.snapshots.advance(&brief, self.log.settled(), turn);
             }
             self.take_news(archive.life(), turn);
@@ -114,8 +118,13 @@ impl Archivist {
 
         match planted("trim-before-archiving") {
             true => copy.dispensable,
-            false => copy.dispensable.min(self.log.settled()),
+            false => copy.dispensable.min(self.settled(copy)),
         }
+    }
+
+    /// The last entry up to which the archive needs nothing more of this copy.
+    fn settled(&self, copy: &Holdings<'_>) -> LogIndex {
+        (self.salvage.owed_after(copy)).unwrap_or(self.log.settled())
     }
 
     fn find_life(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &Turn<'_>) {
@@ -156,6 +165,7 @@ impl Archivist {
     fn move_to(&mut self, life: Life, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
+        self.salvage = Salvage::default();
     }
 
     /// Once a later era has begun, it may be what has committed this one's last entries.
@@ -174,12 +184,13 @@ impl Archivist {
     /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
     /// and gives it up if there is no more room. Returns whether the archive had better hurry.
     fn weigh(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> bool {
-        let is_held = copy.dispensable > self.log.settled();
+        let is_held = copy.dispensable > self.settled(copy);
         let held = if is_held { copy.log.bytes() } else { 0 };
         let total = self.share.set(held, &turn.host.backlog);
         if is_held && (total > settings.backlog_bytes || turn.host.writes.is_full()) {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
+            self.salvage.forsake(copy.dispensable);
             self.forsaken += 1;
             self.share.set(0, &turn.host.backlog);
             let news = ArchiveNews::Forsaken(copy.dispensable);
@@ -203,6 +214,7 @@ impl Archivist {
             None => "the directory has not confirmed which world this is",
         });
         let problem = self.snapshots.problem().or(self.log.problem());
+        let problem = problem.or(self.salvage.problem());
         self.alarm.set(problem.or(lateness), turn);
     }
 
