@@ -115,7 +115,12 @@ pub enum Done {
     Queried(Result<Rows, Error>),
     Watching(Result<Watching, Error>),
     Inspected(Position, Hashes, Room),
-    Logs(Position, Vec<LogLine>),
+    /// The copy has run what lies after `since` and up to `position`, and can have no other lines.
+    Logs {
+        since: Position,
+        position: Position,
+        lines: Vec<LogLine>,
+    },
     Surveyed(Box<crate::survey::Inventory>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.

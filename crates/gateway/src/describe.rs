@@ -20,8 +20,8 @@ pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
     Ok(json::from_result(outcome.position, returns, value))
 }
 
-pub(super) fn logs(position: Position, lines: &[LogLine]) -> Json {
-    json!({"position": position, "lines": lines})
+pub(super) fn logs(since: Position, position: Position, lines: &[LogLine]) -> Json {
+    json!({"since": since, "position": position, "lines": lines})
 }
 
 pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {

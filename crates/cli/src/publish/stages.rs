@@ -3,16 +3,16 @@
 //! Nothing is remembered between runs. A world that has the module already is left alone, so the
 //! same command carries on from where it stopped.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::plan::some_of;
 use super::{Plan, Release};
-use crate::api::Request;
+use crate::api::{Request, Target};
 use crate::output::{Output, list, plain};
 
 /// A copy that restarts has lost some of its log, so the log is read throughout a soak.
@@ -97,9 +97,7 @@ fn check_health(plan: &Plan, switched_at: u64, soak: Duration) -> Result<()> {
 
 /// Returns the position up to which it has read.
 fn check_log(plan: &Plan, after: u64) -> Result<u64> {
-    let logs = plan
-        .target
-        .send(Request::get(format!("logs?after={after}")))?;
+    let logs = log_after(&plan.target, after)?;
     match list(&logs["lines"])
         .iter()
         .find(|line| line["level"] == "error")
@@ -110,4 +108,21 @@ fn check_log(plan: &Plan, after: u64) -> Result<u64> {
         }
         None => Ok(logs["position"].as_u64().unwrap_or(after)),
     }
+}
+
+/// A copy that has since begun from a snapshot cannot speak for what came before, so the others are asked.
+fn log_after(target: &Target, after: u64) -> Result<Value> {
+    let request = || Request::get(format!("logs?after={after}"));
+    let others = target.cluster.urls.iter().filter_map(|url| {
+        // This brings its copy up to date.
+        target.send_to(url, Request::get("schema")).ok()?;
+        target.send_to(url, request()).ok()
+    });
+    let mut answers = iter::once(target.send(request())?).chain(others);
+    (answers.find(|it| it["since"].as_u64() <= Some(after))).with_context(|| {
+        format!(
+            "it has the new module, but no copy that was asked still has its log from position {after}, \
+             so an error may have been missed"
+        )
+    })
 }

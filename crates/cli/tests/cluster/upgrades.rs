@@ -1,11 +1,14 @@
 //! The orchard is upgraded under its players, by the command that a studio would use.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 
 use reprise_builder::bundled_module;
 use reprise_client::Event;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value as Json, json};
 
+use crate::rig::files::proven_snapshots;
 use crate::rig::{NODES, Player, Stage, assert_says, find, others, output, wait_until};
 
 const TREES_PER_CALL: u32 = 1000;
@@ -223,4 +226,52 @@ fn the_panic_that_a_soak_looks_for_outlasts_any_number_of_ordinary_log_lines() {
     });
 
     assert_says(&logs.body["lines"][0]["message"], "there is nothing to say");
+}
+
+#[test]
+fn a_soak_does_not_pass_over_a_panic_that_a_restart_has_wiped_from_a_copys_log() {
+    let mut stage = Stage::start(
+        "payroll-1",
+        &["canary", "rest"],
+        &["--snapshot-log-bytes=1"],
+    );
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(&bundled_module("payroll-1").unwrap())
+        .unwrap();
+    let rollout = |stage: &Stage, soak| {
+        let mut command = stage.command();
+        command.arg("publish").arg(file.path());
+        command.args(["--json", "--world=canary,rest", "--stages=1", soak]);
+        command
+    };
+
+    for restarted in [&NODES[..1], &NODES] {
+        let mut command = rollout(&stage, "--soak=600");
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut soak = command.spawn().unwrap();
+        let mut lines = BufReader::new(soak.stdout.take().unwrap()).lines();
+        assert_says(lines.next().unwrap().unwrap(), "canary");
+        kill_process(Pid::from_child(&soak), Signal::STOP).unwrap();
+
+        assert_eq!(stage.attempt("chatter", json!({"lines": 0})).status, 422);
+        // The first may have been begun before the panic.
+        for _ in 0..2 {
+            let newest = |node| proven_snapshots(stage.data(node)).pop();
+            let before = NODES.map(|node| (node, newest(node)));
+            wait_until("later snapshots", || {
+                stage.run("chatter", json!({"lines": 1}));
+                before.iter().all(|(node, old)| newest(*node) > *old)
+            });
+        }
+        stage.kill_together(restarted);
+        stage.restart_all(restarted);
+        stage.settle();
+        kill_process(Pid::from_child(&soak), Signal::CONT).unwrap();
+
+        wait_until("the soak to fail", || soak.try_wait().unwrap().is_some());
+        let said = Vec::from_iter(lines.map(Result::unwrap)).concat();
+        let complaint = String::from_utf8(soak.wait_with_output().unwrap().stderr).unwrap();
+        assert_says(said + &complaint, "an error");
+    }
+    output(&mut rollout(&stage, "--soak=0")).unwrap();
 }

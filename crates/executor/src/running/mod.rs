@@ -66,6 +66,8 @@ pub(super) struct Running {
     /// What it said when a majority last had its hashes.
     agreed_listing: Option<Listing>,
     logs: VecDeque<LogLine>,
+    /// The position that the state was loaded at.
+    logs_since: Position,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
     quotas: Quotas,
@@ -98,6 +100,7 @@ impl Running {
         }
         let meter = process.metrics.meter(id);
         Self {
+            logs_since: world.position(),
             world: *world,
             applied: Label {
                 world: id,

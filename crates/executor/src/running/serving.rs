@@ -29,7 +29,15 @@ impl Running {
                     .iter()
                     .filter(|line| line.position > after)
                     .cloned();
-                Some(self.answer(ticket, Done::Logs(position, lines.collect())))
+                let (since, lines) = (self.logs_since, lines.collect());
+                Some(self.answer(
+                    ticket,
+                    Done::Logs {
+                        since,
+                        position,
+                        lines,
+                    },
+                ))
             }
             ToExecutor::Blame(viewer) => self.quotas.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),

@@ -267,8 +267,15 @@ impl Gateway {
                     self.describe_copy(errand.world, errand.caller, Some((position, hashes, room)));
                 self.respond(errand.asker, Ok(status));
             }
-            (Done::Logs(position, lines), _) => {
-                self.respond(errand.asker, Ok(describe::logs(position, &lines)));
+            (
+                Done::Logs {
+                    since,
+                    position,
+                    lines,
+                },
+                _,
+            ) => {
+                self.respond(errand.asker, Ok(describe::logs(since, position, &lines)));
             }
             (Done::Surveyed(it), _) => self.respond(errand.asker, Ok(serde_json::json!(it))),
             (Done::LossNoted(worlds), _) => {
