@@ -5,6 +5,7 @@ use reprise_types::Revision;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
+use crate::rig::files::proven_snapshots;
 use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, json_lines, wait_until};
 
 const NEWEST: u32 = Revision::NEWEST.0;
@@ -85,6 +86,34 @@ fn a_node_that_is_rolled_back_too_late_refuses_the_world_and_says_why() {
 
     install(&mut stage, 0, NEWEST);
     crowd.disperse().assert_kept(&stage);
+    stage.settle();
+}
+
+#[test]
+fn a_copy_that_cannot_run_its_world_trims_its_log_and_still_holds_the_world() {
+    let mut stage = Stage::start("mischief", &["mischief"], &["--snapshot-log-bytes=100000"]);
+    wait_until("the switch", || revisions(&stage) == [NEWEST; 3]);
+    let tallies = Crowd::gather(&stage).disperse();
+    install(&mut stage, 0, 1);
+    let snapshots = |stage: &Stage| proven_snapshots(stage.data(0));
+    let post = |stage: &Stage| {
+        let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
+        let post = |node| stage.call(node, "mischief", "post", &letter, None);
+        stage.insist([1, 2], post).success().unwrap();
+    };
+
+    // It fetches another only once it has trimmed up to the last.
+    for _ in 0..3 {
+        let before = snapshots(&stage);
+        wait_until("a snapshot to replace the last", || {
+            post(&stage);
+            let now = snapshots(&stage);
+            now.last() > before.last() && before.iter().all(|it| !now.contains(it))
+        });
+    }
+
+    install(&mut stage, 0, NEWEST);
+    tallies.assert_kept(&stage);
     stage.settle();
 }
 

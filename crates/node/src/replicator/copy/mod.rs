@@ -206,8 +206,10 @@ impl WorldCopy {
         let held_by_learners = self.group.held_by_learners(turn);
         let held_by_all = self.delivery.progress().checks.held_by_all;
         let held_by_all = held_by_all.min(held_by_learners);
-        let dispensable = self.keeper.dispensable(self.group.log(), held_by_all, turn);
-        let dispensable = self.archive(dispensable.min(self.delivery.delivered()), turn);
+        let dispensable =
+            self.keeper
+                .dispensable(self.group.log(), held_by_all, &self.delivery, turn);
+        let dispensable = self.archive(dispensable, turn);
         self.trim(dispensable, turn);
         self.finish(turn);
     }

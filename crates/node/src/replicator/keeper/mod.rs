@@ -21,6 +21,7 @@ mod save;
 mod scrub;
 mod shards;
 mod shelf;
+mod storing;
 
 use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
@@ -38,6 +39,7 @@ use self::restore::{Restore, Restored};
 use self::retraction::Retraction;
 use self::save::Saver;
 use self::shelf::Shelf;
+use self::storing::Storing;
 use super::delivery::Delivery;
 use super::message::{Message, SnapshotMessage};
 use super::turn::Turn;
@@ -49,6 +51,7 @@ pub(super) struct Keeper {
     saver: Saver,
     auditor: Auditor,
     shelf: Shelf,
+    storing: Storing,
     pub retraction: Retraction,
     /// The entry that a rebuilt state must get past to have outlived the last fault.
     strike: Option<LogIndex>,
@@ -117,6 +120,7 @@ impl Keeper {
             saver: Saver::default(),
             auditor: Auditor::default(),
             shelf: Shelf::default(),
+            storing: Storing::default(),
             retraction: Retraction::default(),
             strike: None,
             rebuilds: 0,
@@ -139,6 +143,11 @@ impl Keeper {
 
     pub(super) fn is_outdated(&self) -> bool {
         self.is_outdated
+    }
+
+    /// Whether only another process could give the copy a state.
+    fn has_given_up(&self) -> bool {
+        self.is_outdated || self.restore.as_ref().is_some_and(Restore::has_given_up)
     }
 
     /// The newest snapshot that a majority has borne out.
@@ -359,6 +368,7 @@ impl Keeper {
         sources: Sources<'_>,
         turn: &mut Turn<'_>,
     ) {
+        let has_given_up = self.has_given_up();
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
                 match (self.shelf.offer(from, first, proof, sources, turn), proof) {
@@ -370,6 +380,7 @@ impl Keeper {
             (SnapshotMessage::WantPiece { index, number }, _) => {
                 self.shelf.loans.lend(from, index, number, turn)
             }
+            (message, _) if has_given_up => self.storing.on_message(from, message, turn),
             (message, Some(restore)) => restore.on_message(from, message, turn),
             (_, None) => {}
         }
@@ -389,6 +400,7 @@ impl Keeper {
         }
         (self.saver).advance(&mut self.shelf, delivery, turn);
 
+        let has_given_up = self.has_given_up();
         let Some(restore) = &mut self.restore else {
             if let Some(problem) = self.auditor.advance(self.saver.take_doubt(), turn) {
                 self.on_corrupted(&problem, delivery, turn);
@@ -397,8 +409,12 @@ impl Keeper {
         };
         // The saver's last job may still be writing or removing files. And a copy that has a state
         // counts as repaired, so the log that leads to it must outlive a power cut.
-        if self.saver.is_busy() || self.recalled.is_some() || self.is_outdated {
+        if self.saver.is_busy() || self.recalled.is_some() {
             return None;
+        }
+        if has_given_up {
+            let is_too_long = self.is_too_long(sources.log, turn);
+            return (self.storing).advance(is_too_long, sources, &mut self.shelf, turn);
         }
 
         match restore.advance(sources, turn)? {
@@ -428,12 +444,20 @@ impl Keeper {
         &self,
         log: &Log,
         held_by_all: LogIndex,
+        delivery: &Delivery,
         turn: &Turn<'_>,
     ) -> LogIndex {
-        let is_too_long = log.bytes() > self.saver.longest_log(turn.tuning());
-        let needed = self.shelf.dispensable().filter(|_| self.restore.is_none());
+        let is_too_long = self.is_too_long(log, turn);
+        let needed = match self.restore {
+            None => (self.shelf.dispensable()).map(|it| it.min(delivery.delivered())),
+            Some(_) => self.shelf.dispensable().filter(|_| self.has_given_up()),
+        };
         // A peer that is a little behind would rather have entries than a whole snapshot.
         let is_unwanted = |index: &_| is_too_long || *index <= held_by_all;
         needed.filter(is_unwanted).unwrap_or_default()
+    }
+
+    fn is_too_long(&self, log: &Log, turn: &Turn<'_>) -> bool {
+        log.bytes() > self.saver.longest_log(turn.tuning())
     }
 }

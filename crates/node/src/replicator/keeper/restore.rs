@@ -113,6 +113,11 @@ impl Restore {
         }
     }
 
+    /// Whether it waits for a snapshot that there will never be.
+    pub(super) fn has_given_up(&self) -> bool {
+        self.need.goal == Goal::Pass(LogIndex(u64::MAX)) && matches!(self.step, Step::Fetching(_))
+    }
+
     pub(super) fn is_loading(&self) -> bool {
         !matches!(self.step, Step::Fetching(_) | Step::Outdated(_))
     }

@@ -301,7 +301,7 @@ impl Shelf {
     }
 
     /// A rebuilt state may prove a snapshot from before the one that the log was trimmed for.
-    fn anchor_at(&mut self, snapshot: Snapshot) {
+    pub(super) fn anchor_at(&mut self, snapshot: Snapshot) {
         let index = |it: &Snapshot| it.label().index;
         if self.anchor.snapshot().map(index) <= Some(index(&snapshot)) {
             (self.anchor, self.is_cluttered) = (Anchor::Sound(snapshot), true);
