@@ -89,3 +89,5 @@ pub enum Ending {
 
 /// Why a copy that knows of its world's end turns clients away.
 pub const ENDED: &str = "the world is being deleted";
+/// Why a world takes no writes while too few of its disks have room.
+pub const OUT_OF_ROOM: &str = "the world's disks are full; writes resume when two have room";

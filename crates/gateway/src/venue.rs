@@ -131,8 +131,7 @@ impl Venue {
             .as_ref()
             .is_some_and(|status| status.is_out_of_room)
         {
-            ErrorCode::DiskFull
-                .because("the world's disks are full; writes resume when two have room")
+            ErrorCode::DiskFull.because(reprise_actor::OUT_OF_ROOM)
         } else if calls >= MAX_CALLS_IN_FLIGHT || bytes >= MAX_CALL_BYTES_IN_FLIGHT {
             ErrorCode::Overloaded.because("the world has more calls waiting than it can take")
         } else {

@@ -11,6 +11,8 @@ use serde_json::json;
 use crate::api::{Cluster, Request};
 
 const FILE: &str = "node.json";
+/// What a bad sector gives.
+const EIO: i32 = 5;
 
 /// Asks the cluster only if the data folder does not know, so a restart needs no one.
 pub(super) fn recall_or_join(data: &Path, cluster: &Cluster, own: &Newcomer) -> Result<Member> {
@@ -38,12 +40,14 @@ fn join(cluster: &Cluster, own: &Newcomer) -> Result<Member> {
     member.context("this node was retired as it joined")
 }
 
+/// A damaged file counts as absent. The log says whose the folder is, so it cannot pass to another node.
 fn read(path: &Path) -> Result<Option<Member>> {
-    let read = || match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
-        bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
-    };
-    read().with_context(|| format!("cannot read {}", path.display()))
+    match fs::read(path) {
+        Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.raw_os_error() == Some(EIO) => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 /// The file is whole or absent. If it is absent, joining again gives the same answer.

@@ -7,7 +7,7 @@ use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rig::files::{edit, files, flip_a_bit};
-use crate::rig::{Crowd, NODES, Stage, assert_says, find, others, wait_until};
+use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, find, others, wait_until};
 
 /// What a node says as it refuses to start. It must leave the log as it was.
 fn complaint(stage: &Stage, node: usize) -> String {
@@ -102,6 +102,50 @@ fn three_full_disks_refuse_writes_with_a_clear_error_until_there_is_room() {
 #[test]
 fn two_full_disks_make_the_third_node_refuse_writes_too() {
     refused_until_there_is_room(|primary| others(primary).to_vec());
+}
+
+#[test]
+fn two_full_disks_give_the_same_error_once_the_primary_has_stepped_down_over_one() {
+    let stage = Stage::with("mischief");
+    let primary = stage.leader();
+    for node in [primary, others(primary)[0]] {
+        stage.fill_disk(node).unwrap();
+    }
+    let pay = |node| stage.call(node, "mischief", "bump", &json!({"name": "rent"}), None);
+    wait_until("every copy to stop serving", || {
+        _ = pay(primary);
+        NODES.map(|node| stage.copy(node, "mischief")["serving"] == false) == [true; 3]
+    });
+
+    for node in NODES {
+        wait_until("the right refusal", || {
+            pay(node).unwrap().body["error"]["code"] == "disk_full"
+        });
+    }
+}
+
+#[test]
+fn small_files_that_cannot_be_read_keep_no_node_from_starting() {
+    let stage = Stage::with("bank");
+    let mut node = Newcomer::join(&stage, "d", &[]);
+    node.kill();
+    let paths = ["aborts", "node.json"].map(|it| node.folder.path().join("data").join(it));
+    let identity = fs::read(&paths[1]).unwrap();
+    for path in &paths {
+        fs::remove_file(path).unwrap();
+        // Its first bytes give `EIO`.
+        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    }
+
+    node.restart();
+
+    wait_until("the node to be well", || {
+        assert_eq!(node.process.try_wait().unwrap(), None, "{}", node.log());
+        let health = node.api.http(0, "GET", "health", &stage.token, &[]);
+        health.is_ok_and(|it| it.status == 200)
+    });
+    assert!(paths.iter().all(|it| !it.is_symlink()));
+    assert_eq!(fs::read(&paths[1]).unwrap(), identity);
 }
 
 fn refused_until_there_is_room(choose: impl FnOnce(usize) -> Vec<usize>) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::metrics::{CopyMeter, Headway};
-use reprise_actor::{ENDED, INCOMPLETE, Report, Role, Status, ToGateway};
+use reprise_actor::{ENDED, INCOMPLETE, OUT_OF_ROOM, Report, Role, Status, ToGateway};
 use reprise_replication::{Group, Obstacle};
 use reprise_types::{ErrorCode, Moment};
 
@@ -67,6 +67,11 @@ impl Service {
         let cut_off = self
             .cut_off(group, turn)
             .filter(|_| lifecycle.is_following());
+        // Full disks look like stalled ones, and their nodes like absent ones.
+        let cut_off = cut_off.map(|reason| match turn.is_out_of_room() {
+            true => OUT_OF_ROOM.to_owned(),
+            false => reason,
+        });
         let stopped = keeper.stopped().or(self.dispute(delivery, turn));
         let stopped = stopped.or(self.is_incomplete.then_some(INCOMPLETE));
         let role = match stopped {
@@ -105,7 +110,10 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (keeper.is_outdated() || cut_off.is_some());
-        let refusal = refusal.map(|reason| ErrorCode::Unavailable.because(reason));
+        let refusal = refusal.map(|reason| match reason.as_str() {
+            OUT_OF_ROOM => ErrorCode::DiskFull.because(reason),
+            _ => ErrorCode::Unavailable.because(reason),
+        });
         let status = Status {
             role,
             epoch: group.epoch(),

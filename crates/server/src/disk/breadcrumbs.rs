@@ -84,7 +84,15 @@ impl CrumbFiles {
     /// Must come before the WebAssembly runtime starts, whose own handlers pass on to ours whatever
     /// is not a guest's fault.
     pub(crate) fn open(data: &Path, mark: Option<&Path>) -> io::Result<Self> {
-        let aborts = read_aborts(data)?;
+        let aborts = match read_aborts(data) {
+            // At worst an input takes the process down again, and is recorded again.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                tracing::error!("the file `{ABORTS_FILE}` is damaged, and is begun again: {error}");
+                fs::remove_file(data.join(ABORTS_FILE))?;
+                Vec::new()
+            }
+            aborts => aborts?,
+        };
         // A full disk must not stop the node here.
         if let Err(error) = record_aborts(data, aborts.is_empty()) {
             tracing::warn!("an abort will not be recorded: {error}");
