@@ -9,6 +9,7 @@ use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, NodeId};
 
+use crate::counts::Counts;
 use crate::election::Election;
 use crate::membership::{conf_state, latest_committed};
 use crate::message::{Body, RaftMessage, asks_for_vote};
@@ -33,6 +34,7 @@ pub struct Group {
     pub(crate) election: Election,
     pub(crate) leadership: Leadership,
     pub(crate) recovery: Recovery,
+    pub(crate) counts: Counts,
     /// As last written, and the write that holds it.
     hard_state: (HardState, u64),
     commit: LogIndex,
@@ -83,6 +85,7 @@ impl Group {
             election: Election::default(),
             leadership: Leadership::default(),
             recovery: Recovery::new(floor),
+            counts: Counts::from(commit),
             hard_state: (stored.hard_state, 0),
             commit,
             saved_commit: commit,
@@ -208,6 +211,7 @@ impl Group {
         }
         reached("replication: a log starts again from a snapshot");
         self.stop_forcing();
+        self.counts.note_commit(base.index);
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
         if configuration.at > self.configuration.at {
@@ -291,6 +295,7 @@ impl Group {
     }
 
     pub(crate) fn step(&mut self, message: eraftpb::Message) {
+        self.counts.note(&message);
         // Raft refuses only messages that are of no use to it.
         let _ = self.raft.raft.step(message);
     }
@@ -354,6 +359,7 @@ impl Group {
     fn write(&mut self, entries: &[eraftpb::Entry], host: &mut impl Host) -> u64 {
         let mut write = 0;
         let hard_state = self.present_hard_state();
+        self.check_counts(self.hard_state.0, hard_state);
         if self.hard_state.0 != hard_state {
             let vote = hard_state.vote.filter(|_| !planted("forget-vote"));
             write = host.write(RecordBody::HardState(HardState { vote, ..hard_state }));
@@ -366,6 +372,7 @@ impl Group {
                 reached("replication: a replica drops entries that were never committed");
             }
             let entries: Vec<_> = entries.iter().map(from_raft_entry).collect();
+            self.counts.note_entries(first);
             self.raft.mut_store().log.replace(first, &entries);
             host.write(RecordBody::Entries { first, entries });
             write = self.save_commit(host);

@@ -20,6 +20,7 @@
 //! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
 
 mod block_queue;
+mod counts;
 mod election;
 mod forced;
 mod group;

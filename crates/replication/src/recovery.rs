@@ -185,6 +185,7 @@ impl Group {
             self.raft.raft.campaign(CAMPAIGN_ELECTION);
         } else if self.has_flushed_hard_state(host) {
             reached("replication: stand-ins elect a primary");
+            self.counts.note_support(self.epoch());
             self.raft.raft.become_leader();
             self.raft.raft.bcast_append();
         }
@@ -210,6 +211,7 @@ impl Group {
         if index >= self.leadership.barrier && raft.r.raft_log.maybe_commit(index.0, raft.r.term) {
             reached("replication: stand-ins commit an entry");
             raft.bcast_append();
+            self.counts.note_commit(index);
         }
     }
 
@@ -244,6 +246,7 @@ impl Group {
             && self.raft.raft.raft_log.maybe_commit(index.0, epoch.0)
         {
             reached("replication: a hello commits an entry");
+            self.counts.note_commit(index);
             // Any campaign was begun under a configuration that may be about to end.
             self.disbelieve();
         }

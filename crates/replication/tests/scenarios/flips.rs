@@ -1,4 +1,4 @@
-//! A bit that flips beside an entry's bytes, where its seal is not looked at or is of no help.
+//! A bit that flips beside an entry's bytes, where its seal is not looked at or is of no help, or in what Raft counts.
 
 use reprise_disk::Entry;
 use reprise_replication::Log;
@@ -51,4 +51,60 @@ fn a_copy_does_not_vote_by_an_epoch_in_which_a_bit_has_flipped() {
 #[should_panic = "memory is corrupted"]
 fn an_entry_is_not_taken_for_one_of_another_era() {
     flip_and(|entry| entry.epoch.0 ^= 1 << 60, |log, at| _ = log.at(at));
+}
+
+/// Has `a` log an entry that reaches no one, and returns its index.
+fn unheard(cluster: &mut Cluster) -> u64 {
+    cluster.commit("ore");
+    cluster['b'].node.is_stalled = true;
+    cluster['c'].node.is_stalled = true;
+    let index = cluster.propose('a', "gem");
+    cluster.run();
+    assert!(!cluster.has_committed('a', "gem"));
+    index.0
+}
+
+#[test]
+#[should_panic = "memory is corrupted"]
+fn a_primary_does_not_commit_by_an_acknowledgement_that_never_came() {
+    let mut cluster = Cluster::founded_by("abc");
+    let index = unheard(&mut cluster);
+
+    let b = cluster['b'].group.life().id();
+    let raft = cluster['a'].group.raft_mut();
+    raft.mut_prs().get_mut(b).unwrap().matched = index;
+    cluster.propose('a', "coal");
+    cluster.run();
+}
+
+#[test]
+#[should_panic = "memory is corrupted"]
+fn a_replica_does_not_run_an_entry_that_no_one_has_committed() {
+    let mut cluster = Cluster::founded_by("abc");
+    let index = unheard(&mut cluster);
+
+    cluster['b'].group.raft_mut().raft_log.committed = index;
+    cluster.run();
+}
+
+#[test]
+#[should_panic = "memory is corrupted"]
+fn a_copy_does_not_take_back_its_vote() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+
+    cluster['a'].group.raft_mut().vote ^= 1;
+    cluster.commit("gem");
+}
+
+#[test]
+#[should_panic = "memory is corrupted"]
+fn a_candidate_does_not_lead_by_a_vote_that_never_came() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+
+    let raft = cluster['b'].group.raft_mut();
+    raft.become_candidate();
+    raft.become_leader();
+    cluster.step();
 }

@@ -1,0 +1,84 @@
+//! A second count of votes and acknowledgements, beside Raft's.
+//!
+//! No seal or hash covers Raft's own, and one flipped bit there could commit an entry that no other copy has, or
+//! elect two primaries. So nothing that follows from them is written or sent unless it was also heard here.
+
+use raft::eraftpb::{self, MessageType};
+use reprise_disk::HardState;
+use reprise_types::{Epoch, LogIndex};
+
+use crate::Group;
+
+const MISCOUNT: &str =
+    "this machine's memory is corrupted: Raft's count is not what its peers have said";
+
+#[derive(Default)]
+pub(crate) struct Counts {
+    /// The last entry that is known to be committed.
+    committed: LogIndex,
+    /// The last of this log's entries that another copy has acknowledged.
+    acknowledged: LogIndex,
+    /// The last epoch in which another copy voted for this one.
+    supported: Epoch,
+}
+
+impl From<LogIndex> for Counts {
+    fn from(committed: LogIndex) -> Self {
+        Self {
+            committed,
+            ..Self::default()
+        }
+    }
+}
+
+impl Counts {
+    pub(crate) fn note_commit(&mut self, index: LogIndex) {
+        self.committed = self.committed.max(index);
+    }
+
+    pub(crate) fn note_support(&mut self, epoch: Epoch) {
+        self.supported = self.supported.max(epoch);
+    }
+
+    /// Takes a message as Raft is given it.
+    pub(crate) fn note(&mut self, message: &eraftpb::Message) {
+        let index = LogIndex(message.index);
+        self.note_commit(LogIndex(message.commit));
+        match message.msg_type {
+            _ if message.reject => {}
+            MessageType::MsgReadIndexResp => self.note_commit(index),
+            MessageType::MsgAppendResponse => self.acknowledged = self.acknowledged.max(index),
+            MessageType::MsgRequestVoteResponse => self.note_support(Epoch(message.term)),
+            _ => {}
+        }
+    }
+
+    /// No one has acknowledged the entries that are being written from here on.
+    pub(crate) fn note_entries(&mut self, first: LogIndex) {
+        self.acknowledged = self.acknowledged.min(LogIndex(first.0 - 1));
+    }
+}
+
+impl Group {
+    /// Ends the process unless Raft's state can have followed from what was heard, and from what was `written`.
+    pub(crate) fn check_counts(&mut self, written: HardState, present: HardState) {
+        let commit = LogIndex(self.raft.raft.raft_log.committed);
+        if (self.configuration.nodes()).all(|it| it == self.life.node) {
+            self.counts.note_commit(commit);
+            self.counts.note_support(present.epoch);
+        }
+        let counts = &self.counts;
+        let is_borne_out = commit <= counts.committed.max(counts.acknowledged);
+        let is_elected = !self.is_primary() || present.epoch == counts.supported;
+        let keeps_its_word = present.epoch > written.epoch
+            || present.epoch == written.epoch
+                && written.vote.is_none_or(|it| present.vote == Some(it));
+        assert!(is_borne_out && is_elected && keeps_its_word, "{MISCOUNT}");
+        self.counts.note_commit(commit);
+    }
+
+    /// For a test that means to corrupt it.
+    pub fn raft_mut(&mut self) -> &mut raft::Raft<impl raft::Storage> {
+        &mut self.raft.raft
+    }
+}
