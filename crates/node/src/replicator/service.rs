@@ -9,7 +9,7 @@ use std::time::Duration;
 use reprise_actor::metrics::{CopyMeter, Headway};
 use reprise_actor::{ENDED, INCOMPLETE, OUT_OF_ROOM, Report, Role, Status, ToGateway};
 use reprise_replication::{Group, Obstacle};
-use reprise_types::{ErrorCode, Moment};
+use reprise_types::{Error, ErrorCode, Moment};
 
 use super::archivist::Archivist;
 use super::delivery::Delivery;
@@ -67,11 +67,6 @@ impl Service {
         let cut_off = self
             .cut_off(group, turn)
             .filter(|_| lifecycle.is_following());
-        // Full disks look like stalled ones, and their nodes like absent ones.
-        let cut_off = cut_off.map(|reason| match turn.is_out_of_room() {
-            true => OUT_OF_ROOM.to_owned(),
-            false => reason,
-        });
         let stopped = keeper.stopped().or(self.dispute(delivery, turn));
         let stopped = stopped.or(self.is_incomplete.then_some(INCOMPLETE));
         let role = match stopped {
@@ -110,10 +105,7 @@ impl Service {
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (keeper.is_outdated() || cut_off.is_some());
-        let refusal = refusal.map(|reason| match reason.as_str() {
-            OUT_OF_ROOM => ErrorCode::DiskFull.because(reason),
-            _ => ErrorCode::Unavailable.because(reason),
-        });
+        let refusal = refusal.map(as_error);
         let status = Status {
             role,
             epoch: group.epoch(),
@@ -177,7 +169,12 @@ impl Service {
         if !std::mem::replace(&mut self.is_incomplete, is_incomplete) && is_incomplete {
             turn.report(Report::Incomplete { world: turn.world });
         }
-        if turn.host.writes.is_stalled() {
+        // Full disks look like stalled ones, and their nodes like absent ones.
+        let is_stalled = turn.host.writes.is_stalled();
+        let is_absent = matches!(obstacle, Some(Obstacle::Absent(_) | Obstacle::Unreachable));
+        if turn.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
+            return Some(OUT_OF_ROOM.to_owned());
+        } else if is_stalled {
             return Some("this node's disk is stalled or full".to_owned());
         }
         match obstacle {
@@ -232,6 +229,13 @@ impl Service {
         let news = || ToGateway::Status(status.clone());
         turn.host.process.tell_gateways(world, turn.effects, news);
         self.status = Some(status);
+    }
+}
+
+fn as_error(reason: String) -> Error {
+    match reason.as_str() {
+        OUT_OF_ROOM => ErrorCode::DiskFull.because(reason),
+        _ => ErrorCode::Unavailable.because(reason),
     }
 }
 
