@@ -27,6 +27,8 @@ const FILE: &str = "node.json";
 /// How often a node asks about an id that has not been confirmed, and how long it waits for the directory.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a bad sector gives.
+const EIO: i32 = 5;
 
 /// A node that has an id.
 pub(super) struct Joined {
@@ -196,12 +198,14 @@ fn set_log_aside(data: &Path, former: NodeId) -> Result<()> {
     Ok(File::open(data)?.sync_all()?)
 }
 
+/// A damaged file counts as absent. The log says whose the folder is, so it cannot pass to another node.
 fn read(path: &Path) -> Result<Option<Known>> {
-    let read = || match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
-        bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
-    };
-    read().with_context(|| format!("cannot read {}", path.display()))
+    match fs::read(path) {
+        Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.raw_os_error() == Some(EIO) => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 impl Known {

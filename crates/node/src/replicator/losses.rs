@@ -15,13 +15,13 @@ use super::turn::Host;
 impl Host {
     /// Whether an operator has told this process that a node is lost, and it has not been replaced.
     pub(super) fn is_lost(&self, node: NodeId) -> bool {
-        self.declared_lost.contains(&node) && self.host.last_lives(node).all(|it| self.is_fenced(it))
+        self.declared_lost.contains(&node) && self.last_lives(node).all(|it| self.is_fenced(it))
     }
 
     /// The same, even if the word came from a peer or before this process started.
     pub(super) fn is_known_lost(&self, node: NodeId) -> bool {
-        let has_been_seen = self.host.last_lives(node).any(|it| it != Life::unknown(node));
-        self.is_lost(node) || has_been_seen && self.host.last_lives(node).all(|it| self.is_fenced(it))
+        let has_been_seen = self.last_lives(node).any(|it| it != Life::unknown(node));
+        self.is_lost(node) || has_been_seen && self.last_lives(node).all(|it| self.is_fenced(it))
     }
 
     /// Whether a life's disk has been declared lost, or no one has ever seen it.
@@ -30,7 +30,7 @@ impl Host {
     }
 
     /// Those that the steward and this process last saw a node to have.
-    fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
+    pub(super) fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
         let row = directory::node(self.listing.tables(), node);
         let sighted = row.map(|it| it.sighting.life.into());
         sighted.into_iter().chain(self.peers.life(node))
