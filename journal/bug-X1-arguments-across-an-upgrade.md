@@ -21,3 +21,13 @@ PostgreSQL's protocol calls no reducer. An older Rust client without bindings th
 
 **Cost.** 17 bytes of log and an allocation for each call. A new client message, which a node of an earlier release would take for malformed. An older client has
 one or more calls of a changed reducer refused, and reconnects once. Calls are signed at every revision, since no earlier binary can read this log.
+
+**Why what is left has no fix.** Take two runs of that older client, in which an upgrade swaps `payer` and `payee` while it is away and its session expires. In the first, the game calls
+`pay(payer: 1, payee: 2)` just before the welcome. In the second, it calls `pay(payee: 1, payer: 2)` just after. Both send `Open` with a new nonce, and then the same bytes, and the network can
+deliver those at the same times. The client says nothing else: its hello has no version of its own, and it ignores whatever a node might add to a welcome. So a node does the same in both runs.
+
+If it runs the call, the first run is wrong. If it refuses, it refuses an honest call, and it must refuse the retry as well, since the first game may have made two calls while it was away.
+Nor can it wait for a refusal to be acknowledged: a client queues 65,536 calls and sends 4,096 at a time, and a script that connects for one call would never get it through.
+So every client of an earlier release would lose the use of any reducer that has ever changed.
+
+A session that is *resumed* does show that it is older than the upgrade. But the same two runs exist there, so refusing would fail honest calls of all three older clients whenever they reconnect, and would still leave the case above.

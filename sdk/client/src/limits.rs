@@ -31,5 +31,11 @@ pub(crate) const OWN_PAUSE: Duration = Duration::from_millis(20);
 /// Own pauses that excuse one silence, so that a client that is always late still moves on.
 pub(crate) const MAX_EXCUSES: u32 = 3;
 
+/// Once a view's restoration has been refused for this long, a waiting change is asked for with it.
+pub(crate) const REFUSED_BEFORE_CHANGING: Duration = Duration::from_secs(2);
+/// A node that has refused it for this long is left, if there is another.
+pub(crate) const REFUSED_BEFORE_MOVING: Duration = Duration::from_secs(3);
+/// After this long the view is given up, if it holds a verdict back.
+pub(crate) const REFUSED_BEFORE_LOSING: Duration = Duration::from_secs(10);
 /// The wait before repeating a refused withdrawal or restoration, if the node names none.
 pub(crate) const REFUSAL_PAUSE: Duration = Duration::from_millis(50);

@@ -47,6 +47,12 @@ namespace Reprise
         public const double OwnPause = 100;
         /// <summary>Own pauses that excuse one silence, so that a slow game still moves on.</summary>
         public const int MaxExcuses = 3;
+        /// <summary>Once a view's restoration has been refused this long, a waiting change is asked for with it.</summary>
+        public const double RefusedBeforeChanging = 2000;
+        /// <summary>A node that has refused it for this long is left, if there is another.</summary>
+        public const double RefusedBeforeMoving = 3000;
+        /// <summary>After this long the view is given up, if it holds a verdict back.</summary>
+        public const double RefusedBeforeLosing = 10000;
         /// <summary>The wait before repeating something that was refused, if the node names none.</summary>
         public const double RefusalPause = 50;
     }

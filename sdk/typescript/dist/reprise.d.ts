@@ -252,6 +252,12 @@ export interface Rows<Row = Fields> {
 	columns: Field[];
 	rows: Row[];
 }
+/** The view has moved, and every row's callback has been called. */
+export interface Update {
+	position: number;
+	/** The view had to be reloaded. Its rows are right, but events since the last update are lost. */
+	missedEvents: boolean;
+}
 /** As much of a WebSocket as the client uses. A browser's fits, and so does the `ws` package's. */
 export interface Socket {
 	binaryType: string;
@@ -263,12 +269,6 @@ export interface Socket {
 	close(): void;
 }
 export type SocketClass = new (url: string) => Socket;
-/** The view has moved, and every row's callback has been called. */
-export interface Update {
-	position: number;
-	/** The view had to be reloaded. Its rows are right, but events since the last update are lost. */
-	missedEvents: boolean;
-}
 /** How long a node may be silent. The client stretches these while every node seems slow. */
 export interface Patience {
 	/** While a reply is owed, the silence after which the client pings. */

@@ -36,5 +36,11 @@ export const STRETCH_REVIEW_MS = 500;
 export const OWN_PAUSE_MS = 20;
 /** Own pauses that excuse one silence, so that a client that is always late still moves on. */
 export const MAX_EXCUSES = 3;
+/** Once a view's restoration has been refused for this long, a waiting change is asked for with it. */
+export const REFUSED_BEFORE_CHANGING_MS = 2000;
+/** A node that has refused it for this long is left, if there is another. */
+export const REFUSED_BEFORE_MOVING_MS = 3000;
+/** After this long the view is given up, if it holds a verdict back. */
+export const REFUSED_BEFORE_LOSING_MS = 10_000;
 /** The wait before repeating a refused withdrawal or restoration, if the node names none. */
 export const REFUSAL_PAUSE_MS = 50;

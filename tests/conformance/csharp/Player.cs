@@ -32,6 +32,7 @@ internal static class Player
     private const string Worths = "SELECT worth, slot, name FROM piece WHERE zone = 1";
     private static readonly Thread GameThread = Thread.CurrentThread;
     private static World world;
+    private static bool isConfined, isResting;
 
     private static void Main()
     {
@@ -49,9 +50,10 @@ internal static class Player
             if (answer.IsCompleted && lines.TryTake(out line))
             {
                 answer.Wait();
+                isResting = false;
                 answer = Answer(line.Split(' '));
             }
-            try { world?.Pump(); }
+            try { if (!isResting) world?.Pump(); }
             catch (AggregateException all) { all.Handle(error => error.Message == "a sulk"); }
             Thread.Sleep(4);
         }
@@ -76,6 +78,8 @@ internal static class Player
         switch (command)
         {
             case "trust": Process.Start("cert-sync", $"--quiet --user {words[0]}").WaitForExit(); break;
+            case "confine": isConfined = true; break;
+            case "rest": isResting = true; break;
             case "connect": return await Connect(words[0], words[1], words[2], words[3] == "patient");
             case "view": await world.SetView(words.Select(Query).ToArray()); break;
             case "subscribe": await world.Subscribe(words.Select(Query).ToArray()); break;
@@ -86,6 +90,7 @@ internal static class Player
             case "place": await world.Reducers.Place(number(0), number(1), long.Parse(words[2])); break;
             case "stumble": await world.Reducers.Stumble(string.Join(" ", words)); break;
             case "bump": Bump(number(0), words.ElementAtOrDefault(1)); break;
+            case "fetch": for (var query = 0; query < number(0); query++) Fetch(); break;
             case "invent": await world.Reducers.Store(1, Invention); break;
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
@@ -107,9 +112,15 @@ internal static class Player
         return new string[0];
     }
 
+    private static async void Fetch()
+    {
+        try { Say($"fetched {(await world.Query(world.Tables.Sample)).Count()}"); }
+        catch (RepriseException error) { Say($"fetched {Code(error)}"); }
+    }
+
     private static async Task<string[]> Connect(string urls, string name, string token, bool isPatient)
     {
-        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token };
+        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token, Discover = !isConfined };
         if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600000;
         world = new World(options);
         var welcome = new TaskCompletionSource<string>();

@@ -37,6 +37,7 @@ const WORTHS = "SELECT worth, slot, name FROM piece WHERE zone = 1";
 
 let world: World;
 let authority: Buffer | undefined;
+let discover = true;
 
 class TrustingSocket extends WebSocket {
   constructor(url: string) {
@@ -54,6 +55,7 @@ async function connect(urls: string, name: string, token: string, patience: stri
     world: name,
     token: token === "-" ? undefined : token,
     patience: patience === "patient" ? PATIENT : {},
+    discover,
     WebSocket: TrustingSocket,
   });
   world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
@@ -116,6 +118,13 @@ function bump(count: number, timeoutMs: number) {
   }
 }
 
+function fetchSamples(count: number) {
+  for (let query = 0; query < count; query++) {
+    const found = world.query(world.tables.sample).then((rows) => rows.length, describe);
+    void found.then((result) => console.log(`fetched ${result}`));
+  }
+}
+
 async function copy(from: number, to: number) {
   const sample = await world.reducers.store({ id: to, sample: world.tables.sample.get(from)! });
   await world.reducers.store({ id: to + 1, sample });
@@ -152,6 +161,8 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
   switch (command) {
     case "trust":
       return void (authority = readFileSync(words.join(" ")));
+    case "confine":
+      return void (discover = false);
     case "connect":
       return connect(...(words as [string, string, string, string]));
     case "view":
@@ -172,6 +183,8 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return world.reducers.stumble({ excuse: words.join(" ") });
     case "bump":
       return bump(first, second);
+    case "fetch":
+      return fetchSamples(first);
     case "invent":
       return void (await world.reducers.store({ id: 1, sample: INVENTION }));
     case "copy":

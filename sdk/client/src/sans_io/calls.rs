@@ -13,13 +13,15 @@ use reprise_types::{
     Answer, Error, ErrorCode, Moment, Outcome, Schema, Sequence, Signature, probe,
 };
 
-use super::{Outbox, pause_after};
+use super::verdicts::{Held, Verdicts};
+use super::{Outbox, View, pause_after};
 use crate::limits::MAX_QUEUED_CALLS;
 use crate::{Event, Verdict};
 
 #[derive(Debug, Default)]
 pub(super) struct Calls {
     unsettled: BTreeMap<Sequence, Call>,
+    held: Verdicts,
     newest: Sequence,
     /// The current link has been sent every unsettled call up to here.
     sent: Sequence,
@@ -91,7 +93,7 @@ impl Calls {
         } else if invocation.arguments.len() > MAX_ARGUMENT_BYTES {
             let message = format!("a call's arguments may be {MAX_ARGUMENT_BYTES} bytes at most");
             Err(ErrorCode::TooLarge.because(message))
-        } else if self.unsettled.len() >= MAX_QUEUED_CALLS {
+        } else if self.unsettled.len() + self.held.len() >= MAX_QUEUED_CALLS {
             Err(ErrorCode::Overloaded.because("this client has too many calls unsettled"))
         } else {
             Ok(())
@@ -177,13 +179,48 @@ impl Calls {
         })
     }
 
-    /// Takes the answer to an attempt, and gives the verdict if it settles the call.
+    /// Takes the answer to an attempt. If the call ran, its verdict waits to be released.
     pub(super) fn answered(
         &mut self,
-        sequence: Sequence,
+        call: Sequence,
         answer: Answer,
         now: Moment,
-    ) -> Option<Verdict> {
+        outbox: &mut Outbox,
+    ) {
+        let Some(verdict) = self.judge(call, answer, now) else {
+            return;
+        };
+        let Some(position) = verdict.position() else {
+            self.remove(call);
+            return outbox.tell(Event::Settled { call, verdict });
+        };
+        let deadline = self.unsettled.remove(&call).and_then(|it| it.deadline);
+        let held = Held {
+            verdict,
+            position,
+            deadline,
+        };
+        self.held.hold(call, held);
+    }
+
+    /// Gives out the verdicts that have nothing more to wait for.
+    pub(super) fn release(&mut self, view: &mut View, outbox: &mut Outbox) {
+        let unanswered = self.unsettled.keys().next().copied();
+        while let Some((call, held)) = self.held.release(unanswered, view) {
+            if let Some(deadline) = held.deadline {
+                self.deadlines.remove(&(deadline, call));
+            }
+            let verdict = held.verdict;
+            outbox.tell(Event::Settled { call, verdict });
+        }
+    }
+
+    pub(super) fn are_held(&self) -> bool {
+        self.held.len() > 0
+    }
+
+    /// The verdict, if this answer settles the call.
+    fn judge(&mut self, sequence: Sequence, answer: Answer, now: Moment) -> Option<Verdict> {
         let call = self.unsettled.get_mut(&sequence)?;
         let verdict = match (answer, &call.stage) {
             (Answer::Ran(Outcome { position, result }), _) => match result {
@@ -214,7 +251,6 @@ impl Calls {
                 return None;
             }
         };
-        self.remove(sequence);
         Some(verdict)
     }
 
@@ -229,15 +265,22 @@ impl Calls {
     }
 
     /// Gives up on the calls whose deadlines have passed.
-    pub(super) fn expire(&mut self, now: Moment, outbox: &mut Outbox) {
-        while let Some(sequence) = pop_due(&mut self.deadlines, now) {
+    pub(super) fn expire(&mut self, now: Moment, view: &mut View, outbox: &mut Outbox) {
+        while let Some(call) = pop_due(&mut self.deadlines, now) {
             let error = ErrorCode::Unavailable.because("the call's deadline passed");
-            self.give_up(sequence, error, outbox);
+            if self.held.forget(call) {
+                let verdict = Verdict::Unknown(error);
+                outbox.tell(Event::Settled { call, verdict });
+            } else {
+                self.give_up(call, error, outbox);
+            }
+            self.release(view, outbox);
         }
     }
 
     /// Gives up on the calls that were sent in a session which has ended. The rest go to the next.
     pub(super) fn give_up_sent(&mut self, error: &Error, outbox: &mut Outbox) {
+        self.held.session_expired();
         while let Some((&sequence, call)) = self.unsettled.first_key_value()
             && !matches!(call.stage, Stage::Unsent)
         {

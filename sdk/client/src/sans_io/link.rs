@@ -146,6 +146,7 @@ impl Core {
             let message = format!("the node broke the protocol: {problem}");
             self.end(Some(ErrorCode::Malformed.because(message)));
         }
+        self.calls.release(&mut self.view, &mut self.outbox);
         true
     }
 
@@ -157,12 +158,14 @@ impl Core {
                 self.view.updated(position, &delta, outbox)?;
             }
             ServerMessage::Reply { sequence, answer } => {
-                if let Some(verdict) = self.calls.answered(sequence, answer, now) {
-                    self.view.deliver(sequence, verdict, outbox);
-                }
+                self.calls.answered(sequence, answer, now, outbox);
             }
             ServerMessage::Subscribed { request, result } => {
+                let refusal = result.as_ref().err().cloned();
                 self.view.subscribed(request, result, now, outbox)?;
+                refusal
+                    .into_iter()
+                    .for_each(|it| self.mind_refusal(it, now));
             }
             ServerMessage::Rows { request, result } => {
                 result.iter().try_for_each(Rows::check)?;
@@ -174,6 +177,16 @@ impl Core {
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
         }
         Ok(())
+    }
+
+    /// A view that cannot be restored must not keep the game waiting for ever.
+    fn mind_refusal(&mut self, error: Error, now: Moment) {
+        if self.calls.are_held() && self.view.refusals.call_for_losing(now) {
+            self.view.abandon(error, &mut self.outbox);
+        } else if self.nodes.count() > 1 && self.view.refusals.call_for_moving(now) {
+            probe::reached("client: a node without room for the view is left");
+            self.leave(error, false, now);
+        }
     }
 
     fn told_of_nodes(&mut self, urls: &[String], now: Moment) {
@@ -205,7 +218,7 @@ impl Core {
 
         link.phase = Phase::Welcomed;
         self.claim = Claim::Resume(welcome.session);
-        (self.identity, self.missing_since) = (Some(welcome.identity), None);
+        (self.identity, self.shut_out_since) = (Some(welcome.identity), None);
         self.config.token = welcome.token.or(self.config.token.take());
         self.nodes.welcomed(&link.url);
         if self.config.discover {
@@ -257,14 +270,29 @@ impl Core {
             // One node may not have heard of a world that the others serve.
             ErrorCode::UnknownWorld => {
                 self.leave(error.clone(), false, now);
-                let since = *self.missing_since.get_or_insert(now);
-                let has_waited = self.identity.is_none() || now.since(since) >= WORLD_AWAITED;
-                if has_waited && self.nodes.have_all_failed(1, now) {
-                    self.end(Some(error));
-                }
+                self.believe(error, false, now);
+            }
+            // One node's calendar may be wrong, and so take every pass for expired.
+            ErrorCode::Unauthenticated => {
+                let is_seconded = self
+                    .link
+                    .as_ref()
+                    .is_some_and(|it| self.nodes.denied(&it.url));
+                self.leave(error.clone(), false, now);
+                self.believe(error, is_seconded, now);
             }
             code if code.is_transient() => self.leave(error, false, now),
             _ => self.end(Some(error)),
+        }
+    }
+
+    /// Ends the client once every node has been tried. One that has been welcomed first waits for a
+    /// long time, unless the nodes' word is sure.
+    fn believe(&mut self, error: Error, is_sure: bool, now: Moment) {
+        let since = *self.shut_out_since.get_or_insert(now);
+        let has_waited = self.identity.is_none() || now.since(since) >= WORLD_AWAITED;
+        if (is_sure || has_waited) && self.nodes.have_all_failed(1, now) {
+            self.end(Some(error));
         }
     }
 

@@ -6,6 +6,8 @@ mod link;
 mod nodes;
 mod outbox;
 mod queries;
+mod refusals;
+mod verdicts;
 mod view;
 mod watch;
 
@@ -49,8 +51,8 @@ pub struct Core {
     watch: Watch,
     claim: Claim,
     identity: Option<Identity>,
-    /// When a node first said that there is no such world, if none has welcomed the client since.
-    missing_since: Option<Moment>,
+    /// When a node first denied the world or the token, if none has welcomed the client since.
+    shut_out_since: Option<Moment>,
     /// The newest that a node has sent. The cache's follows it once the view is restored.
     schema: Arc<Schema>,
     /// Tables that the game reads without bindings, as they were when it began to.
@@ -76,7 +78,7 @@ impl Core {
             watch: Watch::new(config.patience, now),
             claim: new_claim(&mut random),
             identity: None,
-            missing_since: None,
+            shut_out_since: None,
             schema: Arc::default(),
             relied_on: Vec::new(),
             ended: None,
@@ -206,7 +208,7 @@ impl Core {
         match self.ended.clone() {
             Some(error) => self.give_up_all(&error),
             None => {
-                self.calls.expire(now, &mut self.outbox);
+                self.calls.expire(now, &mut self.view, &mut self.outbox);
                 self.send_requests(now);
                 self.tend_link(now);
             }
@@ -256,8 +258,14 @@ impl Core {
     }
 
     fn give_up_all(&mut self, error: &Error) {
-        self.view.give_up_all(error, &mut self.outbox);
         self.calls.give_up_all(error, &mut self.outbox);
+        self.calls.release(&mut self.view, &mut self.outbox);
+        // A verdict must not come beside rows that do not show it, so those go first.
+        if self.calls.are_held() {
+            self.view.abandon(error.clone(), &mut self.outbox);
+            self.calls.release(&mut self.view, &mut self.outbox);
+        }
+        self.view.give_up_all(error, &mut self.outbox);
         self.queries.give_up_all(error, &mut self.outbox);
     }
 }

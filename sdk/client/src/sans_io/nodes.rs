@@ -17,6 +17,8 @@ pub(super) struct Nodes {
     known: Vec<Node>,
     /// Those that were last said to serve the world.
     serving: Vec<String>,
+    /// The first to turn the token down since the client was last welcomed.
+    denier: Option<String>,
 }
 
 #[derive(Debug)]
@@ -62,6 +64,7 @@ impl Nodes {
         Self {
             known: nodes,
             serving: Vec::new(),
+            denier: None,
         }
     }
 
@@ -120,7 +123,17 @@ impl Nodes {
         Some((&node.url, node.last_failure.map(|it| it.rests_until)))
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.known.len()
+    }
+
+    /// A node has turned the token down. Says whether another has too, or there is no other.
+    pub(super) fn denied(&mut self, url: &str) -> bool {
+        *self.denier.get_or_insert_with(|| url.to_owned()) != url || self.count() == 1
+    }
+
     pub(super) fn welcomed(&mut self, url: &str) {
+        self.denier = None;
         if let Some(node) = self.find(url) {
             (node.failures, node.invitations, node.declined_until) = (0, 0, None);
         }

@@ -11,12 +11,13 @@ use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::protocol::{ClientMessage, Subscribe, Swap};
 use reprise_types::upgrade::Source;
 use reprise_types::{
-    Error, ErrorCode, Malformed, Moment, Position, QueryId, RequestId, Schema, Sequence, probe,
+    Error, ErrorCode, Malformed, Moment, Position, QueryId, RequestId, Schema, probe,
 };
 
+use super::refusals::Refusals;
 use super::{Outbox, pause_after, queries};
-use crate::limits::MAX_QUEUED_REQUESTS;
-use crate::{Cache, Event, Verdict};
+use crate::limits::{MAX_QUEUED_REQUESTS, REFUSED_BEFORE_MOVING};
+use crate::{Cache, Event};
 
 /// Names a restoration. The user's requests count from 1.
 const RESTORATION: RequestId = RequestId(0);
@@ -43,8 +44,8 @@ pub(super) struct View {
     state: State,
     changes: VecDeque<(RequestId, ViewChange)>,
     in_flight: Option<Subscribe>,
-    /// Replies that came while the view was behind them, each with where the view must then be.
-    held: Vec<(Sequence, Verdict, Position)>,
+    /// Of its restoration, since it was last live.
+    pub(super) refusals: Refusals,
     /// The rows are from a session that has expired, and so perhaps from another world of this name.
     is_stale: bool,
 }
@@ -128,7 +129,6 @@ impl View {
     /// No position that the client has seen need mean anything to the next session.
     pub(super) fn session_expired(&mut self) {
         self.is_stale = true;
-        (self.held.iter_mut()).for_each(|(_, _, position)| *position = Position(0));
     }
 
     /// How much of the session's history the view is known to show.
@@ -141,6 +141,7 @@ impl View {
 
     pub(super) fn link_lost(&mut self) {
         self.state = State::Adrift;
+        self.refusals.link_lost();
         self.in_flight = None;
     }
 
@@ -154,16 +155,29 @@ impl View {
         }
         self.in_flight = match &self.state {
             State::Live => self.next_change(outbox),
-            State::Restoring { schema, ask_at, .. } if *ask_at <= now => Some(Subscribe {
-                request: RESTORATION,
-                add: self.queries.clone().into_iter().collect(),
-                remove: Vec::new(),
-                resume_from: (!self.is_stale && schema == self.cache.schema())
-                    .then_some(self.position),
-            }),
+            State::Restoring { schema, ask_at, .. } if *ask_at <= now => {
+                let may_resume = !self.is_stale && schema == self.cache.schema();
+                Some(self.restoration(may_resume, now, outbox))
+            }
             _ => None,
         };
         self.in_flight.clone().map(ClientMessage::Subscribe)
+    }
+
+    /// If the view keeps being refused, this asks for what the next change would make of it.
+    fn restoration(&mut self, may_resume: bool, now: Moment, outbox: &mut Outbox) -> Subscribe {
+        let is_stuck = self.refusals.call_for_changing(now);
+        let change = is_stuck.then(|| self.next_change(outbox)).flatten();
+        let mut asked = change.unwrap_or(Subscribe {
+            request: RESTORATION,
+            add: Vec::new(),
+            remove: Vec::new(),
+            resume_from: may_resume.then_some(self.position),
+        });
+        let removed = std::mem::take(&mut asked.remove);
+        let kept = self.queries.iter().filter(|(id, _)| !removed.contains(id));
+        asked.add.extend(kept.map(|(id, sql)| (*id, sql.clone())));
+        asked
     }
 
     fn next_change(&mut self, outbox: &mut Outbox) -> Option<Subscribe> {
@@ -232,24 +246,18 @@ impl View {
         Ok(())
     }
 
-    /// Delivers a verdict, unless the view does not yet show what the call did.
-    pub(super) fn deliver(&mut self, call: Sequence, verdict: Verdict, outbox: &mut Outbox) {
-        let position = verdict.position().unwrap_or_default();
-        self.deliver_at(call, verdict, position, outbox);
-    }
-
-    fn deliver_at(&mut self, call: Sequence, verdict: Verdict, at: Position, outbox: &mut Outbox) {
-        let is_ahead = at > self.floor();
-        let must_wait = !self.is_live() && (is_ahead || !self.held.is_empty());
-        if must_wait && !probe::planted("reply-before-view") {
-            probe::reached("client: reply held for the view");
-            return self.held.push((call, verdict, at));
-        }
-        // A node sends what a call changed before its reply, so the view had nothing to change.
+    /// Whether the view shows what a call that has been answered did at this position.
+    pub(super) fn reach(&mut self, position: Position) -> bool {
         if self.is_live() {
-            self.position = self.position.max(at);
+            // A node sends what a call changed before its reply, so the view had nothing to change.
+            self.position = self.position.max(position);
+        } else if (self.is_stale || position > self.position)
+            && !probe::planted("reply-before-view")
+        {
+            probe::reached("client: reply held for the view");
+            return false;
         }
-        outbox.tell(Event::Settled { call, verdict });
+        true
     }
 
     pub(super) fn subscribed(
@@ -264,13 +272,16 @@ impl View {
 
         match (result, &mut self.state) {
             (Ok(swap), State::Restoring { .. }) => self.restore(asked, &swap, outbox)?,
-            (Err(error), State::Restoring { ask_at, .. }) if error.code.is_transient() => {
-                *ask_at = now + pause_after(&error);
+            (Err(error), State::Restoring { ask_at, .. })
+                if error.code.is_transient() || request != RESTORATION =>
+            {
+                *ask_at = now + pause_after(&error).min(REFUSED_BEFORE_MOVING);
+                self.refusals.note(now);
+                if request != RESTORATION {
+                    self.finish_change(Err(error), outbox);
+                }
             }
-            (Err(error), State::Restoring { welcomed_at, .. }) => {
-                let position = *welcomed_at;
-                self.lose(position, error, outbox)?;
-            }
+            (Err(error), State::Restoring { .. }) => self.abandon(error, outbox),
             (Ok(swap), _) => {
                 self.swap(&asked.remove, asked.add, &swap)?;
                 self.arrive(swap.position, false, outbox);
@@ -300,28 +311,30 @@ impl View {
         self.go_live();
         self.swap(&dropped, asked.add, swap)?;
         self.arrive(swap.position, !is_resumed, outbox);
-        self.release_held(outbox);
+        if asked.request != RESTORATION {
+            self.finish_change(Ok(swap.position), outbox);
+        }
         Ok(())
     }
 
-    fn lose(
-        &mut self,
-        position: Position,
-        error: Error,
-        outbox: &mut Outbox,
-    ) -> Result<(), Malformed> {
+    /// Empties the view, which then has nothing to be restored.
+    pub(super) fn abandon(&mut self, error: Error, outbox: &mut Outbox) {
         probe::reached("client: view lost");
+        let position = match self.state {
+            State::Restoring { welcomed_at, .. } => welcomed_at,
+            _ => self.position,
+        };
         self.go_live();
         let dropped: Vec<_> = std::mem::take(&mut self.queries).into_keys().collect();
-        self.cache.update(&dropped, &[], &[])?;
+        let emptied = self.cache.update(&dropped, &[], &[]);
+        emptied.expect("dropping queries reads nothing from a node");
 
         self.arrive(position, true, outbox);
         outbox.tell(Event::ViewLost(error));
-        self.release_held(outbox);
-        Ok(())
     }
 
     fn go_live(&mut self) {
+        self.refusals = Refusals::default();
         if let State::Restoring { schema, .. } = std::mem::replace(&mut self.state, State::Live) {
             self.cache.adopt(schema);
         }
@@ -361,12 +374,6 @@ impl View {
         });
     }
 
-    fn release_held(&mut self, outbox: &mut Outbox) {
-        for (call, verdict, position) in std::mem::take(&mut self.held) {
-            self.deliver_at(call, verdict, position, outbox);
-        }
-    }
-
     fn finish_change(&mut self, result: Result<Position, Error>, outbox: &mut Outbox) {
         if let Some((request, _)) = self.changes.pop_front() {
             outbox.tell(Event::ViewChanged { request, result });
@@ -375,12 +382,7 @@ impl View {
 
     /// Answers everything that is waiting, since the view will never move again.
     pub(super) fn give_up_all(&mut self, error: &Error, outbox: &mut Outbox) {
-        // A verdict must not come beside rows that do not show it, so those go first.
-        if !self.held.is_empty() {
-            let lost = self.lose(self.position, error.clone(), outbox);
-            lost.expect("dropping queries reads nothing from a node");
-            self.link_lost();
-        }
+        self.link_lost();
         while !self.changes.is_empty() {
             self.finish_change(Err(error.clone()), outbox);
         }

@@ -117,9 +117,10 @@ fn a_lone_node_is_left_alone_for_as_long_as_it_asks() {
 }
 
 #[test]
-fn a_bad_token_stops_the_client_but_an_unknown_world_only_once_every_node_agrees() {
+fn a_ban_stops_the_client_but_a_bad_token_or_an_unknown_world_only_once_every_node_agrees() {
     for (code, nodes_asked) in [
-        (ErrorCode::Unauthenticated, 1),
+        (ErrorCode::Forbidden, 1),
+        (ErrorCode::Unauthenticated, 3),
         (ErrorCode::UnknownWorld, 3),
     ] {
         let mut stage = Stage::dialling(Config::new(["a", "b", "c"]));

@@ -28,6 +28,9 @@ namespace Reprise
         public Stage Stage;
         /// <summary>Why a call in doubt is being withdrawn.</summary>
         public RepriseException Refusal;
+        /// <summary>Once it has run: what the game will hear, and where the view must be by then.</summary>
+        public Verdict<byte[]> Verdict;
+        public long Position;
     }
 
     internal sealed class Calls
@@ -35,6 +38,10 @@ namespace Reprise
         private readonly SortedDictionary<long, Invocation> unsettled = new SortedDictionary<long, Invocation>();
         /// <summary>When to send the current link each withdrawal that is not on its way.</summary>
         private readonly SortedDictionary<long, double> withdrawals = new SortedDictionary<long, double>();
+        /// <summary>Those that have run, until the game may hear of them.</summary>
+        private readonly SortedDictionary<long, Invocation> held = new SortedDictionary<long, Invocation>();
+        /// <summary>No call up to here is held.</summary>
+        private long released;
         private long newest;
         /// <summary>Every call up to here is settled.</summary>
         private long acknowledged;
@@ -44,6 +51,7 @@ namespace Reprise
         private double firstDeadline = double.PositiveInfinity;
 
         public bool AreWaiting => unsettled.Count > 0;
+        public bool AreHeld => held.Count > 0;
 
         public void Add(Invocation call)
         {
@@ -69,7 +77,7 @@ namespace Reprise
                 var message = $"a call's arguments may be {Limits.MaxArgumentBytes} bytes at most";
                 return new RepriseException(ErrorCode.TooLarge, message);
             }
-            if (unsettled.Count < Limits.MaxQueuedCalls) return null;
+            if (unsettled.Count + held.Count < Limits.MaxQueuedCalls) return null;
             return new RepriseException(ErrorCode.Overloaded, "this client has too many calls unsettled");
         }
 
@@ -105,8 +113,8 @@ namespace Reprise
             else socket.Send(Encode.Withdraw(call.Sequence));
         }
 
-        /// <summary>Takes the answer to an attempt, and gives the view any verdict that follows.</summary>
-        public void Answered(long sequence, Answer answer, View view, double now)
+        /// <summary>Takes the answer to an attempt. If the call ran, its verdict waits to be released.</summary>
+        public void Answered(long sequence, Answer answer, double now)
         {
             if (!unsettled.TryGetValue(sequence, out var call)) return;
             var verdict = VerdictOn(call, answer);
@@ -117,7 +125,32 @@ namespace Reprise
                 return;
             }
             Remove(sequence);
-            view.Deliver(call, verdict);
+            call.Verdict = verdict;
+            call.Position = verdict.Position;
+            if (answer.Kind == AnswerKind.Ran) held.Add(sequence, call);
+            else call.Settle(verdict);
+        }
+
+        /// <summary>
+        /// Gives out verdicts in the order of the calls, which is that of their positions, and only once
+        /// the view shows their effects. After a change of node, replies can come in neither order.
+        /// </summary>
+        public void Release(View view)
+        {
+            for (; released < acknowledged; released++)
+            {
+                if (!held.TryGetValue(released + 1, out var call)) continue;
+                if (!view.Reach(call.Position)) return;
+                held.Remove(call.Sequence);
+                call.Settle(call.Verdict);
+            }
+        }
+
+        /// <summary>Gives up on the calls that were sent. The rest go to the next session.</summary>
+        public void SessionExpired(RepriseException error)
+        {
+            foreach (var call in held.Values) call.Position = 0;
+            GiveUp(call => call.Stage != Stage.Unsent, error);
         }
 
         private static Verdict<byte[]> VerdictOn(Invocation call, Answer answer)
@@ -154,12 +187,19 @@ namespace Reprise
         }
 
         /// <summary>Gives up on the calls whose deadlines have passed.</summary>
-        public void Expire(double now)
+        public void Expire(double now, View view)
         {
             if (now < firstDeadline) return;
             var error = new RepriseException(ErrorCode.Unavailable, "the call's deadline passed");
             GiveUp(call => call.Deadline <= now, error);
-            firstDeadline = unsettled.Values.Select(it => it.Deadline).DefaultIfEmpty(double.PositiveInfinity).Min();
+            Release(view);
+            foreach (var call in held.Values.Where(it => it.Deadline <= now).ToList())
+            {
+                held.Remove(call.Sequence);
+                call.Settle(new Verdict<byte[]>(Outcome.Unknown, error));
+            }
+            var deadlines = unsettled.Values.Concat(held.Values).Select(it => it.Deadline);
+            firstDeadline = deadlines.DefaultIfEmpty(double.PositiveInfinity).Min();
         }
 
         public void GiveUp(Func<Invocation, bool> isDoomed, RepriseException error)

@@ -49,6 +49,8 @@ namespace Reprise
         private List<Node> known = new List<Node>();
         /// <summary>Those that were last said to serve the world.</summary>
         private IReadOnlyList<string> serving;
+        /// <summary>The first to turn the token down since the client was last welcomed.</summary>
+        private Node denier;
 
         public Nodes(IReadOnlyList<string> urls)
         {
@@ -59,6 +61,16 @@ namespace Reprise
         }
 
         public Node Next => known.OrderBy(node => node.Turn).First();
+        public int Count => known.Count;
+
+        public void Welcomed(Node node)
+        {
+            denier = null;
+            node.Welcomed();
+        }
+
+        /// <summary>A node has turned the token down. Says whether another has too, or there is no other.</summary>
+        public bool Denied(Node node) => (denier = denier ?? node) != node || Count == 1;
 
         /// <summary>Replaces the nodes that were learned before. Chance spreads clients over them.</summary>
         public void Learn(IReadOnlyList<string> urls)

@@ -37,8 +37,8 @@ namespace Reprise
         /// <summary>Claims a new session, until the client knows that session's number.</summary>
         private long nonce = NewNonce();
         private long? number;
-        /// <summary>When a node first said that there is no such world, if none has welcomed the client since.</summary>
-        private double? missingSince;
+        /// <summary>When a node first denied the world or the token, if none has welcomed the client since.</summary>
+        private double? shutOutSince;
         /// <summary>The newest that a node has sent. The cache's follows once the view is restored.</summary>
         private Schema schema;
         /// <summary>Why the client has stopped for good, if it has.</summary>
@@ -70,8 +70,9 @@ namespace Reprise
                 GiveUpAll();
                 return;
             }
-            Calls.Expire(Now);
+            Calls.Expire(Now, View);
             SendRequests();
+            Calls.Release(View);
             TendLink();
         }
 
@@ -97,8 +98,12 @@ namespace Reprise
 
         private void GiveUpAll()
         {
-            View.GiveUpAll(ended);
             Calls.GiveUp(call => true, ended);
+            Calls.Release(View);
+            // A verdict must not come beside rows that do not show it, so those go first.
+            if (Calls.AreHeld) View.Abandon(ended);
+            Calls.Release(View);
+            View.GiveUpAll(ended);
             Queries.GiveUpAll(ended);
         }
 
@@ -138,6 +143,7 @@ namespace Reprise
                 try { Handle(frame); }
                 catch (RepriseException error) { Close(error); }
                 catch (Exception error) { Close(RepriseException.Malformed(error.ToString())); }
+                Calls.Release(View);
                 callbacks.Run();
             }
         }
@@ -148,8 +154,8 @@ namespace Reprise
             {
                 case NodeMessage.Welcome: Welcomed(Welcome.Read(reader)); break;
                 case NodeMessage.Update: View.Update(reader.Long(), reader.Sized()); break;
-                case NodeMessage.Reply: Calls.Answered(reader.Long(), Answer.Read(reader), View, Now); break;
-                case NodeMessage.Subscribed: View.Subscribed(reader.Long(), Result.Read(reader, Swap.Read), Now); break;
+                case NodeMessage.Reply: Calls.Answered(reader.Long(), Answer.Read(reader), Now); break;
+                case NodeMessage.Subscribed: Subscribed(reader.Long(), Result.Read(reader, Swap.Read)); break;
                 case NodeMessage.Rows: Queries.Answered(reader.Long(), Result.Read(reader, PackedRows.Read)); break;
                 case NodeMessage.Pong: watch.Ponged(Now); break;
                 case NodeMessage.Closing: TurnedAway(Result.ReadError(reader)); break;
@@ -164,14 +170,22 @@ namespace Reprise
             if (link.Phase != Phase.Greeted) throw RepriseException.Malformed("a welcome came out of turn");
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
-            link.Node.Welcomed();
+            nodes.Welcomed(link.Node);
             number = welcome.Session;
             schema = welcome.Schema;
             Identity = welcome.Identity;
-            missingSince = null;
+            shutOutSince = null;
             Token = welcome.Token ?? Token;
             if (options.Discover) nodes.Learn(welcome.Nodes);
             Connected(link.Node.Url);
+        }
+
+        /// <summary>A view that cannot be restored must not keep the game waiting for ever.</summary>
+        private void Subscribed(long request, Result<Swap> result)
+        {
+            View.Subscribed(request, result, Now);
+            if (Calls.AreHeld && Now >= View.RefusedSince + Limits.RefusedBeforeLosing) View.Abandon(result.Error);
+            else if (nodes.Count > 1 && Now >= View.RefusedHereSince + Limits.RefusedBeforeMoving) Leave(result.Error);
         }
 
         private void Upgraded(Upgrade upgrade)
@@ -194,25 +208,40 @@ namespace Reprise
 
         private void TurnedAway(RepriseException error)
         {
+            var node = link.Node;
             Leave(error);
             if (error.Code == ErrorCode.SessionExpired)
             {
                 nonce = NewNonce();
                 number = null;
                 View.SessionExpired();
-                Calls.GiveUp(call => call.Stage != Stage.Unsent, error);
+                Calls.SessionExpired(error);
             }
             else if (error.Code == ErrorCode.UnknownWorld)
             {
                 // One node may not have heard of a world that the others serve.
-                missingSince = missingSince ?? Now;
-                var hasWaited = Identity == null || Now - missingSince >= Limits.WorldAwaited;
-                if (hasWaited && nodes.HaveAllFailed(1, Now)) Close(error);
+                Believe(error, isSure: false);
+            }
+            else if (error.Code == ErrorCode.Unauthenticated)
+            {
+                // One node's calendar may be wrong, and so take every pass for expired.
+                Believe(error, nodes.Denied(node));
             }
             else if (!error.IsTransient)
             {
                 Close(error);
             }
+        }
+
+        /// <summary>
+        /// Ends the client once every node has been tried. One that has been welcomed first waits for a
+        /// long time, unless the nodes' word is sure.
+        /// </summary>
+        private void Believe(RepriseException error, bool isSure)
+        {
+            shutOutSince = shutOutSince ?? Now;
+            var hasWaited = Identity == null || Now - shutOutSince >= Limits.WorldAwaited;
+            if ((isSure || hasWaited) && nodes.HaveAllFailed(1, Now)) Close(error);
         }
 
         private void TendLink()

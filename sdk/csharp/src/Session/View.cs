@@ -28,6 +28,8 @@ namespace Reprise
             public Schema Schema;
             public long WelcomedAt;
             public double AskAt;
+            /// <summary>Whether the attempt that is on its way also makes the next change.</summary>
+            public bool IsChanging;
         }
 
         /// <summary>Takes whether events were missed.</summary>
@@ -37,9 +39,6 @@ namespace Reprise
         private readonly Cache cache;
         private readonly Dictionary<int, string> queries = new Dictionary<int, string>();
         private readonly Queue<ViewChange> changes = new Queue<ViewChange>();
-        /// <summary>Replies that came while the view was behind them.</summary>
-        private readonly Queue<Action> held = new Queue<Action>();
-        private long newestHeld;
         /// <summary>The rows are from a session that has expired, and so perhaps from another world of this name.</summary>
         private bool isStale;
         private Restoration restoration;
@@ -50,6 +49,10 @@ namespace Reprise
 
         public long Position { get; private set; }
         public bool IsLive { get; private set; }
+
+        /// <summary>Since when its restoration has been refused, and since when on this link.</summary>
+        public double? RefusedSince { get; private set; }
+        public double? RefusedHereSince { get; private set; }
 
         /// <summary>Whether the node owes an answer.</summary>
         public bool IsWaiting => inFlight != null;
@@ -72,7 +75,6 @@ namespace Reprise
             if (queries.Count > 0) return;
             GoLive();
             MoveTo(position);
-            ReleaseHeld();
         }
 
         /// <summary>A publish has changed the schema. The view carries on, or is loaded again.</summary>
@@ -97,15 +99,12 @@ namespace Reprise
         }
 
         /// <summary>No position that the client has seen need mean anything to the next session.</summary>
-        public void SessionExpired()
-        {
-            isStale = true;
-            newestHeld = 0;
-        }
+        public void SessionExpired() => isStale = true;
 
         public void LinkLost()
         {
             IsLive = false;
+            RefusedHereSince = null;
             restoration = null;
             inFlight = null;
         }
@@ -119,12 +118,22 @@ namespace Reprise
             }
             else if (restoration?.AskAt <= now)
             {
-                inFlight = new Subscribe { Request = ++requests };
-                inFlight.Add.AddRange(queries);
-                var mayResume = !isStale && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
-                if (mayResume) inFlight.ResumeFrom = Position;
+                inFlight = NextAttempt(now);
             }
             if (inFlight != null) socket.Send(Encode.Subscribe(inFlight));
+        }
+
+        /// <summary>If the view keeps being refused, this asks for what the next change would make of it.</summary>
+        private Subscribe NextAttempt(double now)
+        {
+            var change = now >= RefusedSince + Limits.RefusedBeforeChanging ? NextChange() : null;
+            restoration.IsChanging = change != null;
+            var asked = change ?? new Subscribe { Request = ++requests };
+            asked.Add.AddRange(queries.Where(it => !asked.Remove.Contains(it.Key)));
+            asked.Remove.Clear();
+            var mayResume = !isStale && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
+            if (mayResume && change == null) asked.ResumeFrom = Position;
+            return asked;
         }
 
         private Subscribe NextChange()
@@ -165,20 +174,12 @@ namespace Reprise
             Arrive(position, false);
         }
 
-        /// <summary>Delivers a verdict, unless the view does not yet show what the call did.</summary>
-        public void Deliver(Invocation call, Verdict<byte[]> verdict)
+        /// <summary>Whether the view shows what a call that has been answered did at this position.</summary>
+        public bool Reach(long position)
         {
-            newestHeld = Math.Max(newestHeld, verdict.Position);
-            var mustWait = newestHeld > Floor || held.Count > 0;
-            held.Enqueue(() => call.Settle(verdict));
-            if (IsLive || !mustWait) ReleaseHeld();
-        }
-
-        /// <summary>A node sends what a call changed before its reply, so a live view has it all.</summary>
-        private void ReleaseHeld()
-        {
-            if (IsLive) Position = Math.Max(Position, newestHeld);
-            while (held.Count > 0) held.Dequeue()();
+            // A node sends what a call changed before its reply, so a live view has it all.
+            if (IsLive) Position = Math.Max(Position, position);
+            return IsLive || (!isStale && position <= Position);
         }
 
         public void Subscribed(long request, Result<Swap> result, double now)
@@ -193,31 +194,42 @@ namespace Reprise
                 changes.Dequeue().Finish(result.Error);
             }
             else if (result.Error == null) Restore(asked, result.Value);
-            else if (result.Error.IsTransient) restoration.AskAt = now + result.Error.Pause;
-            else Lose(restoration.WelcomedAt, result.Error);
+            else if (result.Error.IsTransient || restoration.IsChanging) Refused(result.Error, now);
+            else Abandon(result.Error);
+        }
+
+        private void Refused(RepriseException error, double now)
+        {
+            restoration.AskAt = now + Math.Min(error.Pause, Limits.RefusedBeforeMoving);
+            RefusedSince = RefusedSince ?? now;
+            RefusedHereSince = RefusedHereSince ?? now;
+            if (restoration.IsChanging) changes.Dequeue().Finish(error);
         }
 
         private void Restore(Subscribe asked, Swap swap)
         {
             var isResumed = swap.IsResumed && asked.ResumeFrom.HasValue;
+            var isChanging = restoration.IsChanging;
             GoLive();
             Exchange(isResumed ? new List<int>() : queries.Keys.ToList(), asked, swap, !isResumed);
-            ReleaseHeld();
+            if (isChanging) changes.Dequeue().Finish(null);
         }
 
-        private void Lose(long position, RepriseException error)
+        /// <summary>Empties the view, which then has nothing to be restored.</summary>
+        public void Abandon(RepriseException error)
         {
+            var position = restoration?.WelcomedAt ?? Position;
             GoLive();
             queries.Keys.ToList().ForEach(Drop);
             Arrive(position, true);
             Lost(error);
-            ReleaseHeld();
         }
 
         private void GoLive()
         {
             cache.Schema = restoration?.Schema ?? cache.Schema;
             restoration = null;
+            RefusedSince = RefusedHereSince = null;
             IsLive = true;
         }
 
@@ -262,8 +274,6 @@ namespace Reprise
         /// <summary>Answers everything that is waiting, since the view will never move again.</summary>
         public void GiveUpAll(RepriseException error)
         {
-            // A verdict must not come beside rows that do not show it, so those go first.
-            if (held.Count > 0) Lose(Position, error);
             LinkLost();
             while (changes.Count > 0) changes.Dequeue().Finish(error);
         }

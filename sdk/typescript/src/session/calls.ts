@@ -7,6 +7,7 @@
 import { pauseAfter, RepriseError, type Verdict } from "../errors.js";
 import { MAX_ARGUMENT_BYTES, MAX_QUEUED_CALLS, MAX_UNSETTLED_CALLS } from "../limits.js";
 import { type Answer, encode } from "../wire/messages.js";
+import type { View } from "./view.js";
 
 export interface Invocation {
   reducer: string;
@@ -25,9 +26,20 @@ interface Call extends Invocation {
   refusal?: RepriseError;
 }
 
+/** A call that has run, until the game may hear of it. */
+interface Held {
+  call: Invocation;
+  verdict: Verdict<Uint8Array>;
+  /** Where the view must be. */
+  position: number;
+}
+
 export class Calls {
   /** In the order of their sequence numbers. */
   readonly #unsettled = new Map<number, Call>();
+  readonly #held = new Map<number, Held>();
+  /** No call up to here is held. */
+  #released = 0;
   #newest = 0;
   /** Every call up to here is settled. */
   #acknowledged = 0;
@@ -50,7 +62,7 @@ export class Calls {
       const message = `a call's arguments may be ${MAX_ARGUMENT_BYTES} bytes at most`;
       return new RepriseError("too_large", message);
     }
-    if (this.#unsettled.size >= MAX_QUEUED_CALLS) {
+    if (this.#unsettled.size + this.#held.size >= MAX_QUEUED_CALLS) {
       return new RepriseError("overloaded", "this client has too many calls unsettled");
     }
     return undefined;
@@ -58,6 +70,10 @@ export class Calls {
 
   get areWaiting(): boolean {
     return this.#unsettled.size > 0;
+  }
+
+  get areHeld(): boolean {
+    return this.#held.size > 0;
   }
 
   get deadline(): number {
@@ -95,25 +111,33 @@ export class Calls {
     return encode.withdraw(sequence);
   }
 
-  /** Takes the answer to an attempt. If that settles the call, returns it with its verdict. */
-  answered(
-    sequence: number,
-    answer: Answer,
-    now: number,
-  ): [Invocation, Verdict<Uint8Array>] | undefined {
+  /** Takes the answer to an attempt. If the call ran, its verdict waits to be released. */
+  answered(sequence: number, answer: Answer, now: number): void {
     const call = this.#unsettled.get(sequence);
-    if (!call) return undefined;
+    if (!call) return;
 
     const verdict = verdictOn(call, answer);
     if (verdict) {
       this.#remove(sequence);
-      return [call, verdict];
-    }
-    if (answer.kind === "refused") {
+      if (!("position" in verdict)) call.settle(verdict);
+      else this.#held.set(sequence, { call, verdict, position: verdict.position });
+    } else if (answer.kind === "refused") {
       this.#withdrawals.set(sequence, call.refusal ? now + pauseAfter(answer.error) : now);
       call.refusal ??= answer.error;
     }
-    return undefined;
+  }
+
+  /**
+   * Gives out verdicts in the order of the calls, which is that of their positions, and only once
+   * the view shows their effects. After a change of node, replies can come in neither order.
+   */
+  release(view: View): void {
+    for (; this.#released < this.#acknowledged; this.#released++) {
+      const held = this.#held.get(this.#released + 1);
+      if (held && !view.reach(held.position)) return;
+      this.#held.delete(this.#released + 1);
+      held?.call.settle(held.verdict);
+    }
   }
 
   linkLost(): void {
@@ -125,7 +149,7 @@ export class Calls {
   }
 
   /** Gives up on the calls whose deadlines have passed. */
-  expire(now: number): void {
+  expire(now: number, view: View): void {
     if (now < this.#firstDeadline) return;
     const error = new RepriseError("unavailable", "the call's deadline passed");
     this.#firstDeadline = Infinity;
@@ -133,10 +157,16 @@ export class Calls {
       if (call.deadline <= now) this.#giveUp(sequence, call, error);
       else this.#firstDeadline = Math.min(this.#firstDeadline, call.deadline);
     }
+    this.release(view);
+    for (const [sequence, { call }] of this.#held) {
+      if (call.deadline > now) this.#firstDeadline = Math.min(this.#firstDeadline, call.deadline);
+      else if (this.#held.delete(sequence)) call.settle({ outcome: "unknown", error });
+    }
   }
 
   /** Gives up on the calls that were sent in a session which has ended. The rest go to the next. */
   giveUpSent(error: RepriseError): void {
+    for (const held of this.#held.values()) held.position = 0;
     for (const [sequence, call] of this.#unsettled) {
       if (call.stage !== "unsent") this.#giveUp(sequence, call, error);
     }

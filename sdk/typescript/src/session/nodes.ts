@@ -54,6 +54,8 @@ export class Nodes {
   #known: Node[] = [];
   /** Those that were last said to serve the world. */
   #serving: string[] = [];
+  /** The first to turn the token down since the client was last welcomed. */
+  #denier: Node | undefined;
 
   constructor(urls: string[]) {
     this.#given = urls;
@@ -83,6 +85,20 @@ export class Nodes {
         node.turn = Math.max(node.turn, now);
       } else if (now >= node.restsUntil + FAILURE_REMEMBERED_MS) node.turn = -Math.random();
     }
+  }
+
+  get count(): number {
+    return this.#known.length;
+  }
+
+  welcomed(node: Node): void {
+    this.#denier = undefined;
+    node.welcomed();
+  }
+
+  /** A node has turned the token down. Says whether another has too, or there is no other. */
+  denied(node: Node): boolean {
+    return (this.#denier ??= node) !== node || this.count === 1;
   }
 
   get next(): Node {

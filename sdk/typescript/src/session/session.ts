@@ -3,7 +3,7 @@
 
 import type { Cache } from "../cache.js";
 import { malformed, RepriseError } from "../errors.js";
-import { WORLD_AWAITED_MS } from "../limits.js";
+import { REFUSED_BEFORE_LOSING_MS, REFUSED_BEFORE_MOVING_MS, WORLD_AWAITED_MS } from "../limits.js";
 import { Signal } from "../signal.js";
 import { Reader } from "../wire/bytes.js";
 import {
@@ -55,8 +55,8 @@ export class Session {
   /** How many links there have been. Each one's number is its attachment to the session. */
   #links = 0;
   #claim = newClaim();
-  /** When a node first said that there is no such world, if none has welcomed the client since. */
-  #missingSince: number | undefined;
+  /** When a node first denied the world or the token, if none has welcomed the client since. */
+  #shutOutSince: number | undefined;
   /** Why the client has stopped for good, if it has. */
   #ended: RepriseError | undefined;
   #alarm: ReturnType<typeof setTimeout> | undefined;
@@ -100,20 +100,28 @@ export class Session {
   #turn(): void {
     const now = performance.now();
     if (!this.#ended) {
-      this.calls.expire(now);
+      this.calls.expire(now, this.view);
       this.#sendRequests(now);
+      this.calls.release(this.view);
       this.#tendLink(now);
     }
     this.#isTurnDue = false;
     clearTimeout(this.#alarm);
 
-    if (this.#ended) {
-      for (const part of [this.view, this.calls, this.queries]) part.giveUpAll(this.#ended);
-      return;
-    }
+    if (this.#ended) return this.#giveUpAll(this.#ended);
     const link = this.#link ? this.#watch.deadline : this.#nodes.next.restsUntil;
     const deadline = Math.min(link, this.calls.deadline, this.view.deadline);
     this.#alarm = setTimeout(() => this.wake(), Math.max(Math.ceil(deadline - now), 0));
+  }
+
+  #giveUpAll(error: RepriseError): void {
+    this.calls.giveUpAll(error);
+    this.calls.release(this.view);
+    // A verdict must not come beside rows that do not show it, so those go first.
+    if (this.calls.areHeld) this.view.abandon(error);
+    this.calls.release(this.view);
+    this.view.giveUpAll(error);
+    this.queries.giveUpAll(error);
   }
 
   /** The view goes first, so that it is restored by the time that repeated calls are answered. */
@@ -170,6 +178,7 @@ export class Session {
     try {
       while (reader.remaining > 0 && this.#link === link) {
         this.#handle(link, readMessage(reader), now);
+        this.calls.release(this.view);
       }
     } catch (error) {
       // Trying another node would hide the fault, and the cache may already be wrong.
@@ -184,18 +193,18 @@ export class Session {
         return this.#welcomed(link, message.welcome, now);
       case "update":
         return this.view.update(message.position, message.delta);
-      case "reply": {
-        const settled = this.calls.answered(message.sequence, message.answer, now);
-        return settled && this.view.deliver(...settled);
-      }
+      case "reply":
+        return this.calls.answered(message.sequence, message.answer, now);
       case "subscribed":
-        return this.view.subscribed(message.request, message.result, now);
+        this.view.subscribed(message.request, message.result, now);
+        if (message.result instanceof RepriseError) this.#mindRefusal(message.result, now);
+        return;
       case "rows":
         return this.queries.answered(message.request, message.result);
       case "pong":
         return this.#watch.ponged(now);
       case "closing":
-        return this.#turnedAway(message.error, now);
+        return this.#turnedAway(link, message.error, now);
       case "upgraded":
         if (changesAReducer(this.schema, message.upgrade.schema)) {
           link.send([encode.adopted(message.upgrade.position)]);
@@ -204,6 +213,16 @@ export class Session {
         return this.view.upgraded(message.upgrade, now);
       case "nodes":
         return this.#toldOfNodes(link, message.urls, now);
+    }
+  }
+
+  /** A view that cannot be restored must not keep the game waiting for ever. */
+  #mindRefusal(error: RepriseError, now: number): void {
+    const { refusedSince, refusedHereSince } = this.view;
+    if (this.calls.areHeld && now >= refusedSince + REFUSED_BEFORE_LOSING_MS) {
+      this.view.abandon(error);
+    } else if (this.#nodes.count > 1 && now >= refusedHereSince + REFUSED_BEFORE_MOVING_MS) {
+      this.#leave(error);
     }
   }
 
@@ -220,17 +239,17 @@ export class Session {
     if (link.phase !== "greeted") throw malformed("a welcome came out of turn");
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
-    link.node.welcomed();
+    this.#nodes.welcomed(link.node);
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
-    this.#missingSince = undefined;
+    this.#shutOutSince = undefined;
     this.token = welcome.token ?? this.token;
     this.schema = welcome.schema;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
     this.connected.emit(link.node.url);
   }
 
-  #turnedAway(error: RepriseError, now: number): void {
+  #turnedAway(link: Link, error: RepriseError, now: number): void {
     this.#leave(error);
     if (error.code === "session_expired") {
       this.#claim = newClaim();
@@ -238,12 +257,23 @@ export class Session {
       this.calls.giveUpSent(error);
     } else if (error.code === "unknown_world") {
       // One node may not have heard of a world that the others serve.
-      const since = (this.#missingSince ??= now);
-      const hasWaited = this.identity === undefined || now - since >= WORLD_AWAITED_MS;
-      if (hasWaited && this.#nodes.haveAllFailed(1, now)) this.close(error);
+      this.#believe(error, false, now);
+    } else if (error.code === "unauthenticated") {
+      // One node's calendar may be wrong, and so take every pass for expired.
+      this.#believe(error, this.#nodes.denied(link.node), now);
     } else if (!error.isTransient) {
       this.close(error);
     }
+  }
+
+  /**
+   * Ends the client once every node has been tried. One that has been welcomed first waits for a
+   * long time, unless the nodes' word is sure.
+   */
+  #believe(error: RepriseError, isSure: boolean, now: number): void {
+    const since = (this.#shutOutSince ??= now);
+    const hasWaited = this.identity === undefined || now - since >= WORLD_AWAITED_MS;
+    if ((isSure || hasWaited) && this.#nodes.haveAllFailed(1, now)) this.close(error);
   }
 
   #leave(reason: RepriseError, wasSilent = false): void {

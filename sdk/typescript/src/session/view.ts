@@ -5,13 +5,17 @@
 // the next node is asked to carry on from.
 
 import type { Added, Cache } from "../cache.js";
-import { malformed, pauseAfter, RepriseError, type Verdict } from "../errors.js";
-import { MAX_FRAME_BYTES, MAX_QUEUED_REQUESTS } from "../limits.js";
+import { malformed, pauseAfter, RepriseError } from "../errors.js";
+import {
+  MAX_FRAME_BYTES,
+  MAX_QUEUED_REQUESTS,
+  REFUSED_BEFORE_CHANGING_MS,
+  REFUSED_BEFORE_MOVING_MS,
+} from "../limits.js";
 import { Signal } from "../signal.js";
 import { encode, type Subscribe, type Swap, type Upgrade } from "../wire/messages.js";
 import type { Schema } from "../wire/schema.js";
 import { isSame } from "../wire/values.js";
-import type { Invocation } from "./calls.js";
 import { checkSql } from "./queries.js";
 
 /** A change to the set of live queries, made wholly or not at all. A query is known by its text. */
@@ -37,6 +41,9 @@ export interface Update {
 
 export class View {
   position = 0;
+  /** Since when its restoration has been refused, and since when on this link. */
+  refusedSince = Infinity;
+  refusedHereSince = Infinity;
   readonly updated = new Signal<[Update]>();
   readonly lost = new Signal<[RepriseError]>();
   readonly #cache: Cache;
@@ -47,8 +54,8 @@ export class View {
   #requests = 0;
   /** Times that the node has dropped the view, and is waiting to hear that the client knows. */
   #notesOwed = 0;
-  /** Replies that came while the view was behind them, each with where the view must then be. */
-  #held: [Invocation, Verdict<Uint8Array>, position: number][] = [];
+  /** Whether the restoration that is on its way also makes the next change. */
+  #isChanging = false;
   /** The rows are from a session that has expired, and so perhaps from another world of this name. */
   #isStale = false;
 
@@ -106,11 +113,11 @@ export class View {
   /** No position that the client has seen need mean anything to the next session. */
   sessionExpired(): void {
     this.#isStale = true;
-    for (const held of this.#held) held[2] = 0;
   }
 
   linkLost(): void {
     this.#notesOwed = 0;
+    this.refusedHereSince = Infinity;
     this.#state = { name: "adrift" };
     this.#inFlight = undefined;
   }
@@ -122,11 +129,20 @@ export class View {
     if (state.name === "live") this.#inFlight = this.#nextChange();
     if (state.name === "restoring" && state.askAt <= now) {
       const mayResume = !this.#isStale && isSame(state.schema, this.#cache.schema);
-      const resumeFrom = mayResume ? this.position : undefined;
-      const add = [...this.#queries];
-      this.#inFlight = { request: ++this.#requests, add, remove: [], resumeFrom };
+      this.#inFlight = this.#restoration(mayResume, now);
     }
     if (this.#inFlight) yield encode.subscribe(this.#inFlight);
+  }
+
+  /** If the view keeps being refused, this asks for what the next change would make of it. */
+  #restoration(mayResume: boolean, now: number): Subscribe {
+    const isStuck = now >= this.refusedSince + REFUSED_BEFORE_CHANGING_MS;
+    const change = isStuck ? this.#nextChange() : undefined;
+    this.#isChanging = change !== undefined;
+    const kept = [...this.#queries].filter(([query]) => !change?.remove.includes(query));
+    const add = [...(change?.add ?? []), ...kept];
+    const resumeFrom = mayResume && !change ? this.position : undefined;
+    return { request: ++this.#requests, add, remove: [], resumeFrom };
   }
 
   #nextChange(): Subscribe | undefined {
@@ -167,20 +183,11 @@ export class View {
     this.#arrive(position, false);
   }
 
-  /** Delivers a verdict, unless the view does not yet show what the call did. */
-  deliver(call: Invocation, verdict: Verdict<Uint8Array>): void {
-    this.#deliverAt(call, verdict, "position" in verdict ? verdict.position : 0);
-  }
-
-  #deliverAt(call: Invocation, verdict: Verdict<Uint8Array>, position: number): void {
-    if (this.isLive) {
-      // A node sends what a call changed before its reply, so the view had nothing to change.
-      this.position = Math.max(this.position, position);
-    } else if (position > this.#floor || this.#held.length > 0) {
-      this.#held.push([call, verdict, position]);
-      return;
-    }
-    call.settle(verdict);
+  /** Whether the view shows what a call that has been answered did at this position. */
+  reach(position: number): boolean {
+    // A node sends what a call changed before its reply, so the view had nothing to change.
+    if (this.isLive) this.position = Math.max(this.position, position);
+    return this.isLive || (!this.#isStale && position <= this.position);
   }
 
   subscribed(request: number, result: Swap | RepriseError, now: number): void {
@@ -190,8 +197,13 @@ export class View {
 
     if (state.name !== "restoring") this.#finishChange(asked, result);
     else if (!(result instanceof RepriseError)) this.#restore(asked, result);
-    else if (result.isTransient) state.askAt = now + pauseAfter(result);
-    else this.#lose(state.welcomedAt, result);
+    else if (!result.isTransient && !this.#isChanging) this.abandon(result);
+    else {
+      state.askAt = now + Math.min(pauseAfter(result), REFUSED_BEFORE_MOVING_MS);
+      this.refusedSince = Math.min(this.refusedSince, now);
+      this.refusedHereSince = Math.min(this.refusedHereSince, now);
+      if (this.#isChanging) this.#changes.shift()?.reject(result);
+    }
   }
 
   #finishChange(asked: Subscribe, result: Swap | RepriseError): void {
@@ -205,20 +217,22 @@ export class View {
     const isResumed = swap.resumed && asked.resumeFrom !== undefined;
     this.#goLive();
     this.#swap(isResumed ? [] : [...this.#queries.keys()], asked.add, swap);
+    if (this.#isChanging) this.#changes.shift()?.resolve();
     this.#arrive(swap.position, !isResumed);
-    this.#releaseHeld();
   }
 
-  #lose(position: number, error: RepriseError): void {
+  /** Empties the view, which then has nothing to be restored. */
+  abandon(error: RepriseError): void {
+    const position = this.#state.name === "restoring" ? this.#state.welcomedAt : this.position;
     this.#goLive();
     this.#cache.update([...this.#queries.keys()], [], new Uint8Array());
     this.#queries.clear();
     this.#arrive(position, true);
     this.lost.emit(error);
-    this.#releaseHeld();
   }
 
   #goLive(): void {
+    this.refusedSince = this.refusedHereSince = Infinity;
     if (this.#state.name === "restoring") this.#cache.schema = this.#state.schema;
     this.#state = { name: "live" };
   }
@@ -251,14 +265,8 @@ export class View {
     this.updated.emit({ position, missedEvents });
   }
 
-  #releaseHeld(): void {
-    for (const held of this.#held.splice(0)) this.#deliverAt(...held);
-  }
-
   /** Answers everything that is waiting, since the view will never move again. */
   giveUpAll(error: RepriseError): void {
-    // A verdict must not come beside rows that do not show it, so those go first.
-    if (this.#held.length > 0) this.#lose(this.position, error);
     this.linkLost();
     for (const change of this.#changes.splice(0)) change.reject(error);
   }

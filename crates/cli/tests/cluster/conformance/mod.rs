@@ -15,4 +15,5 @@ mod untyped;
 mod upgrades;
 mod values;
 mod views;
+mod waiting;
 mod world;

@@ -29,11 +29,7 @@ pub(super) struct Player {
 impl Player {
     /// One for each client, not yet connected.
     pub(super) fn all() -> Vec<Self> {
-        let mut players = vec![
-            Self::in_rust(),
-            Self::in_typescript(),
-            Self::spawn("C#", builds::csharp_player()),
-        ];
+        let mut players = vec![Self::in_rust(), Self::in_typescript(), Self::in_csharp()];
         if let Some(line) = env::var_os("CONFORMANCE_PLAYER") {
             let mut command = Command::new("sh");
             command.arg("-c").arg(line);
@@ -56,6 +52,10 @@ impl Player {
 
     pub(super) fn in_typescript() -> Self {
         Self::spawn("TypeScript", builds::typescript_player())
+    }
+
+    pub(super) fn in_csharp() -> Self {
+        Self::spawn("C#", builds::csharp_player())
     }
 
     fn in_rust() -> Self {

@@ -28,7 +28,7 @@ fn new_worth<'a>(key: &'a [u8], values: &'a [u8]) -> Operation<'a> {
     Operation::Patch { key, mask, values }
 }
 
-fn ran(position: u64, count: u64) -> Answer {
+pub(super) fn ran(position: u64, count: u64) -> Answer {
     let (position, result) = (Position(position), Ok(count.to_packed().into()));
     Answer::Ran(Outcome { position, result })
 }

@@ -8,6 +8,7 @@ use reprise_client::typed::CallError;
 use reprise_client::{Cache, Config, Event, Patience, RowChange, Verdict, ViewChange};
 use reprise_types::{Blob, Data, Error, Identity, Timestamp};
 use serde_json::json;
+use tokio::sync::oneshot;
 
 use super::world::{
     Label, Piece, Sample, SampleFigure, SampleFigurePath, SampleMood, SamplePair, Tally, Tick,
@@ -39,10 +40,12 @@ impl From<CallError> for Trouble {
 }
 
 pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
-    // One worker, so that tasks run in the order in which they are woken.
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
-    let (mut player, mut authority) = (None, None);
+    // With this kind of runtime, tasks run in the order in which they are woken.
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let worker = builder.enable_all().build().unwrap();
+    let (runtime, (_playing, ended)) = (worker.handle().clone(), oneshot::channel::<()>());
+    std::thread::spawn(move || worker.block_on(ended));
+    let (mut player, mut authority, mut discover) = (None, None, true);
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
             match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
@@ -50,10 +53,15 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     authority = Some(file.into());
                     Ok(Vec::new())
                 }
+                (&["confine"], _) => {
+                    discover = false;
+                    Ok(Vec::new())
+                }
                 (&["seed"], _) => Ok(Vec::new()),
                 (&["connect", urls, name, token, patience], _) => {
                     let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
+                    config.discover = discover;
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
                 }
@@ -156,6 +164,7 @@ impl Player {
             }
             "stumble" => world.reducers.stumble(words.join(" ")).await?,
             "bump" => self.bump(number(0), (words.len() > 1).then(|| number(1))),
+            "fetch" => (0..number(0)).for_each(|_| self.fetch()),
             "invent" => _ = world.reducers.store(1, invention()).await?,
             "copy" => {
                 let sample = world
@@ -220,6 +229,16 @@ impl Player {
                     Err(Trouble(trouble)) => format!("settled {trouble}"),
                 });
             }
+        });
+    }
+
+    fn fetch(&self) {
+        let (world, say) = (self.world.clone(), self.say.clone());
+        tokio::spawn(async move {
+            _ = say.send(match world.fetch(Sample::all()).await {
+                Ok(rows) => format!("fetched {}", rows.len()),
+                Err(error) => format!("fetched {}", error.code.name()),
+            });
         });
     }
 

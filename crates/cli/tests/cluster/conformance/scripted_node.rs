@@ -13,7 +13,7 @@ use reprise_types::*;
 use tungstenite::WebSocket;
 
 use super::player::Player;
-use crate::rig::{PATIENCE, find};
+use crate::rig::{PATIENCE, wait_until};
 
 /// Wider than 64 bits, with a bit on each side of that border.
 pub(super) const PLAYER: Identity = Identity(0xf000_0000_0000_0001_8000_0000_0000_0003);
@@ -27,6 +27,8 @@ pub(super) static SCHEMA: LazyLock<Arc<Schema>> = LazyLock::new(|| {
 
 pub(super) struct ScriptedNode {
     listener: TcpListener,
+    /// A connection that has come, and has not been answered.
+    caller: Option<TcpStream>,
     socket: Option<WebSocket<TcpStream>>,
     unread: VecDeque<ClientMessage>,
     attachment: u32,
@@ -66,6 +68,7 @@ impl ScriptedNode {
         listener.set_nonblocking(true).unwrap();
         Self {
             listener,
+            caller: None,
             socket: None,
             unread: VecDeque::new(),
             attachment: 0,
@@ -87,11 +90,22 @@ impl ScriptedNode {
         format!("http://{}", self.listener.local_addr().unwrap())
     }
 
-    /// Hangs up, and waits for the player to come back.
-    pub(super) fn accept(&mut self) {
+    pub(super) fn is_called(&mut self) -> bool {
+        let caller = self.caller.take();
+        self.caller = caller.or_else(|| Some(self.listener.accept().ok()?.0));
+        self.caller.is_some()
+    }
+
+    pub(super) fn hang_up(&mut self) {
         self.socket = None;
         self.unread.clear();
-        let (stream, _) = find("a connection", || self.listener.accept().ok());
+    }
+
+    /// Hangs up, and waits for the player to come back.
+    pub(super) fn accept(&mut self) {
+        self.hang_up();
+        wait_until("a connection", || self.is_called());
+        let stream = self.caller.take().unwrap();
         stream.set_nonblocking(false).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         self.socket = Some(tungstenite::accept(stream).unwrap());
@@ -140,12 +154,16 @@ impl ScriptedNode {
 
     /// The next message that is not a ping.
     pub(super) fn hear(&mut self) -> ClientMessage {
+        self.try_hear().expect("the player has hung up")
+    }
+
+    pub(super) fn try_hear(&mut self) -> Option<ClientMessage> {
         loop {
             match self.unread.pop_front() {
                 Some(ClientMessage::Ping) => {}
-                Some(message) => return message,
+                Some(message) => return Some(message),
                 None => {
-                    let frame = self.socket.as_mut().unwrap().read().unwrap();
+                    let frame = self.socket.as_mut().unwrap().read().ok()?;
                     let is_binary = frame.is_binary();
                     let mut rest = &frame.into_data()[..];
                     while is_binary && !rest.is_empty() {

@@ -1,0 +1,174 @@
+//! What a game waits for while its client is between nodes, and for how long.
+
+use std::thread;
+
+use reprise_types::protocol::delta::Operation::Put;
+use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
+use reprise_types::{Data, ErrorCode};
+
+use super::races::{piece, ran};
+use super::scripted_node::{PLAYER, ScriptedNode};
+use crate::rig::wait_until;
+
+/// Refuses each restoration as a node without room does, until it hears anything else.
+fn refuse_while(
+    node: &mut ScriptedNode,
+    is_refused: impl Fn(&Subscribe) -> bool,
+) -> Option<ClientMessage> {
+    for _ in 0..1000 {
+        match node.try_hear()? {
+            ClientMessage::Subscribe(asked) if is_refused(&asked) => {
+                let (request, result) = (asked.request, Err(ErrorCode::Overloaded.because("full")));
+                node.say(&ServerMessage::Subscribed { request, result });
+            }
+            other => return Some(other),
+        }
+    }
+    panic!("the client asks for the same view for ever");
+}
+
+#[test]
+fn a_game_hears_of_its_calls_in_their_order_however_they_are_answered() {
+    ScriptedNode::tell(&[], |node, player| {
+        (0..3).for_each(|_| _ = player.ask("bump 1"));
+        _ = [(); 3].map(|()| node.hear_call());
+        node.welcome(10);
+        _ = [(); 3].map(|()| node.hear_call());
+
+        for call in [2, 3, 1] {
+            node.reply(call, ran(10 + call, call));
+        }
+
+        let in_order = ["committed 1 0", "committed 2 0", "committed 3 0"];
+        assert_eq!(player.wait_for(3, "settled"), in_order);
+    });
+}
+
+#[test]
+fn a_call_that_times_out_holds_up_no_later_one() {
+    ScriptedNode::tell(&[], |node, player| {
+        player.ask("bump 1 2000");
+        node.hear_call();
+        player.ask("bump 1");
+        node.hear_call();
+        node.reply(2, ran(12, 2));
+
+        let mut verdicts = player.wait_for(2, "settled");
+        verdicts.sort();
+        assert_eq!(verdicts, ["committed 2 0", "unknown unavailable"]);
+    });
+}
+
+#[test]
+fn a_time_out_holds_while_a_reply_waits_for_the_view() {
+    ScriptedNode::tell(&[("tally", "tally")], |node, player| {
+        player.ask("bump 1 2000");
+        node.hear_call();
+        node.welcome(15);
+        node.hear_subscribe();
+        node.reply(1, ran(12, 1));
+
+        assert_eq!(player.wait_for(1, "settled"), ["unknown unavailable"]);
+    });
+}
+
+#[test]
+fn a_view_that_no_node_has_room_for_can_be_changed() {
+    let view = [("zone:1", "piece"), ("rich:0", "piece")];
+    ScriptedNode::tell(&view, |node, player| {
+        let [stays, goes] = [piece(1, 1, 0), piece(3, 2, 30)];
+        node.update(11, node.delta(&[(0, Put(&stays)), (1, Put(&goes))]));
+        player.comes_to_hold("1/1/0 3/2/30");
+        node.welcome(20);
+        player.wait_for(1, "connected");
+
+        player.tell("view zone:1");
+        let Some(ClientMessage::Subscribe(asked)) = refuse_while(node, |it| it.add.len() == 2)
+        else {
+            panic!("it did not ask for less");
+        };
+        node.swap(&asked, 20, false, node.delta(&[(0, Put(&stays))]));
+
+        assert_eq!(player.answer(), "ok");
+        player.comes_to_hold("1/1/0");
+        assert_eq!(player.reported("delete"), ["3/2/30"]);
+    });
+}
+
+#[test]
+fn a_view_that_no_node_has_room_for_is_given_up_if_it_holds_a_reply_back() {
+    ScriptedNode::tell(&[("tally", "tally")], |node, player| {
+        node.update(11, node.delta(&[(0, Put(&(PLAYER, 1_u64).to_packed()))]));
+        player.wait_for(1, "moved");
+        player.ask("bump 1");
+        node.hear_call();
+        node.welcome(15);
+        node.reply(1, ran(12, 2));
+
+        thread::scope(|scope| {
+            let is_call = |it: &ClientMessage| matches!(it, ClientMessage::Call { .. });
+            scope.spawn(
+                move || while refuse_while(node, |_| true).is_some_and(|it| is_call(&it)) {},
+            );
+            assert_eq!(player.wait_for(1, "settled"), ["committed 2 0"]);
+            assert_eq!(player.wait_for(1, "lost"), ["overloaded"]);
+            player.ask("close");
+        });
+    });
+}
+
+#[test]
+fn a_view_that_one_node_has_no_room_for_is_resumed_on_another() {
+    ScriptedNode::tell(&[("zone:1", "piece")], |node, _| {
+        node.welcome(20);
+        let mut other = node.successor();
+        node.say(&ServerMessage::Nodes(vec![node.url(), other.url()]));
+
+        assert_eq!(refuse_while(node, |_| true), None);
+
+        other.welcome(20);
+        assert!(other.hear_subscribe().resume_from.is_some());
+    });
+}
+
+#[test]
+fn a_token_is_given_up_only_when_a_second_node_turns_it_down() {
+    let expired = ServerMessage::Closing(ErrorCode::Unauthenticated.because("it has expired"));
+    let deny = |node: &mut ScriptedNode| {
+        let is_called = node.is_called();
+        if is_called {
+            node.greet();
+            node.say(&expired);
+        }
+        is_called
+    };
+    ScriptedNode::tell(&[], |ahead, player| {
+        let mut other = ahead.successor();
+        ahead.say(&ServerMessage::Nodes(vec![ahead.url(), other.url()]));
+        ahead.say(&ServerMessage::Closing(
+            ErrorCode::Unavailable.because("going"),
+        ));
+
+        // The other node is out of reach for a time, which is no reason to believe the first.
+        let mut denials = 0;
+        wait_until("the client to come back three times", || {
+            if other.is_called() {
+                other.accept();
+                other.hang_up();
+            }
+            denials += usize::from(deny(ahead));
+            denials == 3
+        });
+        wait_until("the client to try the other node", || {
+            !deny(ahead) && other.is_called()
+        });
+        other.welcome(20);
+        player.wait_for(1, "connected");
+
+        other.say(&expired);
+        wait_until("the client to stop", || {
+            _ = (deny(ahead), deny(&mut other), player.ask("pieces"));
+            player.reported("closed") == ["unauthenticated"]
+        });
+    });
+}

@@ -1,0 +1,16 @@
+# C9. A view that could not be restored hung every call, and could not be emptied
+
+**How it showed.** A client moved to a node that had no room for its live queries. After 65 s a call with a time-out of 2 s had no outcome, although it had committed, and `setView([])` had not returned (also K14).
+
+**Cause.** The restoration was repeated on that node for ever. Changes of view and replies waited behind it, and a reply that was held had lost its deadline.
+
+**Fix.** Every wait has an end, in all three clients.
+
+- A call keeps its deadline until the game has its outcome. If that passes while the reply is held, the call is unknown, since "committed" promises that the cache shows it.
+- After two seconds of refusals, the client asks for the view that the next change would make. The answer settles that change either way.
+- After three seconds on one node it tries another, if it knows of one.
+- After ten, a view that holds a reply back is lost, with the node's reason, and the replies are given out. A view that holds up nothing is asked for for ever, so a crowd that reconnects at once loses none by merely waiting.
+
+**Test.** Four stories in `conformance/waiting.rs`, from `a_time_out_holds_while_a_reply_waits_for_the_view` on.
+
+**Cost.** A game that makes calls through ten seconds of refusals must subscribe again. A view that is changed while it is refused is loaded again, and misses events.
