@@ -44,6 +44,8 @@ pub enum GatewayEvent {
         connection: ConnectionId,
         error: Error,
     },
+    /// Its socket is still full, but has taken more of what was queued.
+    Draining { connection: ConnectionId },
     /// Its socket stopped taking bytes, or has taken all that was queued.
     Backlogged {
         connection: ConnectionId,

@@ -21,6 +21,7 @@ pub(super) type Unread = VecDeque<Bytes>;
 impl Gateway {
     pub(super) fn on_frame(&mut self, slot: usize, frame: Bytes) {
         self.on_heard(slot);
+        self.connections[slot].progress.on_frame();
         if !self.connections[slot].unread.is_empty() {
             self.connections[slot].unread.push_back(frame);
         } else if let Some(rest) = self.read_frame(slot, &frame) {

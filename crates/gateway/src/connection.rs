@@ -17,10 +17,12 @@ use super::calls::Calls;
 use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
+use super::progress::Progress;
+use super::queries::{Queries, Query};
 use super::signatures::{Doubt, Informed};
 use super::venue::Parting;
 use super::view::View;
-use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
+use crate::limits::MAX_DETACH_TRIES;
 
 pub(super) struct Connection {
     pub outbox: Outbox,
@@ -30,6 +32,7 @@ pub(super) struct Connection {
     pub stage: Stage,
     /// See [`heartbeat`](super::heartbeat).
     pub checks_since_heard: u8,
+    pub progress: Progress,
     pub unread: Unread,
 }
 
@@ -57,6 +60,7 @@ pub(super) struct Player {
     pub informed: Informed,
     pub view: View,
     pub queries_in_flight: usize,
+    pub queries: Queries,
 }
 
 impl Connection {
@@ -89,7 +93,7 @@ impl Connection {
     pub(super) fn is_stuck(&self, now: Moment) -> bool {
         self.outbox
             .backlogged_since
-            .is_some_and(|since| now >= since + MAX_BACKLOG_TIME)
+            .is_some_and(|since| self.progress.is_stuck(since, now))
     }
 }
 
@@ -108,6 +112,7 @@ impl Gateway {
             ticket,
             stage,
             checks_since_heard: 0,
+            progress: Progress::default(),
             unread: Unread::new(),
         });
         self.slots.insert(id, slot);
@@ -138,7 +143,7 @@ impl Gateway {
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
         match (message, self.connections[slot].is_playing()) {
             (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
-                self.say(slot, &ServerMessage::Pong);
+                self.on_ping(slot);
             }
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
@@ -189,7 +194,14 @@ impl Gateway {
                 if let Some(refusal) = self.venues.get(world).refusal() {
                     return Err(refusal);
                 }
-                self.on_query(slot, request, sql, freshness);
+                self.run_query(
+                    slot,
+                    Query {
+                        request,
+                        sql,
+                        freshness,
+                    },
+                );
             }
         }
         Ok(Reading::Done)
@@ -263,6 +275,9 @@ impl Gateway {
     }
 
     pub(super) fn on_backlogged(&mut self, slot: usize, is_backlogged: bool) {
+        if !is_backlogged {
+            self.on_draining(slot);
+        }
         let since = &mut self.connections[slot].outbox.backlogged_since;
         *since = is_backlogged.then(|| since.unwrap_or(self.now));
         self.hurry(slot);
@@ -281,7 +296,13 @@ impl Gateway {
     }
 
     pub(super) fn write(&mut self, slot: usize) {
-        let Some(Connection { outbox, flow, .. }) = self.connections.get_mut(slot) else {
+        let Some(Connection {
+            outbox,
+            flow,
+            progress,
+            ..
+        }) = self.connections.get_mut(slot)
+        else {
             return;
         };
         if !outbox.claim(self.now) {
@@ -289,7 +310,7 @@ impl Gateway {
         }
         match (outbox.backlogged_since, flow.behind_since(self.now)) {
             (Some(_), _) => self.hold(slot),
-            (None, Some(since)) if self.now.since(since) > MAX_BACKLOG_TIME => {
+            (None, Some(since)) if progress.is_deaf(since, self.now) => {
                 self.close(slot, too_slow());
             }
             (None, Some(_)) => self.await_pong(slot),
@@ -306,6 +327,7 @@ impl Gateway {
             self.effects.push(Effect::SendClient(*id, frame));
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));
+            self.ask_postponed(slot);
         }
     }
 
@@ -321,7 +343,8 @@ impl Gateway {
     /// Keeps what a slow reader cannot take yet, in as few bytes as will do.
     fn hold(&mut self, slot: usize) {
         self.merge_changes(slot, self.process.config.tuning.merge_bytes);
-        if self.connections[slot].outbox.len() > self.process.config.tuning.client_backlog_bytes {
+        if self.connections[slot].outbox.backlog() > self.process.config.tuning.client_backlog_bytes
+        {
             self.overflow(slot);
         }
     }

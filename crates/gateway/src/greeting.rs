@@ -211,6 +211,7 @@ impl Gateway {
             informed: Informed::at(position),
             view: View::default(),
             queries_in_flight: 0,
+            queries: Default::default(),
         }));
         self.schedule_heartbeat(slot);
         self.hurry(slot);

@@ -17,6 +17,8 @@ mod leases;
 mod limits;
 mod outbox;
 mod planning;
+mod progress;
+mod queries;
 mod retraction;
 mod retry;
 mod schedule;
@@ -108,7 +110,8 @@ impl Actor for Gateway {
             GatewayEvent::Frame { connection, bytes } => {
                 self.with_slot(connection, |this, slot| this.on_frame(slot, bytes));
             }
-            GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
+            GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_part),
+            GatewayEvent::Draining { connection } => self.with_slot(connection, Self::on_draining),
             GatewayEvent::Pong { connection } => self.with_slot(connection, Self::on_pong),
             GatewayEvent::Violation { connection, error } => {
                 self.with_slot(connection, |this, slot| this.close(slot, error));

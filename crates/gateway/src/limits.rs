@@ -68,7 +68,9 @@ pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
 pub(crate) const PINGS_PER_MERGE_BYTES: usize = 4;
 /// The prompt pongs that it takes to open a slow reader's window fully again.
 pub(crate) const WINDOW_STEPS: u32 = 8;
-/// How long a client may leave its socket full, or a ping that follows a write unanswered.
+/// How often a client hears that its frame is still arriving. Ours leave a node after 200 ms.
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(40);
+/// How long a client may go without a sign of reading, while its socket is full or its pong is late.
 pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 
 /// The writes that are merely due which a gateway makes before it looks for calls and replies again.

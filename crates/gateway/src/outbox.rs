@@ -28,6 +28,9 @@ pub(super) struct Outbox {
     merged_bytes: usize,
     /// What the gateway has answered by itself since the last write.
     answer_bytes: usize,
+    /// What was asked for and may be large: the rows of one-off queries, and the largest change of view.
+    rows_bytes: usize,
+    view_bytes: usize,
 }
 
 impl Outbox {
@@ -52,6 +55,13 @@ impl Outbox {
         self.answer_bytes <= MAX_OUTBOX_ANSWER_BYTES
     }
 
+    /// There is always room for one query's.
+    pub(super) fn take_room_for_rows(&mut self, bytes: usize, room: usize) -> bool {
+        let has_room = bytes == 0 || self.rows_bytes == 0 || self.rows_bytes + bytes <= room;
+        self.rows_bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+
     /// Notes that the view has had every change up to `position`.
     pub(super) fn reach(&mut self, position: Position) {
         self.position = self.position.max(position);
@@ -65,7 +75,9 @@ impl Outbox {
     /// Adds a message that itself brings the view to `position`, so that no change may overtake it.
     pub(super) fn say_at(&mut self, position: Position, message: &ServerMessage) {
         self.seal();
+        let start = self.before.len();
         wire::write(&mut self.before, message);
+        self.view_bytes = self.view_bytes.max(self.before.len() - start);
         (self.position, self.told) = (position, position);
     }
 
@@ -95,7 +107,7 @@ impl Outbox {
         self.after.shrink_to(4096);
         self.due = None;
         self.last_write = now;
-        self.answer_bytes = 0;
+        (self.answer_bytes, self.rows_bytes, self.view_bytes) = (0, 0, 0);
         Some(std::mem::take(&mut self.before)).filter(|frame| !frame.is_empty())
     }
 
@@ -113,6 +125,11 @@ impl Outbox {
 
     pub(super) fn len(&self) -> usize {
         self.before.len() + self.delta.len() + self.after.len()
+    }
+
+    /// How far behind the client is. The answers that it waits for have bounds of their own.
+    pub(super) fn backlog(&self) -> usize {
+        self.len().saturating_sub(self.rows_bytes + self.view_bytes)
     }
 
     /// Whether this is the write that was last scheduled. If so, it is scheduled no more.

@@ -62,6 +62,8 @@ pub(crate) const CLIENT_BACKLOG_BYTES: usize = 256 << 20;
 /// of stale updates, which cannot be merged, before a slow reader is noticed.
 #[cfg(target_os = "linux")]
 pub(crate) const CLIENT_UNSENT_BYTES: u32 = 64 << 10;
+/// What one piece of a frame holds. On a link of 500 kbit/s it takes 66 ms.
+pub(crate) const PIECE_BYTES: usize = 4 << 10;
 /// How long a client that is being closed has to read the reason.
 pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 

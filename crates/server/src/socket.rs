@@ -20,6 +20,7 @@ pub(crate) struct Socket {
     unsent: VecDeque<u8>,
     tls: Option<Box<Tls>>,
     can_read: bool,
+    has_read: bool,
     is_ending: bool,
 }
 
@@ -32,6 +33,7 @@ impl Socket {
             unsent: VecDeque::new(),
             tls: None,
             can_read: false,
+            has_read: false,
             is_ending: false,
         })
     }
@@ -53,6 +55,11 @@ impl Socket {
 
     pub(crate) fn can_read(&self) -> bool {
         self.can_read
+    }
+
+    /// Whether the last read found any byte, even one of a TLS record that is not yet whole.
+    pub(crate) fn has_read(&self) -> bool {
+        self.has_read
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {
@@ -85,6 +92,7 @@ impl Socket {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,
         };
+        self.has_read = length > 0;
         // A short read has emptied the socket, so there is no need to ask again and be refused.
         self.can_read = length == buffer.len() || (self.is_ending && length > 0);
         Ok(&buffer[..length])

@@ -55,10 +55,12 @@ impl Certified {
 
     /// For the public port. It speaks TLS 1.2 as well, which is all that Unity's Mono does.
     pub fn for_clients(&self) -> Result<Arc<ServerConfig>> {
-        let config = ServerConfig::builder_with_provider(provider())
+        let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(self.resolver.clone());
+        // A client sees no byte of a record until it has them all, and takes the wait for silence.
+        config.max_fragment_size = Some(4 << 10);
         Ok(without_resumption(config))
     }
 

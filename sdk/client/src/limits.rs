@@ -26,6 +26,10 @@ pub(crate) const MAX_DECLINE_DOUBLINGS: u32 = 8;
 pub(crate) const MAX_STRETCH: u32 = 32;
 /// How often a client with stretched patience measures whether it still needs it.
 pub(crate) const STRETCH_REVIEW: Duration = Duration::from_millis(500);
+/// How often a client pings however much it hears, since the node's pings wait behind all that.
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(3);
+/// A frame that stalls is awaited for as long as it has been arriving, up to this.
+pub(crate) const MAX_STALL: Duration = Duration::from_secs(10);
 /// A client that wakes this long after its deadline was paused itself.
 pub(crate) const OWN_PAUSE: Duration = Duration::from_millis(20);
 /// Own pauses that excuse one silence, so that a client that is always late still moves on.

@@ -19,7 +19,7 @@ namespace Reprise
         public const int MaxQueuedRequests = 1024;
         /// <summary>Frames that may wait for a pump, before the socket stops reading.</summary>
         public const int MaxQueuedFrames = 1024;
-        /// <summary>A whole view arrives as one frame.</summary>
+        /// <summary>A whole view arrives as one frame, or as its pieces.</summary>
         public const int MaxReceivedFrameBytes = 256 << 20;
 
         /// <summary>For the first connection. After that, a client never stops looking for a node.</summary>
@@ -43,6 +43,12 @@ namespace Reprise
         public const int MaxStretch = 32;
         /// <summary>How often a client with stretched patience measures whether it still needs it.</summary>
         public const double StretchReview = 500;
+        /// <summary>How often a client pings however much it hears, since the node's pings wait behind all that.</summary>
+        public const double KeepAlive = 3000;
+        /// <summary>A socket that has been given nothing for this long pings by itself.</summary>
+        public const int KeepAliveAtRest = 4000;
+        /// <summary>A frame that stalls is awaited for as long as it has been arriving, up to this.</summary>
+        public const double MaxStall = 10000;
         /// <summary>A pump that is this much later than a deadline follows a pause, not a frame.</summary>
         public const double OwnPause = 100;
         /// <summary>Own pauses that excuse one silence, so that a slow game still moves on.</summary>

@@ -32,6 +32,10 @@ export const MAX_DECLINE_MS = 256_000;
 export const MAX_STRETCH = 32;
 /** How often a client with stretched patience measures whether it still needs it. */
 export const STRETCH_REVIEW_MS = 500;
+/** How often a client pings however much it hears, since the node's pings wait behind all that. */
+export const KEEPALIVE_MS = 3000;
+/** A frame that stalls is awaited for as long as it has been arriving, up to this. */
+export const MAX_STALL_MS = 10_000;
 /** A client that wakes this long after its deadline was paused itself. */
 export const OWN_PAUSE_MS = 20;
 /** Own pauses that excuse one silence, so that a client that is always late still moves on. */

@@ -3,7 +3,8 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ const UNKNOWN: (u16, &str) = (
     r#"{"error":{"code":"unknown","message":"no outcome"}}"#,
 );
 const FORBIDDEN: (u16, &str) = (403, r#"{"error":{"code":"forbidden","message":"no"}}"#);
+const ELSEWHERE: &str = r#"{"error":{"code":"elsewhere","message":"not here"}}"#;
 const PROXY_GAVE_UP: (u16, &str) = (502, "<h1>Bad Gateway</h1>");
 
 /// The error of a command whose first request gets this answer, and whose later ones are forbidden.
@@ -91,7 +93,8 @@ fn a_paused_node_is_passed_over_and_is_sent_nothing_that_it_could_run_later() {
     assert!(held.iter().all(|it| it.starts_with("GET /v1/alive ")));
 }
 
-/// The URL of a node that answers each request according to its first line.
+/// The URL of a node that answers each request according to its first line. For a 307, it gives
+/// another node's URL in place of the body.
 fn pretend(answer: impl Fn(&str) -> (u16, &'static str) + Clone + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -102,7 +105,11 @@ fn pretend(answer: impl Fn(&str) -> (u16, &'static str) + Clone + Send + 'static
                 let mut line = String::new();
                 _ = BufReader::new(&stream).read_line(&mut line);
                 let (status, body) = answer(&line);
-                let head = format!("HTTP/1.1 {status} No\r\nContent-Length: {}", body.len());
+                let (head, body) = match status {
+                    307 => (format!("307 No\r\nLocation: {body}/v1/there"), ELSEWHERE),
+                    _ => (format!("{status} No"), body),
+                };
+                let head = format!("HTTP/1.1 {head}\r\nContent-Length: {}", body.len());
                 _ = write!(stream, "{head}\r\n\r\n{body}");
                 _ = stream.read_to_end(&mut Vec::new());
             });
@@ -149,4 +156,44 @@ fn a_node_that_has_just_served_is_not_asked_again_whether_it_is_alive() {
     let is_probe = |line: &String| line.contains("/v1/alive");
     let later = Vec::from_iter(heard.try_iter().skip_while(is_probe));
     assert!(later.len() > 1 && !later.iter().any(is_probe), "{later:?}");
+}
+
+#[test]
+fn a_redirect_to_a_paused_node_is_not_followed() {
+    let paused = TcpListener::bind("127.0.0.1:0").unwrap();
+    let paused_url = &*format!("http://{}", paused.local_addr().unwrap()).leak();
+    let misleading = pretend(move |line| match line.contains("/v1/alive") {
+        true => (200, "{}"),
+        false => (307, paused_url),
+    });
+    let sound = pretend(|_| FORBIDDEN);
+
+    let error = error_from([&misleading, &sound], &["sql", "SELECT 1"]);
+
+    assert_says(error, "(forbidden)");
+    paused.set_nonblocking(true).unwrap();
+    for held in paused.incoming().map_while(Result::ok) {
+        assert_says(std::io::read_to_string(held).unwrap(), "GET /v1/alive ");
+    }
+}
+
+#[test]
+fn a_node_that_pauses_with_a_query_in_hand_is_found_out_and_another_is_asked() {
+    let (is_paused, (note, heard)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
+    let pausing = pretend(move |line| {
+        if is_paused.fetch_or(line.starts_with("POST"), Ordering::SeqCst) {
+            _ = note.send(line.to_owned());
+        }
+        while is_paused.load(Ordering::SeqCst) {
+            thread::park();
+        }
+        (200, "{}")
+    });
+    let sound = pretend(|_| FORBIDDEN);
+
+    let error = error_from([&pausing, &sound], &["sql", "SELECT 1"]);
+
+    assert_says(error, "(forbidden)");
+    // Without asking, the command would have had to wait out its whole time-out.
+    assert_says(heard.try_recv().unwrap(), "GET /v1/alive ");
 }

@@ -2,7 +2,7 @@
 
 use reprise_actor::Effect;
 use reprise_types::Error;
-use reprise_types::protocol::{Rows, ServerMessage};
+use reprise_types::protocol::Rows;
 use serde_json::Value as Json;
 
 use super::Asker;
@@ -23,8 +23,7 @@ impl Gateway {
             if let Err(error) = &result {
                 self.count_refusal(self.connections[slot].world(), error);
             }
-            self.connections[slot].player().queries_in_flight -= 1;
-            self.say(slot, &ServerMessage::Rows { request, result });
+            self.answer_query(slot, request, result);
         }
     }
 

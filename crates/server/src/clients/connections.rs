@@ -38,6 +38,7 @@ struct Connection {
     stage: Stage,
     /// Whether the gateway wants no more from it for now.
     is_paused: bool,
+    wants_pieces: bool,
     _seat: Seat,
 }
 
@@ -93,6 +94,7 @@ impl Connections {
             decoder: Decoder::default(),
             stage: Stage::Open,
             is_paused: false,
+            wants_pieces: upgraded.wants_pieces,
             _seat: upgraded.seat,
         };
         self.open.insert(id, connection);
@@ -223,7 +225,7 @@ impl Connection {
 
         if has_pong {
             shared.news.push(GatewayEvent::Pong { connection });
-        } else if !fresh.is_empty() && shared.news.len() == news_before {
+        } else if self.socket.has_read() && shared.news.len() == news_before {
             shared.news.push(GatewayEvent::Heard { connection });
         }
         if let Err(error) = parsed {
@@ -245,7 +247,10 @@ impl Connection {
         let was_backlogged = self.is_backlogged();
         shared.write_buffer.clear();
         shared.write_buffer.shrink_to(limits::WRITE_BUFFER_BYTES);
-        websocket::write_frame(&mut shared.write_buffer, opcode, payload);
+        match self.wants_pieces && payload.len() > limits::PIECE_BYTES {
+            true => websocket::write_pieces(&mut shared.write_buffer, payload),
+            false => websocket::write_frame(&mut shared.write_buffer, opcode, payload),
+        }
         self.socket.send(&shared.write_buffer)?;
 
         if self.is_backlogged() && !was_backlogged {
@@ -256,10 +261,13 @@ impl Connection {
 
     fn resume(&mut self, ready: Ready, shared: &mut Shared) -> io::Result<()> {
         if ready.can_write && self.is_backlogged() {
+            let (connection, unsent_bytes) = (self.id, self.socket.unsent_bytes());
             self.socket.resume()?;
             if !self.is_backlogged() {
                 self.report_backlog(shared);
                 self.finish_if_closing()?;
+            } else if self.socket.unsent_bytes() < unsent_bytes {
+                shared.news.push(GatewayEvent::Draining { connection });
             }
         }
         Ok(())

@@ -45,6 +45,8 @@ pub(crate) struct Upgraded {
     pub(crate) stream: TcpStream,
     pub(crate) tls: Option<Box<Tls>>,
     pub(crate) world: String,
+    /// Its client sees no part of a WebSocket message until it has it all.
+    pub(crate) wants_pieces: bool,
     /// What was read beyond the handshake.
     pub(crate) early: Bytes,
     /// Counts it against its gateway, and keeps the process from exiting, until it is gone.

@@ -29,7 +29,12 @@ impl Server {
         loop {
             self.news.extend(self.connections.news());
             // How many of these come depends on how the bytes are split up.
-            (self.news).retain(|it| !matches!(it, GatewayEvent::Heard { .. }));
+            (self.news).retain(|it| {
+                !matches!(
+                    it,
+                    GatewayEvent::Heard { .. } | GatewayEvent::Draining { .. }
+                )
+            });
             if let Some(event) = self.news.pop_front() {
                 return event;
             }
@@ -69,6 +74,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         stream,
         tls: None,
         world: "bank".to_owned(),
+        wants_pieces: false,
         early: Bytes::new(),
         seat: crate::http::Seats::new(Arc::new(WaitingWrites::new(1)), &Default::default())
             .take(

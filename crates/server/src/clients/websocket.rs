@@ -9,6 +9,8 @@ use reprise_types::{Error, ErrorCode};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
+use crate::limits::PIECE_BYTES;
+
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);
 pub(super) const PING: OpCode = OpCode::Control(Control::Ping);
 pub(super) const PONG: OpCode = OpCode::Control(Control::Pong);
@@ -16,6 +18,9 @@ pub(super) const CLOSE: OpCode = OpCode::Control(Control::Close);
 /// A close frame's payload: status 1000. Any reason has gone in a message before it.
 pub(super) const NORMAL_CLOSURE: &[u8] = &1000_u16.to_be_bytes();
 const MAX_CONTROL_BYTES: usize = 125;
+/// How a piece of a frame begins. No message has either number.
+const EARLIER_PIECE: u8 = 126;
+const LAST_PIECE: u8 = 127;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Message {
@@ -102,13 +107,32 @@ impl Decoder {
 }
 
 pub(super) fn write_frame(out: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
+    write_header(out, opcode, payload.len());
+    out.extend_from_slice(payload);
+}
+
+/// Writes a binary frame as several small messages, so that a browser sees it arrive.
+pub(super) fn write_pieces(out: &mut Vec<u8>, mut payload: &[u8]) {
+    while !payload.is_empty() {
+        let (piece, rest) = payload.split_at(payload.len().min(PIECE_BYTES));
+        write_header(out, BINARY, piece.len() + 1);
+        out.push(if rest.is_empty() {
+            LAST_PIECE
+        } else {
+            EARLIER_PIECE
+        });
+        out.extend_from_slice(piece);
+        payload = rest;
+    }
+}
+
+fn write_header(out: &mut Vec<u8>, opcode: OpCode, length: usize) {
     let header = FrameHeader {
         opcode,
         ..FrameHeader::default()
     };
-    let written = header.format(payload.len() as u64, out);
+    let written = header.format(length as u64, out);
     written.expect("a header can be written to memory");
-    out.extend_from_slice(payload);
 }
 
 fn malformed(rule: &str) -> Error {

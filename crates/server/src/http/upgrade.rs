@@ -7,6 +7,7 @@ use hyper::upgrade::OnUpgrade;
 use reprise_types::{Error, ErrorCode};
 use tungstenite::handshake::server::create_response_with_body;
 
+use super::routes::parameter;
 use super::{HttpRequest, HttpResponse, Seat, stream};
 use crate::clients::{Mail, Upgraded};
 use crate::mailbox::Mailbox;
@@ -20,21 +21,28 @@ pub(super) fn accept(
     let response = create_response_with_body(&request, Full::default).map_err(|error| {
         ErrorCode::Malformed.because(format!("open this path as a WebSocket: {error}"))
     })?;
+    let wants_pieces = parameter(&request, "pieces")?.unwrap_or(false);
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Some(upgraded) = take_socket(upgrade, world, seat).await {
+        if let Some(upgraded) = take_socket(upgrade, world, wants_pieces, seat).await {
             gateway.post([Mail::Upgraded(upgraded)]);
         }
     });
     Ok(response)
 }
 
-async fn take_socket(upgrade: OnUpgrade, world: String, seat: Seat) -> Option<Upgraded> {
+async fn take_socket(
+    upgrade: OnUpgrade,
+    world: String,
+    wants_pieces: bool,
+    seat: Seat,
+) -> Option<Upgraded> {
     let (stream, tls, early) = stream::take_apart(upgrade.await.ok()?)?;
     Some(Upgraded {
         stream,
         tls,
         world,
+        wants_pieces,
         early,
         seat,
     })

@@ -25,6 +25,8 @@ const COSTLY_ROWS: usize = 20_000;
 pub(crate) struct SessionCalls {
     sessions: Vec<SessionId>,
     calls: BTreeMap<Sequence, Call>,
+    /// The last that the client has been told ran.
+    last_run: Sequence,
 }
 
 struct Call {
@@ -59,6 +61,14 @@ impl SessionCalls {
         verdict: Verdict,
         history: &History,
     ) -> Checked {
+        if verdict.position().is_some() {
+            let last = std::mem::replace(&mut self.last_run, call);
+            require!(
+                OnlyForward,
+                last <= call,
+                "call {call} is reported after call {last}"
+            );
+        }
         let made = self.calls.get_mut(&call);
         let earlier = made.map(|made| made.verdict.replace(verdict));
         require!(

@@ -148,6 +148,11 @@ impl Calls {
         !self.unsettled.is_empty()
     }
 
+    pub(super) fn are_in_doubt(&self) -> bool {
+        let oldest = self.unsettled.values().next();
+        oldest.is_some_and(|call| matches!(call.stage, Stage::InDoubt))
+    }
+
     pub(super) fn deadline(&self) -> Option<Moment> {
         let firsts = [self.deadlines.first(), self.withdrawals.first()];
         firsts.into_iter().flatten().map(|(at, _)| *at).min()

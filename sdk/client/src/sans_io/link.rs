@@ -97,6 +97,14 @@ impl Core {
         }
     }
 
+    /// Whether something is owed that may be large, or that an earlier link did not see through.
+    fn is_catching_up(&self) -> bool {
+        !self.view.is_live()
+            || self.view.is_waiting()
+            || self.queries.are_waiting()
+            || self.calls.are_in_doubt()
+    }
+
     fn open(&mut self, now: Moment) {
         let Some((url, rests_until)) = self.nodes.next() else {
             let error = ErrorCode::Malformed.because("a client needs the URL of a node");
@@ -172,7 +180,7 @@ impl Core {
                 self.queries.answered(request, result, outbox);
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
-            ServerMessage::Pong => self.watch.ponged(now),
+            ServerMessage::Pong => self.watch.ponged(self.is_catching_up(), now),
             ServerMessage::Closing(error) => self.turned_away(error, now),
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
         }

@@ -183,7 +183,7 @@ impl Core {
     /// Part of a frame has arrived. A large one can take longer than the client would wait.
     pub fn handle_progress(&mut self, link: LinkId, now: Moment) {
         if self.link.as_ref().is_some_and(|it| it.id == link) {
-            self.watch.heard(now);
+            self.watch.heard_part(now);
         }
     }
 

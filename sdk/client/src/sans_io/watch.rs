@@ -8,7 +8,7 @@ use std::time::Duration;
 use reprise_types::{Moment, probe};
 
 use crate::Patience;
-use crate::limits::{MAX_EXCUSES, MAX_STRETCH, OWN_PAUSE, STRETCH_REVIEW};
+use crate::limits::{KEEPALIVE, MAX_EXCUSES, MAX_STALL, MAX_STRETCH, OWN_PAUSE, STRETCH_REVIEW};
 
 #[derive(Debug)]
 pub(super) struct Watch {
@@ -16,6 +16,8 @@ pub(super) struct Watch {
     /// What patience is multiplied by.
     stretch: u32,
     heard_at: Moment,
+    /// When the first part came of a frame that is not yet whole.
+    arriving_since: Option<Moment>,
     /// Since when the node has owed an answer, if it does.
     owed_since: Option<Moment>,
     /// When the client pinged, if it has heard nothing since.
@@ -25,6 +27,7 @@ pub(super) struct Watch {
     /// When the oldest unanswered ping was sent.
     timing_since: Option<Moment>,
     review_at: Moment,
+    keepalive_at: Moment,
 }
 
 /// What a silence calls for.
@@ -40,11 +43,13 @@ impl Watch {
             patience,
             stretch: 1,
             heard_at: now,
+            arriving_since: None,
             owed_since: None,
             pinged_at: None,
             excuses: 0,
             timing_since: None,
             review_at: now,
+            keepalive_at: now + KEEPALIVE,
         }
     }
 
@@ -58,15 +63,22 @@ impl Watch {
     }
 
     pub(super) fn heard(&mut self, now: Moment) {
+        self.heard_part(now);
+        self.arriving_since = None;
+    }
+
+    pub(super) fn heard_part(&mut self, now: Moment) {
+        self.arriving_since.get_or_insert(now);
         self.heard_at = now;
         self.pinged_at = None;
         self.excuses = 0;
     }
 
-    /// A pong that would have come in good time with half the patience halves it.
-    pub(super) fn ponged(&mut self, now: Moment) {
+    /// A pong that would have come in good time with half the patience halves it, but not while
+    /// whatever needed that patience may still be unanswered.
+    pub(super) fn ponged(&mut self, is_catching_up: bool, now: Moment) {
         let is_quick = |sent| now.since(sent) * 4 < self.patience.leave_after * self.stretch;
-        if self.timing_since.take().is_some_and(is_quick) {
+        if self.timing_since.take().is_some_and(is_quick) && !is_catching_up {
             self.stretch = (self.stretch / 2).max(1);
         }
     }
@@ -85,8 +97,18 @@ impl Watch {
     }
 
     pub(super) fn deadline(&self) -> Moment {
+        self.end_of_silence().min(self.keepalive_at)
+    }
+
+    fn end_of_silence(&self) -> Moment {
         match self.pinged_at {
-            Some(pinged_at) => self.end_of_wait(pinged_at, self.patience.leave_after),
+            Some(pinged_at) => {
+                let spent = self
+                    .heard_at
+                    .since(self.arriving_since.unwrap_or(self.heard_at));
+                let usual = self.end_of_wait(pinged_at, self.patience.leave_after);
+                usual.max(pinged_at + spent.min(MAX_STALL))
+            }
             None => {
                 let ping_at = self.end_of_wait(self.heard_at, self.patience.ping_after);
                 match self.stretch {
@@ -98,9 +120,13 @@ impl Watch {
     }
 
     pub(super) fn poll(&mut self, now: Moment) -> Option<Alarm> {
-        let deadline = self.deadline();
-        if now < deadline {
+        if now < self.deadline() {
             return None;
+        }
+        self.keepalive_at = now + KEEPALIVE;
+        let deadline = self.end_of_silence();
+        if now < deadline {
+            return Some(Alarm::Ping);
         }
         if self.pinged_at.replace(now).is_none() {
             self.timing_since.get_or_insert(now);

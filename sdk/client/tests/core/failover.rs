@@ -91,6 +91,35 @@ fn patience_grows_while_every_node_seems_slow_and_shrinks_when_pongs_are_quick()
 }
 
 #[test]
+fn patience_does_not_shrink_while_the_call_that_ran_out_of_it_is_unanswered() {
+    let mut stage = Stage::connected();
+    stage.call();
+    while patience(&mut stage) < 400 {}
+
+    stage.welcome(10);
+    for _ in 0..2000 {
+        stage.wait(1);
+        if stage.sent.pop() == Some(ClientMessage::Ping) {
+            stage.hear(ServerMessage::Pong);
+        }
+    }
+    stage.hear(ServerMessage::Pong);
+    assert_eq!(patience(&mut stage), 400);
+}
+
+#[test]
+fn a_frame_that_stalls_is_awaited_for_as_long_as_it_had_been_arriving() {
+    let mut stage = Stage::connected();
+    stage.set_view(&["first"]);
+    for _ in 0..=100 {
+        stage.wait(50);
+        stage.core.handle_progress(stage.link.unwrap(), stage.now);
+    }
+    assert!(stage.sent.contains(&ClientMessage::Ping));
+    assert_eq!(patience(&mut stage), 80 + 5000);
+}
+
+#[test]
 fn nodes_that_say_they_cannot_serve_yet_are_tried_again_before_the_silent_one() {
     let mut stage = Stage::connected();
     stage.call();

@@ -52,6 +52,7 @@ namespace Reprise
 
         public bool AreWaiting => unsettled.Count > 0;
         public bool AreHeld => held.Count > 0;
+        public bool AreInDoubt => AreWaiting && unsettled[acknowledged + 1].Stage == Stage.InDoubt;
 
         public void Add(Invocation call)
         {

@@ -17,6 +17,7 @@ namespace Reprise
             public ISocket Socket;
             public Phase Phase;
             public long BytesReceived;
+            public readonly Pieces Pieces = new Pieces();
         }
 
         public readonly Calls Calls = new Calls();
@@ -60,6 +61,9 @@ namespace Reprise
 
         /// <summary>Milliseconds since the first pump.</summary>
         public double Now => clock.Elapsed.TotalMilliseconds;
+
+        /// <summary>Whether something is owed that may be large, or that an earlier link did not see through.</summary>
+        private bool IsCatchingUp => !View.IsLive || View.IsWaiting || Queries.AreWaiting || Calls.AreInDoubt;
 
         public void Pump()
         {
@@ -111,13 +115,14 @@ namespace Reprise
         {
             // Read first: whatever came before the socket closed is then among its frames.
             var state = heard.Socket.State;
-            if (heard.BytesReceived != heard.Socket.BytesReceived) watch.Heard(Now);
+            if (heard.BytesReceived != heard.Socket.BytesReceived) watch.HeardPart(Now);
             heard.BytesReceived = heard.Socket.BytesReceived;
 
             for (var frames = 0; frames < Limits.MaxQueuedFrames && link == heard; frames++)
             {
-                var frame = heard.Socket.Receive();
+                var frame = heard.Pieces.NextFrame(heard.Socket);
                 if (frame == null) break;
+                watch.Heard(Now);
                 Read(heard, new Reader(frame));
             }
             if (link != heard) return;
@@ -157,7 +162,7 @@ namespace Reprise
                 case NodeMessage.Reply: Calls.Answered(reader.Long(), Answer.Read(reader), Now); break;
                 case NodeMessage.Subscribed: Subscribed(reader.Long(), Result.Read(reader, Swap.Read)); break;
                 case NodeMessage.Rows: Queries.Answered(reader.Long(), Result.Read(reader, PackedRows.Read)); break;
-                case NodeMessage.Pong: watch.Ponged(Now); break;
+                case NodeMessage.Pong: watch.Ponged(IsCatchingUp, Now); break;
                 case NodeMessage.Closing: TurnedAway(Result.ReadError(reader)); break;
                 case NodeMessage.Nodes: ToldOfNodes(reader.List(it => it.String())); break;
                 case NodeMessage.Upgraded: Upgraded(Upgrade.Read(reader)); break;

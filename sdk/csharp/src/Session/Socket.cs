@@ -55,7 +55,7 @@ namespace Reprise
         public byte[] Receive()
         {
             if (!incoming.TryDequeue(out var frame)) return null;
-            room.Release();
+            if (!Pieces.IsEarlier(frame)) room.Release();
             return frame;
         }
 
@@ -90,28 +90,36 @@ namespace Reprise
         {
             var buffer = new ArraySegment<byte>(new byte[16 << 10]);
             var frame = new MemoryStream();
-            while (frame.Length < Limits.MaxReceivedFrameBytes)
+            for (var frameBytes = 0; frameBytes < Limits.MaxReceivedFrameBytes;)
             {
                 var part = await socket.ReceiveAsync(buffer, stop.Token);
                 if (part.MessageType == WebSocketMessageType.Close) return;
                 Interlocked.Add(ref bytesReceived, part.Count);
+                frameBytes += part.Count;
                 frame.Write(buffer.Array, 0, part.Count);
                 if (!part.EndOfMessage) continue;
 
-                await room.WaitAsync(stop.Token);
-                incoming.Enqueue(frame.ToArray());
+                var bytes = frame.ToArray();
                 frame.SetLength(0);
+                if (!Pieces.IsEarlier(bytes))
+                {
+                    frameBytes = 0;
+                    await room.WaitAsync(stop.Token);
+                }
+                incoming.Enqueue(bytes);
             }
         }
 
         private async Task Write(WebSocket socket)
         {
+            await sendable.WaitAsync(stop.Token);
             while (true)
             {
-                await sendable.WaitAsync(stop.Token);
                 var frame = NextFrame();
                 if (frame.Count > 0) await socket.SendAsync(frame, WebSocketMessageType.Binary, true, stop.Token);
                 if (IsLastWord()) break;
+                // While the game does not pump, the reading stops, and the node's pings go unanswered.
+                if (!await sendable.WaitAsync(Limits.KeepAliveAtRest, stop.Token)) outgoing.Enqueue(Encode.Ping);
             }
             await socket.CloseOutputAsync(WebSocketCloseStatus.NormalClosure, "", stop.Token);
         }

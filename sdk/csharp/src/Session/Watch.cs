@@ -13,6 +13,8 @@ namespace Reprise
     {
         private readonly Options patience;
         private double heardAt;
+        /// <summary>When the first part came of a frame that is not yet whole.</summary>
+        private double? arrivingSince;
         /// <summary>Since when the node has owed an answer.</summary>
         private double owedSince;
         /// <summary>When the client pinged, if it has heard nothing since.</summary>
@@ -20,7 +22,7 @@ namespace Reprise
         /// <summary>When the oldest unanswered ping was sent.</summary>
         private double? timingSince;
         private double roundTrip;
-        private double reviewAt;
+        private double timedAt;
         /// <summary>Own pauses during this silence.</summary>
         private int excuses;
 
@@ -39,6 +41,13 @@ namespace Reprise
 
         public void Heard(double now)
         {
+            HeardPart(now);
+            arrivingSince = null;
+        }
+
+        public void HeardPart(double now)
+        {
+            arrivingSince = arrivingSince ?? now;
             heardAt = now;
             pingedAt = null;
             excuses = 0;
@@ -48,15 +57,20 @@ namespace Reprise
         public void Time(double now)
         {
             timingSince = timingSince ?? now;
-            reviewAt = now + Limits.StretchReview;
+            timedAt = now;
         }
 
-        /// <summary>A pong that would have come in good time with half the patience halves it.</summary>
-        public void Ponged(double now)
+        /// <summary>
+        /// A pong that would have come in good time with half the patience halves it, but not while
+        /// whatever needed that patience may still be unanswered.
+        /// </summary>
+        public void Ponged(bool isCatchingUp, double now)
         {
-            roundTrip = Math.Min(now - (timingSince ?? now), patience.IdleMs);
+            if (timingSince == null) return;
+            roundTrip = Math.Min(now - timingSince.Value, patience.IdleMs);
             timingSince = null;
-            if (roundTrip * 4 < patience.LeaveAfterMs * Stretch) Stretch = Math.Max(Stretch / 2, 1);
+            var isQuick = roundTrip * 4 < patience.LeaveAfterMs * Stretch;
+            if (isQuick && !isCatchingUp) Stretch = Math.Max(Stretch / 2, 1);
         }
 
         public void BeMorePatient() => Stretch = Math.Min(Stretch * 2, Limits.MaxStretch);
@@ -66,7 +80,8 @@ namespace Reprise
         {
             owedSince = isOwed ? Math.Min(owedSince, now) : double.PositiveInfinity;
             var lateness = now - Deadline();
-            if (lateness < 0) return Stretch > 1 && now >= reviewAt ? Alarm.Ping : Alarm.None;
+            var interval = Stretch > 1 ? Limits.StretchReview : Limits.KeepAlive;
+            if (lateness < 0) return now >= timedAt + interval ? Alarm.Ping : Alarm.None;
             var hasPinged = pingedAt.HasValue;
             pingedAt = now;
             if (!hasPinged) return Alarm.Ping;
@@ -80,7 +95,9 @@ namespace Reprise
             var start = pingedAt ?? heardAt;
             var whenOwed = pingedAt.HasValue ? patience.LeaveAfterMs + roundTrip : patience.PingAfterMs;
             var owed = Math.Max(owedSince, start) + whenOwed * Stretch;
-            return Math.Min(owed, start + Math.Max(patience.IdleMs, whenOwed) * Stretch);
+            var usual = Math.Min(owed, start + Math.Max(patience.IdleMs, whenOwed) * Stretch);
+            var stall = Math.Min(heardAt - (arrivingSince ?? heardAt), Limits.MaxStall);
+            return pingedAt.HasValue ? Math.Max(usual, start + stall) : usual;
         }
     }
 }

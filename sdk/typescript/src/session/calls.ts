@@ -72,6 +72,10 @@ export class Calls {
     return this.#unsettled.size > 0;
   }
 
+  get areInDoubt(): boolean {
+    return this.#unsettled.get(this.#acknowledged + 1)?.stage === "inDoubt";
+  }
+
   get areHeld(): boolean {
     return this.#held.size > 0;
   }

@@ -19,9 +19,14 @@ export type SocketClass = new (url: string) => Socket;
 /** Who hears of a link, until it is closed from this side. */
 export interface LinkOwner {
   opened(): void;
+  /** Part of a frame has come. */
+  progressed(): void;
   received(frame: Uint8Array): void;
   broke(): void;
 }
+
+/** How a piece of a frame begins. A socket shows no part of a message, so a node cuts large ones up. */
+const [EARLIER_PIECE, LAST_PIECE] = [126, 127];
 
 export function socketUrl(node: string, world: string): string {
   const [, isSecure, address] = /^(?:http|ws)(s?):\/\/([^\s?#]+?)\/*$/.exec(node) ?? [];
@@ -29,7 +34,7 @@ export function socketUrl(node: string, world: string): string {
     const message = `\`${node}\` is not a node's URL, such as http://127.0.0.1:7001`;
     throw new RepriseError("malformed", message);
   }
-  return `ws${isSecure}://${address}/v1/worlds/${encodeURIComponent(world)}/connect`;
+  return `ws${isSecure}://${address}/v1/worlds/${encodeURIComponent(world)}/connect?pieces=true`;
 }
 
 export class Link {
@@ -37,6 +42,7 @@ export class Link {
   phase: "opening" | "greeted" | "welcomed" = "opening";
   #socket: Socket | undefined;
   #owner: LinkOwner | undefined;
+  #pieces: Uint8Array[] = [];
 
   constructor(node: Node, connect: () => Socket, owner: LinkOwner) {
     this.node = node;
@@ -53,8 +59,18 @@ export class Link {
     this.#socket.addEventListener("error", () => this.#owner?.broke());
     this.#socket.addEventListener("close", () => this.#owner?.broke());
     this.#socket.addEventListener("message", ({ data }) => {
-      this.#owner?.received(new Uint8Array(data as ArrayBuffer));
+      this.#receive(new Uint8Array(data as ArrayBuffer));
     });
+  }
+
+  #receive(bytes: Uint8Array): void {
+    if (bytes[0] !== EARLIER_PIECE && bytes[0] !== LAST_PIECE) return this.#owner?.received(bytes);
+    this.#pieces.push(bytes.subarray(1));
+    if (bytes[0] === EARLIER_PIECE) return this.#owner?.progressed();
+
+    const frame = new Writer();
+    for (const piece of this.#pieces.splice(0)) frame.raw(piece);
+    this.#owner?.received(frame.finish());
   }
 
   /** Sends messages in as few frames as will hold them. */

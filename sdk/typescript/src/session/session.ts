@@ -136,10 +136,13 @@ export class Session {
     if (!this.#link && !this.#ended && this.#nodes.next.restsUntil <= now) this.#open(now);
   }
 
+  /** An older node sends a large frame whole, and it shows only then, so it must not be hurried. */
+  #awaitsMuch(link: Link): boolean {
+    return link.phase !== "welcomed" || this.view.isWaiting || this.queries.areWaiting;
+  }
+
   #mindSilence(link: Link, now: number): void {
-    // A frame shows only once it is whole, so one that may be large must not be hurried.
-    const mayBeLarge = link.phase !== "welcomed" || this.view.isWaiting || this.queries.areWaiting;
-    this.#watch.setOwed(this.calls.areWaiting && !mayBeLarge, now);
+    this.#watch.setOwed(this.calls.areWaiting && !this.#awaitsMuch(link), now);
 
     const alarm = this.#watch.poll(now);
     if (alarm === "ping" && link.phase !== "opening") {
@@ -156,6 +159,10 @@ export class Session {
     const connect = () => new this.#Socket(socketUrl(node.url, this.#options.world));
     const link: Link = new Link(node, connect, {
       opened: () => this.#greet(link, attachment),
+      progressed: () => {
+        this.#watch.heardPart(performance.now());
+        this.wake();
+      },
       received: (frame) => this.#read(link, frame),
       broke: () => this.#leave(unavailable(`the connection to ${node.url} failed`)),
     });
@@ -202,7 +209,7 @@ export class Session {
       case "rows":
         return this.queries.answered(message.request, message.result);
       case "pong":
-        return this.#watch.ponged(now);
+        return this.#watch.ponged(this.#awaitsMuch(link) || this.calls.areInDoubt, now);
       case "closing":
         return this.#turnedAway(link, message.error, now);
       case "upgraded":

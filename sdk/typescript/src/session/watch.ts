@@ -3,7 +3,14 @@
 // A paused or cut-off node closes no socket, so silence is the only sign. Any frame counts as life:
 // a node that answers pings will see its calls through, or say that it cannot.
 
-import { MAX_EXCUSES, MAX_STRETCH, OWN_PAUSE_MS, STRETCH_REVIEW_MS } from "../limits.js";
+import {
+  KEEPALIVE_MS,
+  MAX_EXCUSES,
+  MAX_STALL_MS,
+  MAX_STRETCH,
+  OWN_PAUSE_MS,
+  STRETCH_REVIEW_MS,
+} from "../limits.js";
 
 /** How long a node may be silent. The client stretches these while every node seems slow. */
 export interface Patience {
@@ -22,6 +29,8 @@ export class Watch {
   stretch = 1;
   readonly #patience: Patience;
   #heardAt = 0;
+  /** When the first part came of a frame that is not yet whole. */
+  #arrivingSince = Infinity;
   /** Since when the node has owed a prompt answer. */
   #owedSince = Infinity;
   /** When the client pinged, if it has heard nothing since. */
@@ -29,7 +38,7 @@ export class Watch {
   /** When the oldest unanswered ping was sent. */
   #timingSince: number | undefined;
   #roundTrip = 0;
-  #reviewAt = 0;
+  #timedAt = 0;
   /** Own pauses during this silence. */
   #excuses = 0;
 
@@ -45,6 +54,12 @@ export class Watch {
   }
 
   heard(now: number): void {
+    this.heardPart(now);
+    this.#arrivingSince = Infinity;
+  }
+
+  heardPart(now: number): void {
+    this.#arrivingSince = Math.min(this.#arrivingSince, now);
     this.#heardAt = now;
     this.#pingedAt = undefined;
     this.#excuses = 0;
@@ -53,14 +68,18 @@ export class Watch {
   /** A ping has been sent. */
   time(now: number): void {
     this.#timingSince ??= now;
-    this.#reviewAt = now + STRETCH_REVIEW_MS;
+    this.#timedAt = now;
   }
 
-  /** A pong that would have come in good time with half the patience halves it. */
-  ponged(now: number): void {
-    this.#roundTrip = Math.min(now - (this.#timingSince ?? now), this.#patience.idleMs);
+  /**
+   * A pong that would have come in good time with half the patience halves it, but not while
+   * whatever needed that patience may still be unanswered.
+   */
+  ponged(isCatchingUp: boolean, now: number): void {
+    if (this.#timingSince === undefined) return;
+    this.#roundTrip = Math.min(now - this.#timingSince, this.#patience.idleMs);
     this.#timingSince = undefined;
-    if (this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
+    if (!isCatchingUp && this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
       this.stretch = Math.max(this.stretch / 2, 1);
     }
   }
@@ -78,13 +97,16 @@ export class Watch {
     const start = this.#pingedAt ?? this.#heardAt;
     const whenOwed = this.#pingedAt === undefined ? pingAfterMs : leaveAfterMs + this.#roundTrip;
     const owed = Math.max(this.#owedSince, start) + whenOwed * this.stretch;
-    return Math.min(owed, start + Math.max(idleMs, whenOwed) * this.stretch);
+    const usual = Math.min(owed, start + Math.max(idleMs, whenOwed) * this.stretch);
+    const stall = Math.min(this.#heardAt - this.#arrivingSince, MAX_STALL_MS);
+    return this.#pingedAt === undefined ? usual : Math.max(usual, start + stall);
   }
 
   /** What the silence calls for. */
   poll(now: number): "ping" | "leave" | undefined {
     const { deadline } = this;
-    if (now < deadline) return this.stretch > 1 && now >= this.#reviewAt ? "ping" : undefined;
+    const interval = this.stretch > 1 ? STRETCH_REVIEW_MS : KEEPALIVE_MS;
+    if (now < deadline) return now >= this.#timedAt + interval ? "ping" : undefined;
     const hasPinged = this.#pingedAt !== undefined;
     this.#pingedAt = now;
     if (!hasPinged) return "ping";

@@ -10,6 +10,7 @@ mod races;
 mod routes;
 mod rust_player;
 mod scripted_node;
+mod slow_links;
 mod storm;
 mod untyped;
 mod upgrades;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
+use std::time::Instant;
 use std::{env, thread};
 
 use tempfile::TempDir;
@@ -103,10 +104,12 @@ impl Player {
     /// The answer to the oldest command that has had none.
     #[track_caller]
     pub(super) fn answer(&mut self) -> String {
+        let began = Instant::now();
         loop {
             if let Some(answer) = self.read_line() {
                 return answer;
             }
+            assert!(began.elapsed() < PATIENCE, "{} never answered", self.name);
         }
     }
 

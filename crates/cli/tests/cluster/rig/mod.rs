@@ -4,6 +4,7 @@ mod browser;
 mod crowd;
 pub(crate) mod files;
 mod fleet;
+mod narrow_link;
 mod newcomer;
 mod operator;
 mod player;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 pub(crate) use browser::browse;
 pub(crate) use crowd::Crowd;
+pub(crate) use narrow_link::NarrowLink;
 pub(crate) use newcomer::Newcomer;
 pub(crate) use operator::Operator;
 pub(crate) use player::{Player, finish};

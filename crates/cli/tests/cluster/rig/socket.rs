@@ -59,6 +59,11 @@ impl Socket {
         std::io::Write::write_all(self.0.get_mut(), bytes).unwrap();
     }
 
+    /// For another thread to write to.
+    pub(crate) fn stream(&self) -> TcpStream {
+        self.0.get_ref().try_clone().unwrap()
+    }
+
     /// Reads until the node hangs up, and returns the reason that it gave.
     pub(crate) fn last_words(mut self) -> Error {
         loop {

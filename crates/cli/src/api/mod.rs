@@ -1,30 +1,33 @@
 //! The HTTP API from a client's side, with the retries that its errors ask for.
 
-use std::cell::RefCell;
+mod exchange;
+
+use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fmt, io, thread};
+use std::{fmt, thread};
 
-use reprise_tls::Trust;
 use reprise_types::{Error, ErrorCode, WorldNonce};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use ureq::Agent;
 use ureq::http::{self, Method};
+
+use self::exchange::exchange;
 
 /// How long a request goes on being retried.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that takes longer to say that it is alive is passed over, if another says so in time.
 const ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// One that has a request already gets longer, before that is repeated elsewhere.
+const LOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node answers within seconds, unless it is compiling a large module.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
 thread_local! {
-    /// The node that served the last request, and when. It is not asked whether it is alive, since
+    /// The nodes that served the last request, and when. They are not asked whether they are alive, since
     /// asking before every step of a long command would use up this address's arrivals.
-    static LAST_SERVED: RefCell<Option<(String, Instant)>> = const { RefCell::new(None) };
+    static LAST_SERVED: RefCell<Option<([String; 2], Instant)>> = const { RefCell::new(None) };
 }
 
 /// A world of a cluster.
@@ -113,6 +116,11 @@ impl Request {
     pub(crate) fn repeatable(mut self) -> Self {
         self.is_repeatable = true;
         self
+    }
+
+    /// A setting that a slow node still holds could land after a later one.
+    fn is_setting(&self) -> bool {
+        matches!(self.method, Method::PUT | Method::DELETE)
     }
 
     pub(crate) fn within(self, timeout: Duration) -> Self {
@@ -251,31 +259,28 @@ impl Target {
 impl Cluster {
     /// Tries each node in turn until one gives an answer that another would not change.
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
-        let give_up_at = Instant::now() + PATIENCE;
+        let began = Instant::now();
+        let mut give_up_at = began + PATIENCE;
         let mut unsettled = None;
         let mut unasked = Vec::from_iter(&self.urls);
         let mut turn = self.next_alive(0);
         loop {
             let url = &self.urls[turn];
             unasked.retain(|&it| it != url);
-            let answer = match self.send_to(url, request) {
-                Err(Refusal {
-                    location: Some(location),
-                    ..
-                }) => self.attempt(&location, &location, request),
-                answer => answer,
-            };
-            LAST_SERVED.set(answer.is_ok().then(|| (url.clone(), Instant::now())));
-            let refusal = match answer {
+            let was_lost = Cell::new(false);
+            let refusal = match self.follow(url, request, give_up_at, &was_lost) {
                 Ok(answer) => return Ok(answer),
                 Err(refusal) => refusal,
             };
+            LAST_SERVED.set(None);
+            // The time that a paused node has cost is not held against the others.
+            if was_lost.get() && began.elapsed() < ANSWER_TIMEOUT {
+                give_up_at = Instant::now() + PATIENCE;
+            }
             let has_time = Instant::now() < give_up_at;
-            // A setting that a slow node still holds could land after a later one, so it ends in doubt.
-            let is_setting = matches!(request.method, Method::PUT | Method::DELETE);
             let may_repeat = match refusal.status {
                 307 | 503 => true,
-                504 => request.is_repeatable && (has_time || !is_setting),
+                504 => request.is_repeatable && (has_time || !request.is_setting()),
                 _ => false,
             };
             // However late it is, a node that has had no turn gets one, even if it is slow.
@@ -302,6 +307,48 @@ impl Cluster {
         }
     }
 
+    /// Asks a node, and then the one that it names instead, if that is alive.
+    fn follow(
+        &self,
+        url: &str,
+        request: &Request,
+        give_up_at: Instant,
+        was_lost: &Cell<bool>,
+    ) -> Result<Value, Refusal> {
+        let may_leave = request.is_repeatable && !request.is_setting();
+        let ask = |node: &str, uri: &str| {
+            let is_lost = || {
+                was_lost.set(may_leave && self.is_lost(node));
+                was_lost.get()
+            };
+            let answer = self.attempt(node, uri, request, is_lost)?;
+            LAST_SERVED.set(Some(([url, node].map(str::to_owned), Instant::now())));
+            Ok(answer)
+        };
+        let location = match ask(url, &uri_of(url, &request.path)) {
+            Err(Refusal {
+                location: Some(location),
+                ..
+            }) => location,
+            answer => return answer,
+        };
+        let node = location.split_once("/v1/").map_or(&*location, |it| it.0);
+        let is_last_try = Instant::now() + 2 * ALIVE_TIMEOUT >= give_up_at;
+        if !self.is_alive(node, if is_last_try { PATIENCE } else { ALIVE_TIMEOUT }) {
+            let message = format!("{url} says to ask {node}, which does not answer");
+            return Err(ErrorCode::Unavailable.because(message).into());
+        }
+        ask(node, &location)
+    }
+
+    /// Whether a node has stopped answering, while another has not.
+    fn is_lost(&self, url: &str) -> bool {
+        let others = || self.urls.iter().filter(|&other| other != url);
+        others().next().is_some()
+            && !self.probe(url, LOST_TIMEOUT)
+            && others().any(|other| self.probe(other, ALIVE_TIMEOUT))
+    }
+
     /// The first turn from this one whose node is alive, or this one if none is. A paused node takes
     /// connections, and a request that it has been sent can be neither taken back nor always repeated.
     fn next_alive(&self, turn: usize) -> usize {
@@ -313,21 +360,28 @@ impl Cluster {
 
     fn is_alive(&self, url: &str, timeout: Duration) -> bool {
         let last = LAST_SERVED.with_borrow(Clone::clone);
-        if last.is_some_and(|(last, at)| last == url && at.elapsed() < PATIENCE) {
-            return true;
-        }
-        let probe = http::Request::get(format!("{}/v1/alive", url.trim_end_matches('/')));
-        let answer = exchange(url, self.authority.as_deref(), probe, &[], timeout);
+        let last = last.filter(|(_, at)| at.elapsed() < PATIENCE);
+        last.is_some_and(|(nodes, _)| nodes.iter().any(|it| it == url)) || self.probe(url, timeout)
+    }
+
+    fn probe(&self, url: &str, timeout: Duration) -> bool {
+        let probe = (http::Request::get(uri_of(url, "alive")), &[][..]);
+        let answer = exchange(url, self.authority.as_deref(), probe, timeout, || false);
         !answer.is_err_and(|it| matches!(it.status, 503 | 504))
     }
 
     /// Asks one node, once, and follows no redirect.
     pub(crate) fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
-        let uri = format!("{}/v1/{}", url.trim_end_matches('/'), request.path);
-        self.attempt(url, &uri, request)
+        self.attempt(url, &uri_of(url, &request.path), request, || false)
     }
 
-    fn attempt(&self, url: &str, uri: &str, request: &Request) -> Result<Value, Refusal> {
+    fn attempt(
+        &self,
+        url: &str,
+        uri: &str,
+        request: &Request,
+        is_lost: impl Fn() -> bool,
+    ) -> Result<Value, Refusal> {
         let mut builder = http::Request::builder()
             .method(request.method.clone())
             .uri(uri);
@@ -343,84 +397,23 @@ impl Cluster {
         exchange(
             url,
             self.authority.as_deref(),
-            builder,
-            &request.body,
+            (builder, &request.body),
             request.timeout,
+            is_lost,
         )
     }
+}
+
+fn uri_of(url: &str, path: &str) -> String {
+    format!("{}/v1/{path}", url.trim_end_matches('/'))
 }
 
 pub(crate) fn health(url: &str, authority: Option<&Path>) -> Result<Value, Refusal> {
     exchange(
         url,
         authority,
-        http::Request::get(format!("{url}/v1/health")),
-        &[],
+        (http::Request::get(uri_of(url, "health")), &[]),
         ANSWER_TIMEOUT,
+        || false,
     )
-}
-
-fn exchange(
-    url: &str,
-    authority: Option<&Path>,
-    request: http::request::Builder,
-    body: &[u8],
-    timeout: Duration,
-) -> Result<Value, Refusal> {
-    // The variable may be left over from another cluster, which is no reason to refuse this one.
-    let trust = Trust::new(authority.filter(|_| url.starts_with("https")));
-    let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
-    let config = Agent::config_builder()
-        .tls_config(trust.for_http(url))
-        .http_status_as_error(false)
-        .max_redirects(0)
-        .proxy(None);
-    let config = config.timeout_connect(Some(CONNECT_TIMEOUT));
-    let agent = Agent::from(config.timeout_global(Some(timeout)).build());
-    let attempt = || {
-        let mut response = agent.run(request.body(body)?)?;
-        let body = response.body_mut().with_config().read_to_vec()?;
-        let location = response.headers().get(http::header::LOCATION);
-        let location = location.and_then(|it| Some(it.to_str().ok()?.to_owned()));
-        Ok((response.status().as_u16(), location, body))
-    };
-    let (status, location, body) = attempt().map_err(|error| describe(url, &error))?;
-
-    let strange = |_| {
-        let message = format!("{url} answered {status}, but not as a Reprise node does");
-        // A proxy that has given up on a node cannot tell what the node went on to do.
-        let code = match status {
-            500.. => ErrorCode::Unknown,
-            _ => ErrorCode::Malformed,
-        };
-        Refusal::from(code.because(message))
-    };
-    let mut answer: Value = serde_json::from_slice(&body).map_err(strange)?;
-    if status == 200 {
-        return Ok(answer);
-    }
-    let error = answer.get_mut("error").map(Value::take).unwrap_or_default();
-    let refusal = serde_json::from_value(error).map_err(strange)?;
-    Err(Refusal {
-        status,
-        location,
-        ..refusal
-    })
-}
-
-fn describe(url: &str, error: &ureq::Error) -> Error {
-    use ureq::Error::{BadUri, HostNotFound, Http, Io, Timeout, TlsRequired};
-
-    let unreached = || ErrorCode::Unavailable.because(format!("cannot reach {url}: {error}"));
-    match error {
-        BadUri(_) | Http(_) | TlsRequired => ErrorCode::Malformed.because(format!(
-            "cannot send to `{url}`, which should look like http://127.0.0.1:7001: {error}"
-        )),
-        HostNotFound | Timeout(ureq::Timeout::Connect) => unreached(),
-        Io(cause) if cause.kind() == io::ErrorKind::ConnectionRefused => unreached(),
-        Io(cause) if reprise_tls::is_distrust(cause) => ErrorCode::Unauthenticated.because(
-            format!("cannot trust {url}: {cause}; give the cluster's authority.pem as --authority"),
-        ),
-        _ => ErrorCode::Unknown.because(format!("{url} did not answer: {error}")),
-    }
 }
