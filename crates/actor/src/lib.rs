@@ -7,6 +7,7 @@
 
 mod access;
 mod breadcrumbs;
+mod calendar;
 mod config;
 mod divergence;
 mod effect;
@@ -35,6 +36,7 @@ mod waiting_writes;
 
 pub use access::{Account, Bearer, Issuer, Need, SignIn, only_reads, revoked};
 pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
+pub use calendar::AgreedCalendar;
 pub use config::{Archiving, Config, Member, OtherSecrets, Tuning};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};

@@ -89,8 +89,9 @@ impl Gateway {
         };
 
         let config = &self.process.config;
+        let date = self.process.calendar.read(self.now).unwrap_or(self.wall);
         let bearer = match token {
-            Some(token) => config.identify(&token, self.wall)?,
+            Some(token) => config.identify(&token, date)?,
             None => config.admit_guest(self.random.random())?,
         };
         let (identity, is_revocable) = (bearer.identity, bearer.is_revocable());

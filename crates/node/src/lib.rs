@@ -69,6 +69,7 @@ impl Node {
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
             pulse: reprise_actor::Pulse::default(),
+            calendar: reprise_actor::AgreedCalendar::default(),
             config,
             boot,
             life: recovered.life,

@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 use crate::backups::with_folder;
 use crate::rig::{NODES, Stage, wait_until};
 
-const DAY: i64 = 86_400;
+pub(crate) const DAY: i64 = 86_400;
 const ALARM_PERIOD_US: u64 = 20_000;
 
 fn skew_file(stage: &Stage, node: usize) -> PathBuf {
@@ -17,7 +17,7 @@ fn skew_file(stage: &Stage, node: usize) -> PathBuf {
 }
 
 /// Makes a node's calendar wrong by so many seconds; see `crates/server/src/clock.rs`.
-fn skew(stage: &Stage, node: usize, seconds: i64) {
+pub(crate) fn skew(stage: &Stage, node: usize, seconds: i64) {
     let ahead = skew_file(stage, node);
     let behind = ahead.with_extension("skew.behind");
     for (path, length) in [(ahead, seconds), (behind, -seconds)] {
@@ -26,7 +26,7 @@ fn skew(stage: &Stage, node: usize, seconds: i64) {
     }
 }
 
-fn allow_skew(stage: &mut Stage) {
+pub(crate) fn allow_skew(stage: &mut Stage) {
     for node in NODES {
         stage.terminate(node).unwrap();
         let file = skew_file(stage, node);

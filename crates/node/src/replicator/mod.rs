@@ -173,6 +173,13 @@ impl Actor for Replicator {
             archives: config.archiving.is_some(),
             listing: self.host.listing.stamp(),
         };
+        let peers = &self.host.peers;
+        if peers.deadline().is_some_and(|at| at <= now.steady) {
+            let calendars = peers
+                .linked()
+                .filter_map(|it| peers.calendar(it, now.steady));
+            self.host.process.calendar.set(calendars, now);
+        }
         self.host.peers.ping(health, now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);

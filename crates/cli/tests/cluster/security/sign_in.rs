@@ -8,11 +8,13 @@ use std::{fs, thread};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
 use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256};
+use reprise_client::Client;
 use reprise_types::{ErrorCode, Identity};
 use serde_json::{Value as Json, json};
 
 use super::{ask, refusal};
-use crate::rig::{Player, Stage, assert_says, wait_until};
+use crate::clocks::{DAY, allow_skew, skew};
+use crate::rig::{Player, Stage, assert_says, finish, wait_until};
 
 /// An OpenID Connect issuer.
 struct Studio {
@@ -182,6 +184,29 @@ fn a_player_reaches_only_the_worlds_that_the_studio_named() {
             assert_eq!(ask(&stage, 2, token, request, "").status, status);
         }
     }
+}
+
+#[test]
+fn a_node_whose_calendar_is_wrong_issues_and_judges_passes_by_the_others() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let mut stage = studio.stage(&["mischief"], &[]);
+    let (behind, sound, ahead) = (0, 1, 2);
+    skew(&stage, behind, -DAY);
+    skew(&stage, ahead, DAY);
+    allow_skew(&mut stage);
+
+    let token = key.sign(&studio.url, json!({}));
+    wait_until("a pass that is good on the other nodes", || {
+        let pass = Player::connect(&stage.guest_at(behind).token(&token), "mischief").token;
+        [sound, ahead].into_iter().all(|node| {
+            finish(Client::connect(
+                stage.guest_at(node).token(&pass),
+                "mischief",
+            ))
+            .is_ok()
+        })
+    });
 }
 
 #[test]
