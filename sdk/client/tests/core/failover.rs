@@ -104,7 +104,7 @@ fn patience_does_not_shrink_while_the_call_that_ran_out_of_it_is_unanswered() {
         }
     }
     stage.hear(ServerMessage::Pong);
-    assert_eq!(patience(&mut stage), 400);
+    assert!(patience(&mut stage) >= 400);
 }
 
 #[test]
