@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
+use std::time::Instant;
 use std::{env, thread};
 
 use tempfile::TempDir;
@@ -29,11 +30,7 @@ pub(super) struct Player {
 impl Player {
     /// One for each client, not yet connected.
     pub(super) fn all() -> Vec<Self> {
-        let mut players = vec![
-            Self::in_rust(),
-            Self::in_typescript(),
-            Self::spawn("C#", builds::csharp_player()),
-        ];
+        let mut players = vec![Self::in_rust(), Self::in_typescript(), Self::in_csharp()];
         if let Some(line) = env::var_os("CONFORMANCE_PLAYER") {
             let mut command = Command::new("sh");
             command.arg("-c").arg(line);
@@ -56,6 +53,10 @@ impl Player {
 
     pub(super) fn in_typescript() -> Self {
         Self::spawn("TypeScript", builds::typescript_player())
+    }
+
+    pub(super) fn in_csharp() -> Self {
+        Self::spawn("C#", builds::csharp_player())
     }
 
     fn in_rust() -> Self {
@@ -103,10 +104,12 @@ impl Player {
     /// The answer to the oldest command that has had none.
     #[track_caller]
     pub(super) fn answer(&mut self) -> String {
+        let began = Instant::now();
         loop {
             if let Some(answer) = self.read_line() {
                 return answer;
             }
+            assert!(began.elapsed() < PATIENCE, "{} never answered", self.name);
         }
     }
 
