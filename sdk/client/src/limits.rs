@@ -31,6 +31,8 @@ pub(crate) const OWN_PAUSE: Duration = Duration::from_millis(20);
 /// Own pauses that excuse one silence, so that a client that is always late still moves on.
 pub(crate) const MAX_EXCUSES: u32 = 3;
 
+/// A view that was resumed is loaded again after this long, or up to twice as long.
+pub(crate) const REFRESH_DELAY: Duration = Duration::from_secs(15);
 /// Once a view's restoration has been refused for this long, a waiting change is asked for with it.
 pub(crate) const REFUSED_BEFORE_CHANGING: Duration = Duration::from_secs(2);
 /// A node that has refused it for this long is left, if there is another.

@@ -47,6 +47,8 @@ namespace Reprise
         public const double OwnPause = 100;
         /// <summary>Own pauses that excuse one silence, so that a slow game still moves on.</summary>
         public const int MaxExcuses = 3;
+        /// <summary>A view that was resumed is loaded again after this long, or up to twice as long.</summary>
+        public const double RefreshDelay = 15000;
         /// <summary>Once a view's restoration has been refused this long, a waiting change is asked for with it.</summary>
         public const double RefusedBeforeChanging = 2000;
         /// <summary>A node that has refused it for this long is left, if there is another.</summary>

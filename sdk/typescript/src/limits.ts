@@ -36,6 +36,8 @@ export const STRETCH_REVIEW_MS = 500;
 export const OWN_PAUSE_MS = 20;
 /** Own pauses that excuse one silence, so that a client that is always late still moves on. */
 export const MAX_EXCUSES = 3;
+/** A view that was resumed is loaded again after this long, or up to twice as long. */
+export const REFRESH_DELAY_MS = 15_000;
 /** Once a view's restoration has been refused for this long, a waiting change is asked for with it. */
 export const REFUSED_BEFORE_CHANGING_MS = 2000;
 /** A node that has refused it for this long is left, if there is another. */

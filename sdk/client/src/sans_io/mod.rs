@@ -83,7 +83,7 @@ impl Core {
             relied_on: Vec::new(),
             ended: None,
             calls: Calls::default(),
-            view: View::default(),
+            view: View::new(seed),
             queries: Queries::default(),
             requests: RequestId(0),
             outbox: Outbox::default(),

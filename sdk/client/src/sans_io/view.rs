@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::protocol::{ClientMessage, Subscribe, Swap};
@@ -16,10 +17,10 @@ use reprise_types::{
 
 use super::refusals::Refusals;
 use super::{Outbox, pause_after, queries};
-use crate::limits::{MAX_QUEUED_REQUESTS, REFUSED_BEFORE_MOVING};
+use crate::limits::{MAX_QUEUED_REQUESTS, REFRESH_DELAY, REFUSED_BEFORE_MOVING};
 use crate::{Cache, Event};
 
-/// Names a restoration. The user's requests count from 1.
+/// Names a restoration or a refresh. The user's requests count from 1.
 const RESTORATION: RequestId = RequestId(0);
 
 /// A change to the set of live queries, made wholly or not at all. A query is known by its text.
@@ -48,6 +49,10 @@ pub(super) struct View {
     pub(super) refusals: Refusals,
     /// The rows are from a session that has expired, and so perhaps from another world of this name.
     is_stale: bool,
+    /// Resumed rows came from another copy, which may have ended before it was found wrong. So they are
+    /// loaded again then, in one swap that misses no event.
+    refresh_at: Option<Moment>,
+    refresh_delay: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +70,14 @@ enum State {
 }
 
 impl View {
+    /// The seed spreads out the refreshes of clients that resume together.
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            refresh_delay: REFRESH_DELAY + REFRESH_DELAY * (seed % 1000) as u32 / 1000,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn change(&mut self, request: RequestId, change: ViewChange) -> Result<(), Error> {
         if self.changes.len() >= MAX_QUEUED_REQUESTS {
             let message = "this client has too many changes of view waiting";
@@ -86,6 +99,7 @@ impl View {
     pub(super) fn deadline(&self) -> Option<Moment> {
         match self.state {
             State::Restoring { ask_at, .. } if self.in_flight.is_none() => Some(ask_at),
+            State::Live if self.in_flight.is_none() => self.refresh_at,
             _ => None,
         }
     }
@@ -154,7 +168,7 @@ impl View {
             return None;
         }
         self.in_flight = match &self.state {
-            State::Live => self.next_change(outbox),
+            State::Live => self.refresh(now).or_else(|| self.next_change(outbox)),
             State::Restoring { schema, ask_at, .. } if *ask_at <= now => {
                 let may_resume = !self.is_stale && schema == self.cache.schema();
                 Some(self.restoration(may_resume, now, outbox))
@@ -178,6 +192,19 @@ impl View {
         let kept = self.queries.iter().filter(|(id, _)| !removed.contains(id));
         asked.add.extend(kept.map(|(id, sql)| (*id, sql.clone())));
         asked
+    }
+
+    /// If it is refused, or its link breaks, it is due again after the same delay.
+    fn refresh(&mut self, now: Moment) -> Option<Subscribe> {
+        self.refresh_at.take_if(|at| *at <= now)?;
+        self.queries.first_key_value()?;
+        self.refresh_at = Some(now + self.refresh_delay);
+        Some(Subscribe {
+            request: RESTORATION,
+            add: self.queries.clone().into_iter().collect(),
+            remove: self.queries.keys().copied().collect(),
+            resume_from: None,
+        })
     }
 
     fn next_change(&mut self, outbox: &mut Outbox) -> Option<Subscribe> {
@@ -271,7 +298,7 @@ impl View {
         let asked = asked.ok_or(Malformed("a change of view was answered out of turn"))?;
 
         match (result, &mut self.state) {
-            (Ok(swap), State::Restoring { .. }) => self.restore(asked, &swap, outbox)?,
+            (Ok(swap), State::Restoring { .. }) => self.restore(asked, &swap, now, outbox)?,
             (Err(error), State::Restoring { ask_at, .. })
                 if error.code.is_transient() || request != RESTORATION =>
             {
@@ -282,6 +309,12 @@ impl View {
                 }
             }
             (Err(error), State::Restoring { .. }) => self.abandon(error, outbox),
+            (Ok(swap), _) if request == RESTORATION => {
+                self.refresh_at = None;
+                self.swap(&asked.remove, asked.add, &swap)?;
+                self.arrive(swap.position, false, outbox);
+            }
+            (Err(_), _) if request == RESTORATION => {}
             (Ok(swap), _) => {
                 self.swap(&asked.remove, asked.add, &swap)?;
                 self.arrive(swap.position, false, outbox);
@@ -296,9 +329,11 @@ impl View {
         &mut self,
         asked: Subscribe,
         swap: &Swap,
+        now: Moment,
         outbox: &mut Outbox,
     ) -> Result<(), Malformed> {
         let is_resumed = swap.resumed && asked.resume_from.is_some();
+        self.refresh_at = is_resumed.then(|| self.refresh_at.unwrap_or(now + self.refresh_delay));
         let dropped = match is_resumed {
             true => Vec::new(),
             false => self.queries.keys().copied().collect(),

@@ -44,6 +44,14 @@ namespace Reprise
         private Restoration restoration;
         private Subscribe inFlight;
         private long requests;
+        /// <summary>
+        /// Resumed rows came from another copy, which may have ended before it was found wrong. So they are
+        /// loaded again then, in one swap that misses no event.
+        /// </summary>
+        private double? refreshAt;
+        private long refreshRequest;
+        private readonly double refreshDelay =
+            Limits.RefreshDelay * (1 + new Random(Guid.NewGuid().GetHashCode()).NextDouble());
 
         public View(Cache cache) { this.cache = cache; }
 
@@ -114,7 +122,7 @@ namespace Reprise
             if (inFlight != null) return;
             if (IsLive)
             {
-                inFlight = NextChange();
+                inFlight = Refresh(now) ?? NextChange();
             }
             else if (restoration?.AskAt <= now)
             {
@@ -133,6 +141,18 @@ namespace Reprise
             asked.Remove.Clear();
             var mayResume = !isStale && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
             if (mayResume && change == null) asked.ResumeFrom = Position;
+            return asked;
+        }
+
+        /// <summary>If it is refused, or its link breaks, it is due again after the same delay.</summary>
+        private Subscribe Refresh(double now)
+        {
+            if (queries.Count == 0) refreshAt = null;
+            if (refreshAt == null || now < refreshAt) return null;
+            refreshAt = now + refreshDelay;
+            var asked = new Subscribe { Request = refreshRequest = ++requests };
+            asked.Add.AddRange(queries);
+            asked.Remove.AddRange(queries.Keys);
             return asked;
         }
 
@@ -188,12 +208,18 @@ namespace Reprise
             if (asked?.Request != request) throw RepriseException.Malformed("a view was changed out of turn");
             inFlight = null;
 
-            if (IsLive)
+            if (request == refreshRequest)
+            {
+                if (result.Error != null) return;
+                refreshAt = null;
+                Exchange(asked.Remove, asked, result.Value, false);
+            }
+            else if (IsLive)
             {
                 if (result.Error == null) Exchange(asked.Remove, asked, result.Value, false);
                 changes.Dequeue().Finish(result.Error);
             }
-            else if (result.Error == null) Restore(asked, result.Value);
+            else if (result.Error == null) Restore(asked, result.Value, now);
             else if (result.Error.IsTransient || restoration.IsChanging) Refused(result.Error, now);
             else Abandon(result.Error);
         }
@@ -206,9 +232,10 @@ namespace Reprise
             if (restoration.IsChanging) changes.Dequeue().Finish(error);
         }
 
-        private void Restore(Subscribe asked, Swap swap)
+        private void Restore(Subscribe asked, Swap swap, double now)
         {
             var isResumed = swap.IsResumed && asked.ResumeFrom.HasValue;
+            refreshAt = isResumed ? refreshAt ?? now + refreshDelay : (double?)null;
             var isChanging = restoration.IsChanging;
             GoLive();
             Exchange(isResumed ? new List<int>() : queries.Keys.ToList(), asked, swap, !isResumed);

@@ -9,6 +9,7 @@ import { malformed, pauseAfter, RepriseError } from "../errors.js";
 import {
   MAX_FRAME_BYTES,
   MAX_QUEUED_REQUESTS,
+  REFRESH_DELAY_MS,
   REFUSED_BEFORE_CHANGING_MS,
   REFUSED_BEFORE_MOVING_MS,
 } from "../limits.js";
@@ -58,6 +59,13 @@ export class View {
   #isChanging = false;
   /** The rows are from a session that has expired, and so perhaps from another world of this name. */
   #isStale = false;
+  /**
+   * Resumed rows came from another copy, which may have ended before it was found wrong. So they are
+   * loaded again then, in one swap that misses no event.
+   */
+  #refreshAt = Infinity;
+  #refreshRequest = 0;
+  readonly #refreshDelay = REFRESH_DELAY_MS * (1 + Math.random());
 
   constructor(cache: Cache) {
     this.#cache = cache;
@@ -83,7 +91,9 @@ export class View {
   }
 
   get deadline(): number {
-    return this.#state.name === "restoring" && !this.#inFlight ? this.#state.askAt : Infinity;
+    if (this.#inFlight) return Infinity;
+    if (this.#state.name === "restoring") return this.#state.askAt;
+    return this.isLive ? this.#refreshAt : Infinity;
   }
 
   welcomed(schema: Schema, position: number, now: number): void {
@@ -126,7 +136,7 @@ export class View {
     for (; this.#notesOwed > 0; this.#notesOwed--) yield encode.noted();
     if (this.#inFlight) return;
     const state = this.#state;
-    if (state.name === "live") this.#inFlight = this.#nextChange();
+    if (state.name === "live") this.#inFlight = this.#refresh(now) ?? this.#nextChange();
     if (state.name === "restoring" && state.askAt <= now) {
       const mayResume = !this.#isStale && isSame(state.schema, this.#cache.schema);
       this.#inFlight = this.#restoration(mayResume, now);
@@ -143,6 +153,16 @@ export class View {
     const add = [...(change?.add ?? []), ...kept];
     const resumeFrom = mayResume && !change ? this.position : undefined;
     return { request: ++this.#requests, add, remove: [], resumeFrom };
+  }
+
+  /** If it is refused, or its link breaks, it is due again after the same delay. */
+  #refresh(now: number): Subscribe | undefined {
+    if (this.#queries.size === 0) this.#refreshAt = Infinity;
+    if (now < this.#refreshAt) return undefined;
+    this.#refreshAt = now + this.#refreshDelay;
+    const request = (this.#refreshRequest = ++this.#requests);
+    const [add, remove] = [[...this.#queries], [...this.#queries.keys()]];
+    return { request, add, remove, resumeFrom: undefined };
   }
 
   #nextChange(): Subscribe | undefined {
@@ -195,8 +215,9 @@ export class View {
     if (asked?.request !== request) throw malformed("a change of view was answered out of turn");
     this.#inFlight = undefined;
 
-    if (state.name !== "restoring") this.#finishChange(asked, result);
-    else if (!(result instanceof RepriseError)) this.#restore(asked, result);
+    if (request === this.#refreshRequest) this.#finishRefresh(asked, result);
+    else if (state.name !== "restoring") this.#finishChange(asked, result);
+    else if (!(result instanceof RepriseError)) this.#restore(asked, result, now);
     else if (!result.isTransient && !this.#isChanging) this.abandon(result);
     else {
       state.askAt = now + Math.min(pauseAfter(result), REFUSED_BEFORE_MOVING_MS);
@@ -213,8 +234,16 @@ export class View {
     this.#arrive(result.position, false);
   }
 
-  #restore(asked: Subscribe, swap: Swap): void {
+  #finishRefresh(asked: Subscribe, result: Swap | RepriseError): void {
+    if (result instanceof RepriseError) return;
+    this.#refreshAt = Infinity;
+    this.#swap(asked.remove, asked.add, result);
+    this.#arrive(result.position, false);
+  }
+
+  #restore(asked: Subscribe, swap: Swap, now: number): void {
     const isResumed = swap.resumed && asked.resumeFrom !== undefined;
+    this.#refreshAt = isResumed ? Math.min(this.#refreshAt, now + this.#refreshDelay) : Infinity;
     this.#goLive();
     this.#swap(isResumed ? [] : [...this.#queries.keys()], asked.add, swap);
     if (this.#isChanging) this.#changes.shift()?.resolve();

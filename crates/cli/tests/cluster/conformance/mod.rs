@@ -7,6 +7,7 @@ mod failover;
 mod lost_refusal;
 mod player;
 mod races;
+mod refreshing;
 mod routes;
 mod rust_player;
 mod scripted_node;

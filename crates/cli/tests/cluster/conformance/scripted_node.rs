@@ -43,24 +43,32 @@ impl ScriptedNode {
     /// Tells a story to each client in turn. It starts at position 10, with these queries of these
     /// tables in its view, and no rows.
     pub(super) fn tell(view: &[(&str, &'static str)], story: impl Fn(&mut Self, &mut Player)) {
-        for mut player in Player::all() {
-            let mut node = Self::listen();
-            player.tell(&format!("connect {} gamut - patient", node.url()));
-            assert!(matches!(node.welcome(10), Claim::Open { .. }));
-            assert_eq!(player.answer(), format!("ok {PLAYER} key"));
-
-            for &(query, table) in view {
-                player.tell(&format!("subscribe {query}"));
-                let asked = node.hear_subscribe();
-                node.queries.push(asked.add[0].0);
-                node.tables.push(table);
-                node.swap(&asked, 10, false, Vec::new());
-                assert_eq!(player.answer(), "ok");
-                player.wait_for(node.queries.len(), "moved");
-            }
-            player.reports.clear();
-            story(&mut node, &mut player);
+        for player in Player::all() {
+            Self::tell_to(player, view, &story);
         }
+    }
+
+    pub(super) fn tell_to(
+        mut player: Player,
+        view: &[(&str, &'static str)],
+        story: impl Fn(&mut Self, &mut Player),
+    ) {
+        let mut node = Self::listen();
+        player.tell(&format!("connect {} gamut - patient", node.url()));
+        assert!(matches!(node.welcome(10), Claim::Open { .. }));
+        assert_eq!(player.answer(), format!("ok {PLAYER} key"));
+
+        for &(query, table) in view {
+            player.tell(&format!("subscribe {query}"));
+            let asked = node.hear_subscribe();
+            node.queries.push(asked.add[0].0);
+            node.tables.push(table);
+            node.swap(&asked, 10, false, Vec::new());
+            assert_eq!(player.answer(), "ok");
+            player.wait_for(node.queries.len(), "moved");
+        }
+        player.reports.clear();
+        story(&mut node, &mut player);
     }
 
     pub(super) fn listen() -> Self {
