@@ -275,3 +275,47 @@ fn groups_patterns_subqueries_and_plans_are_there_for_psql_and_for_a_driver() {
         "for a subquery, read sample",
     );
 }
+
+#[test]
+fn text_with_a_nul_is_refused_and_not_cut_short() {
+    let stage = Stage::with("mischief");
+    let sample = Sample {
+        id: Serial(1),
+        text: "admin\0 is not my name".into(),
+        ..Sample::default()
+    };
+    Player::starting_at(&stage, 0).run::<()>("put_sample", &(sample,));
+    let settings = settings(&stage, "mischief", &stage.token);
+
+    assert_says(
+        psql(&settings, "SELECT text FROM sample").unwrap_err(),
+        "NUL",
+    );
+    assert_eq!(
+        psql(&settings, "SELECT id FROM sample").unwrap().trim(),
+        "1"
+    );
+}
+
+#[test]
+fn a_parameter_stands_wherever_a_constant_may() {
+    let stage = Stage::with("mischief");
+    let who = put_samples(&stage).identity.to_string();
+    let mut client = connect(&stage, &stage.token);
+    let cases: [(_, &(dyn ToSql + Sync), i64); _] = [
+        (
+            "id IN (SELECT id FROM sample ORDER BY id LIMIT $1)",
+            &2_i64,
+            2,
+        ),
+        ("id < (SELECT id + $1 FROM sample WHERE id = 1)", &3_i64, 3),
+        ("shape = $1", &"Empty", 5),
+        (":caller <> $1", &who, 5),
+    ];
+
+    for (condition, argument, count) in cases {
+        let sql = format!("SELECT COUNT(*) FROM sample WHERE {condition}");
+        let row = insist(|| client.query_one(&sql, &[argument])).unwrap();
+        assert_eq!(row.get::<_, i64>(0), count, "{condition}");
+    }
+}

@@ -1,5 +1,6 @@
 //! What a constant means once it meets a column's type.
 
+use std::cmp::Ordering;
 use std::str::FromStr;
 
 use reprise_types::{Error, Field, Identity, Type};
@@ -18,11 +19,12 @@ pub(super) fn locate(
     let ty = without_option(&field.ty);
     let span = match (integer_range(ty), literal) {
         // Until its argument comes, any place will do.
-        (_, Literal::Parameter(_, None)) => Some([Cut::FIRST; 2]).filter(|_| is_comparable(ty)),
-        (Some(range), Literal::Number(digits) | Literal::Parameter(_, Some(digits))) => digits
-            .parse()
-            .ok()
-            .map(|number| locate_integer(number, range)),
+        (_, Literal::Parameter(_, None)) => {
+            (is_comparable(ty) || matches!(ty, Type::Enum(_))).then_some([Cut::FIRST; 2])
+        }
+        (Some(range), Literal::Number(digits) | Literal::Parameter(_, Some(digits))) => {
+            whole_number(digits).map(|number| locate_integer(number, range))
+        }
         _ => datum(literal, ty, viewer).map(|datum| locate_datum(datum, literal, ty)),
     };
     span.ok_or_else(|| {
@@ -44,18 +46,57 @@ pub(super) fn integer_range(ty: &Type) -> Option<(i128, i128)> {
     }
 }
 
-/// A number that is too large for its float is read as an infinity, and lies just short of that.
+/// One with too many digits is beyond every column's range.
+fn whole_number(text: &str) -> Option<i128> {
+    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let beyond = if text.starts_with('-') {
+        i128::MIN
+    } else {
+        i128::MAX
+    };
+    (!digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit()))
+        .then(|| text.parse().unwrap_or(beyond))
+}
+
+/// A number that its float cannot hold lies just to one side of what it is read as.
 fn locate_datum(datum: Datum<'static>, literal: &Literal, ty: &Type) -> [Cut; 2] {
-    let is_numeral = matches!(ty, Type::F32 | Type::F64)
-        && matches!(literal, Literal::Number(text) | Literal::Text(text) | Literal::Parameter(_, Some(text))
-            if text.contains(|it: char| it.is_ascii_digit()));
-    let is_read_as = |infinity| is_numeral && datum == Datum::float(infinity);
-    let (is_above, is_below) = (is_read_as(f64::INFINITY), is_read_as(f64::NEG_INFINITY));
-    match Cut::around(datum) {
-        [before, _] if is_above => [before.clone(), before],
-        [_, after] if is_below => [after.clone(), after],
-        around => around,
+    let [before, after] = Cut::around(datum);
+    match side_of_float(literal, ty) {
+        Some(Ordering::Less) => [before.clone(), before],
+        Some(Ordering::Greater) => [after.clone(), after],
+        Some(Ordering::Equal) | None => [before, after],
     }
+}
+
+/// How a numeral compares with the float that it is read as.
+fn side_of_float(literal: &Literal, ty: &Type) -> Option<Ordering> {
+    let (Literal::Number(text) | Literal::Text(text) | Literal::Parameter(_, Some(text))) = literal
+    else {
+        return None;
+    };
+    let read: f64 = match ty {
+        Type::F32 => f32::from_str(text).ok()?.into(),
+        Type::F64 => text.parse().ok()?,
+        _ => return None,
+    };
+    let wide: f64 = text.parse().ok()?;
+    let significand = text.split(['e', 'E']).next()?;
+    match literal {
+        _ if !significand.contains(|it| ('1'..='9').contains(&it)) => None,
+        _ if read.is_infinite() => 0.0.partial_cmp(&read),
+        _ if read == 0.0 => read.signum().partial_cmp(&0.0),
+        Literal::Number(_) if !stands_for(wide, read as f32) => wide.partial_cmp(&read),
+        _ => None,
+    }
+}
+
+/// Whether `number` is `float` to as many digits as it has. An `f32` is shown as 0.1, which it is not
+/// quite, and what is shown must find it.
+fn stands_for(number: f64, float: f32) -> bool {
+    let shortest = format!("{number:e}");
+    let significand = shortest.bytes().take_while(|&it| it != b'e');
+    let decimals = significand.filter(u8::is_ascii_digit).count() - 1;
+    shortest == format!("{float:e}") || shortest == format!("{:.decimals$e}", f64::from(float))
 }
 
 pub(super) fn locate_integer(number: i128, (least, most): (i128, i128)) -> [Cut; 2] {

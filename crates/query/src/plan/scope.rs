@@ -292,8 +292,8 @@ impl<'a> Scope<'a> {
 
     /// Lets a rule name someone, as in `:caller = 0x…`.
     fn viewer_against(&self, literal: &Literal) -> Result<std::cmp::Ordering, Error> {
-        if let Literal::Parameter(..) = literal {
-            return Err(needs_a_column(literal));
+        if let Literal::Parameter(place, None) = literal {
+            (self.parameters.borrow_mut()).insert(*place, Type::Identity);
         }
         let [cut, _] = locate(literal, &Field::new(":caller", Type::Identity), self.viewer)?;
         Ok(Datum::Number(self.viewer.0).cmp(&cut.datum))

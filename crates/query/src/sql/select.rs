@@ -170,14 +170,15 @@ impl Cursor<'_> {
         if !self.take_keyword(clause) {
             return Ok(None);
         }
-        if let Some((_, argument)) = self.take_parameter()? {
-            let count = argument.map(|count| count.parse()).transpose();
-            return count.map_err(|_| bad_query(format!("{clause:?} takes a number of rows")));
-        }
         self.whole_number("a number of rows").map(Some)
     }
 
     fn whole_number<T: std::str::FromStr>(&mut self, what: &str) -> Result<T, Error> {
+        if let Some((place, argument)) = self.take_parameter()? {
+            // Until its argument comes, any number will do.
+            let number = argument.as_deref().unwrap_or("1").parse();
+            return number.map_err(|_| bad_query(format!("${} must be {what}", place + 1)));
+        }
         let number = match self.peek() {
             Token::Number(digits, false) => digits.parse().ok(),
             _ => None,

@@ -120,7 +120,7 @@ fn hostile_text_is_refused() {
         (format!("x = {}1", "1+".repeat(8_000)), "no arithmetic"),
         (format!("x IN ({}1)", "1,".repeat(8_000)), "split it up"),
         (
-            format!("x = {}", "9".repeat(16_000)),
+            format!("x = {}.5", "9".repeat(16_000)),
             "write a whole number",
         ),
         (" ".repeat(17_000), "at most 16384 bytes"),

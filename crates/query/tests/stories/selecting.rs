@@ -1,10 +1,10 @@
 //! One-off queries, and what they cost.
 
 use reprise_query::Budget;
-use reprise_types::{ErrorCode, Identity};
+use reprise_types::{ErrorCode, Identity, Schema, Type, Visibility};
 use serde_json::json;
 
-use crate::game::{ANN, Game};
+use crate::game::{ANN, Game, table};
 
 #[test]
 fn a_join_is_projected_sorted_by_an_alias_and_paged() {
@@ -105,5 +105,43 @@ fn a_sum_of_floats_can_overflow_too() {
             .unwrap_err()
             .message
             .contains("does not fit")
+    );
+}
+
+#[test]
+fn a_number_that_its_column_cannot_hold_is_compared_truly() {
+    let columns = [("id", Type::U8), ("f", Type::F32), ("g", Type::F64)];
+    let tables = vec![table("t", Visibility::Public, &columns, &[&[0]])];
+    let reducers = Vec::new();
+    let mut game = Game::with_schema(Schema { tables, reducers });
+    game.put("t", json!([1, 16_777_216, 0]));
+    game.put("t", json!([2, "inf", 1]));
+    game.put("t", json!([3, 0.1, 1]));
+    game.put("t", json!([4, 0, 1]));
+    let huge = "9".repeat(50);
+
+    for (condition, ids) in [
+        ("f < 16777217", &[1, 3, 4][..]),
+        ("f = 16777217", &[]),
+        ("f NOT IN (16777217, 0)", &[1, 2, 3]),
+        ("f >= 16777215.9", &[1, 2]),
+        ("f <= 16777215.9", &[3, 4]),
+        ("f > 1e39", &[2]),
+        ("f < 1e-50 AND f > -1e-50", &[4]),
+        ("g < 1e-400", &[1]),
+        ("f = 0.1", &[3]),
+        ("f = 0.100000001", &[3]),
+        ("f = 0.10000000149011612", &[3]),
+        ("f < 0.100000002", &[3, 4]),
+        ("f = '16777217'", &[1]),
+        (&format!("id < {huge} AND id > -{huge}"), &[1, 2, 3, 4]),
+    ] {
+        let sql = format!("SELECT id FROM t WHERE {condition} ORDER BY id");
+        let expected = Vec::from_iter(ids.iter().map(|id| json!({"id": id})));
+        assert_eq!(game.ask(ANN, &sql), json!(expected), "{condition}");
+    }
+    assert!(
+        game.ask_within(9, ANN, &format!("SELECT id FROM t WHERE id < {huge}e-50"))
+            .is_err()
     );
 }

@@ -162,7 +162,9 @@ impl<'a> Session<'a> {
         // A client may say what it will send, or leave that to the server with a zero.
         let parameters = outline.parameters.iter().enumerate().map(|(place, ty)| {
             let declared = parse.type_oids.get(place).filter(|it| **it != 0);
-            declared.copied().unwrap_or_else(|| values::type_of(ty))
+            declared
+                .copied()
+                .unwrap_or_else(|| values::type_of_parameter(ty))
         });
         let prepared = Prepared {
             statement,

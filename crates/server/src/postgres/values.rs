@@ -44,6 +44,14 @@ pub(super) fn type_of(ty: &Type) -> u32 {
     }
 }
 
+/// An enum is compared with the name of a variant, whatever its payloads.
+pub(super) fn type_of_parameter(ty: &Type) -> u32 {
+    match type_of(ty) {
+        JSON => TEXT,
+        pg_type => pg_type,
+    }
+}
+
 pub(super) fn describe(columns: &[Field], formats: &Formats) -> RowDescription {
     let describe = |(place, Field { name, ty }): (usize, &Field)| {
         let format = formats.is_binary(place).into();
@@ -103,7 +111,7 @@ fn write(value: &Value, ty: &Type, is_binary: bool) -> Result<Option<Vec<u8>>, E
         (Value::Bytes(bytes), _, true) => bytes.clone(),
         (Value::Bytes(bytes), _, false) => format!("\\x{}", hex::encode(bytes)).into(),
         _ => match json::from_value(ty, value) {
-            serde_json::Value::String(text) if type_of(ty) == TEXT => text.into(),
+            serde_json::Value::String(text) if type_of(ty) == TEXT => write_text(text)?,
             json => json.to_string().into(),
         },
     }))
@@ -121,6 +129,15 @@ fn write_integer(number: i128, pg_type: u32, is_binary: bool) -> Result<Vec<u8>,
             .to_be_bytes()
             .into(),
     })
+}
+
+/// PostgreSQL's text never has a NUL, so its clients would take one for the end.
+fn write_text(text: String) -> Result<Vec<u8>, Error> {
+    let advice = "a text in this result has a NUL, which PostgreSQL's cannot; read it over HTTP";
+    match text.contains('\0') {
+        true => Err(ErrorCode::BadQuery.because(advice)),
+        false => Ok(text.into()),
+    }
 }
 
 fn write_float(float: impl std::fmt::Debug) -> Vec<u8> {
