@@ -8,7 +8,7 @@ use reprise_types::{
     Bytes, Error, Identity, Moment, NodeId, Position, RequestId, Timestamp, Type, WorldId,
 };
 
-use crate::{ExecutorEvent, GatewayEvent, Process, ReplicatorEvent, Report, ViewEvent};
+use crate::{ExecutorEvent, GatewayEvent, Party, Process, ReplicatorEvent, Report, ViewEvent};
 
 /// Both clocks, read at once.
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +108,8 @@ pub struct Job {
     pub is_remote: bool,
     /// Whose module it compiles. Publishers take turns, and other jobs must not queue behind them.
     pub publisher: Option<Identity>,
+    /// For whom it reads. Readers take turns too.
+    pub reader: Option<Party>,
     work: Box<dyn FnOnce() -> Vec<Effect> + Send>,
 }
 
@@ -118,6 +120,7 @@ impl Job {
             vital_to: None,
             is_remote: false,
             publisher: None,
+            reader: None,
             work: Box::new(work),
         }
     }
@@ -143,6 +146,14 @@ impl Effect {
         Self::Run(Job {
             vital_to: Some(world),
             ..Job::new(name, || vec![work()])
+        })
+    }
+
+    /// A job that reads for this party.
+    pub fn read_job(reader: Party, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
+        Self::Run(Job {
+            reader: Some(reader),
+            ..Job::new("read", || vec![work()])
         })
     }
 

@@ -20,6 +20,7 @@ mod proposal;
 mod pulse;
 mod quotas;
 mod reader;
+mod recipient;
 mod refusals;
 mod report;
 mod request;
@@ -47,6 +48,7 @@ pub use proposal::{Checksum, Payer, Proposal};
 pub use pulse::Pulse;
 pub use quotas::{Permit, Quotas};
 pub use reader::{Reader, is_too_costly};
+pub use recipient::{Awaited, Recipient};
 pub use refusals::Refusals;
 pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
 pub use request::{

@@ -10,6 +10,14 @@ pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
 /// A party may hold one part in this many of what is free in a [`Room`](crate::Room).
 pub(crate) const ROOM_SHARE_ONE_IN: usize = 6;
+/// The room for all that waits to be sent to clients is one part in this many of a node's memory...
+pub(crate) const UNSENT_ONE_IN: u64 = 8;
+/// ...within these bounds. A share of the first holds the largest view.
+pub(crate) const UNSENT_BYTES: (u64, u64) = (512 << 20, 2 << 30);
+/// This much may wait for a connection without being counted in it.
+pub const SMALL_UNSENT_BYTES: usize = 64 << 10;
+/// How long to wait before asking again for what there was no room for.
+pub(crate) const NO_ROOM_WAIT: Duration = Duration::from_millis(500);
 
 /// The rows that one query, or one change of view, may read.
 pub(crate) const MAX_QUERY_ROWS: usize = 2_000_000;
@@ -27,6 +35,12 @@ pub(crate) const MAX_INLINE_BYTES: usize = 1 << 20;
 pub(crate) const MAX_QUERY_JOBS: usize = 256;
 /// How many of them one player may have.
 pub(crate) const MAX_READER_JOBS: usize = 4;
+/// The guests of an address may have one part in this many of those that are free...
+pub(crate) const ADDRESS_JOBS_ONE_IN: usize = 4;
+/// ...and may read as fast as this many players.
+pub(crate) const READERS_PER_ADDRESS: u64 = 2;
+/// The work of rules on hidden rows that a read is not charged for, in rows. More shows on a clock.
+pub(crate) const FREE_HIDDEN_ROWS: usize = 128;
 /// How far ahead of their allowance a player may read.
 pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
 /// How often a player who is further ahead may still load a first view. The largest there can be,

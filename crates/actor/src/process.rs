@@ -10,7 +10,8 @@ use reprise_world::World;
 
 use crate::metrics::Metrics;
 use crate::{
-    Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, ToGateway, WaitingWrites,
+    Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, Room, ToGateway,
+    WaitingWrites,
 };
 
 /// What all the actors of one process share. None of it changes but the counters.
@@ -21,6 +22,8 @@ pub struct Process {
     pub life: Life,
     pub refusals: Refusals,
     pub pulse: Pulse,
+    /// For all that waits to be sent to clients.
+    pub unsent: Room,
     pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,

@@ -5,6 +5,8 @@
 //!
 //! A view that is live costs nothing to keep, so one that was lost with its connection should not
 //! wait for a debt to be paid. A player with no view may load one now and then, whatever they owe.
+//!
+//! Identities are free, so the guests of an address also have a debt together.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,14 +15,14 @@ use std::time::Duration;
 
 use reprise_query::Budget;
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, WorldId};
 
 use crate::limits::{
-    BYTES_PER_ROW, FIRST_VIEW_GAP, MAX_QUERY_JOBS, MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST,
-    ROWS_PER_QUERY,
+    ADDRESS_JOBS_ONE_IN, BYTES_PER_ROW, FIRST_VIEW_GAP, FREE_HIDDEN_ROWS, MAX_QUERY_JOBS,
+    MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST, READERS_PER_ADDRESS, ROWS_PER_QUERY,
 };
 use crate::metrics::CopyMeter;
-use crate::{Effect, Offenders, Purpose, Tuning};
+use crate::{Effect, Offenders, Party, Purpose, Recipient, Tuning};
 
 /// A copy's executor and its view actors share one, so that a player has one allowance.
 #[derive(Clone)]
@@ -32,7 +34,7 @@ pub struct Quotas {
 
 #[derive(Default)]
 struct Debts {
-    debts: BTreeMap<Identity, Debt>,
+    debts: BTreeMap<Party, Debt>,
     /// The number of debts at which those that have been paid are next dropped.
     sweep_length: usize,
     /// Held by each job that reads a frozen view for a player, so that they can be counted.
@@ -55,8 +57,12 @@ pub struct Permit {
     pub is_owners: bool,
     /// Whether it is an administrator's who is not the cluster's owner.
     pub is_for_issued_token: bool,
+    pub(crate) party: Party,
     rows: Arc<AtomicU64>,
+    /// The same count for a guest's address.
+    address_rows: Option<Arc<AtomicU64>>,
     jobs: Arc<()>,
+    recipient: Option<Recipient>,
 }
 
 impl Quotas {
@@ -73,13 +79,13 @@ impl Quotas {
     /// Lets a read begin, unless the viewer has been reading too much.
     pub fn permit(
         &self,
-        viewer: Identity,
+        (viewer, party): (Identity, Party),
         purpose: Purpose,
         tuning: &Tuning,
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {
-        let permit = self.lock().0.permit(viewer, purpose, tuning, now);
+        let permit = self.lock().0.permit((viewer, party), purpose, tuning, now);
         permit.inspect_err(|_| {
             let offence = format!("the queries of {viewer} have been reading too much");
             effects.extend(self.report(viewer, offence, now));
@@ -106,44 +112,54 @@ impl Quotas {
 impl Debts {
     fn permit(
         &mut self,
-        viewer: Identity,
+        (viewer, party): (Identity, Party),
         purpose: Purpose,
         tuning: &Tuning,
         now: Moment,
     ) -> Result<Permit, Error> {
         self.sweep(tuning, now);
         let is_owners = viewer.is_owner();
-        let debt = self.debts.entry(viewer).or_default();
-        let mut wait = debt.reckon(tuning, now).saturating_sub(READER_BURST);
-        if purpose == Purpose::FirstView {
-            wait = wait.min(debt.next_first_view_at.since(now));
-        }
+        let (own, address) = (
+            Party::One(viewer),
+            matches!(party, Party::Guests(_)).then_some(party),
+        );
+        let debtors = || address.into_iter().chain([own]);
+        let waits = debtors().map(|it| {
+            self.debts
+                .entry(it)
+                .or_default()
+                .wait(it, purpose, tuning, now)
+        });
+        let wait = waits.max().unwrap_or_default();
         if !is_owners && !wait.is_zero() {
             reached("node: a reader is throttled");
             let error = ErrorCode::Throttled.because("your queries have been reading too much");
             return Err(error.retry_after(wait + tuning.queue_delay));
         }
-        if purpose == Purpose::FirstView {
-            debt.next_first_view_at = now + FIRST_VIEW_GAP;
+        for debtor in debtors().filter(|_| purpose == Purpose::FirstView) {
+            self.debts.entry(debtor).or_default().next_first_view_at = now + FIRST_VIEW_GAP;
         }
         Ok(Permit {
             is_owners,
             is_for_issued_token: is_owners && viewer != Identity::OWNER,
-            rows: debt.rows.clone(),
+            party,
+            rows: self.debts[&own].rows.clone(),
+            address_rows: address.map(|it| self.debts[&it].rows.clone()),
             jobs: self.jobs.clone(),
+            recipient: None,
         })
     }
 
     fn penalise(&mut self, viewer: Identity, now: Moment) {
-        let debt = self.debts.entry(viewer).or_default();
+        let debt = self.debts.entry(Party::One(viewer)).or_default();
         debt.paid_at = debt.paid_at.max(now + READER_BURST + OVERRUN_PENALTY);
         debt.next_first_view_at = now + OVERRUN_PENALTY;
     }
 
     fn sweep(&mut self, tuning: &Tuning, now: Moment) {
         if self.debts.len() > self.sweep_length {
-            self.debts.retain(|_, debt| {
-                Arc::strong_count(&debt.rows) > 1 || !debt.reckon(tuning, now).is_zero()
+            self.debts.retain(|&debtor, debt| {
+                Arc::strong_count(&debt.rows) > 1 || !debt.reckon(debtor, tuning, now).is_zero()
             });
             self.sweep_length = self.debts.len() * 2;
         }
@@ -151,28 +167,64 @@ impl Debts {
 }
 
 impl Debt {
+    /// How long it is until a read may begin.
+    fn wait(&mut self, debtor: Party, purpose: Purpose, tuning: &Tuning, now: Moment) -> Duration {
+        let wait = self
+            .reckon(debtor, tuning, now)
+            .saturating_sub(READER_BURST);
+        match purpose {
+            Purpose::FirstView => wait.min(self.next_first_view_at.since(now)),
+            Purpose::Other => wait,
+        }
+    }
+
     /// How long it will take to pay off.
-    fn reckon(&mut self, tuning: &Tuning, now: Moment) -> Duration {
-        let micros =
-            self.rows.swap(0, Relaxed).saturating_mul(1_000_000) / tuning.reader_rows_per_s;
+    fn reckon(&mut self, debtor: Party, tuning: &Tuning, now: Moment) -> Duration {
+        let rows_per_s = match debtor {
+            Party::Guests(_) => tuning.reader_rows_per_s.saturating_mul(READERS_PER_ADDRESS),
+            Party::One(_) => tuning.reader_rows_per_s,
+        };
+        let micros = self.rows.swap(0, Relaxed).saturating_mul(1_000_000) / rows_per_s;
         self.paid_at = now.max(self.paid_at + Duration::from_micros(micros));
         self.paid_at.since(now)
     }
 }
 
 impl Permit {
+    /// The same leave, for only as long as the result is awaited.
+    pub fn sent_to(self, recipient: Recipient) -> Self {
+        let recipient = Some(recipient);
+        Self { recipient, ..self }
+    }
+
     /// Reads within a budget, and charges for what is used of it.
     pub fn spend<T>(&self, budget: Budget, read: impl FnOnce(&mut Budget) -> T) -> T {
-        let mut left = budget;
+        let mut left = Budget {
+            hidden_rows: budget.rows,
+            stop: self.recipient.as_ref().map(|it| it.is_gone.clone()),
+            ..budget
+        };
         let result = read(&mut left);
         let (rows, bytes) = (budget.rows - left.rows, budget.bytes - left.bytes);
-        self.charge(ROWS_PER_QUERY + rows + bytes / BYTES_PER_ROW);
+        let hidden_rows = (budget.rows - left.hidden_rows).saturating_sub(FREE_HIDDEN_ROWS);
+        self.charge(ROWS_PER_QUERY + rows + hidden_rows + bytes / BYTES_PER_ROW);
         result
+    }
+
+    /// Fails if there is no room to keep what has been read until its recipient takes it.
+    pub fn keep(&self, found: Vec<Bytes>) -> Result<Vec<Bytes>, Error> {
+        let bytes = found.iter().map(|it| size_of::<Bytes>() + it.len()).sum();
+        self.recipient
+            .iter()
+            .try_for_each(|it| it.make_room(bytes))?;
+        Ok(found)
     }
 
     /// Charges for work that is worth this many rows.
     pub fn charge(&self, rows: usize) {
-        self.rows.fetch_add(rows as u64, Relaxed);
+        for count in self.address_rows.iter().chain([&self.rows]) {
+            count.fetch_add(rows as u64, Relaxed);
+        }
     }
 
     /// Whether the read may move to a job. No number of players can leave the owner without one.
@@ -182,7 +234,9 @@ impl Permit {
             others(Arc::strong_count(&self.rows)),
             others(Arc::strong_count(&self.jobs)),
         );
-        if !self.is_owners && own >= MAX_READER_JOBS {
+        let of_address = (self.address_rows.as_ref()).map_or(0, |it| others(Arc::strong_count(it)));
+        let is_greedy = of_address * ADDRESS_JOBS_ONE_IN > MAX_QUERY_JOBS.saturating_sub(all);
+        if !self.is_owners && own >= MAX_READER_JOBS || is_greedy {
             Err(ErrorCode::Throttled.because("too many of your large queries are running"))
         } else if MAX_QUERY_JOBS <= if self.is_owners { own } else { all } {
             Err(ErrorCode::Overloaded.because("too many large queries are running"))
@@ -199,8 +253,8 @@ mod tests {
     #[test]
     fn a_player_deep_in_debt_gets_a_view_back_but_not_over_and_over() {
         let (mut quotas, tuning) = (Debts::default(), Tuning::default());
-        let mut ask =
-            |purpose, after| quotas.permit(Identity(7), purpose, &tuning, Moment(0) + after);
+        let reader = (Identity(7), Party::One(Identity(7)));
+        let mut ask = |purpose, after| quotas.permit(reader, purpose, &tuning, Moment(0) + after);
         let a_minute_of_rows = tuning.reader_rows_per_s as usize * 60;
         ask(Purpose::Other, Duration::ZERO)
             .unwrap()
@@ -210,5 +264,60 @@ mod tests {
         assert!(ask(Purpose::FirstView, FIRST_VIEW_GAP / 2).is_err());
         assert!(ask(Purpose::Other, FIRST_VIEW_GAP).is_err());
         assert!(ask(Purpose::FirstView, FIRST_VIEW_GAP).is_ok());
+    }
+
+    fn ask(debts: &mut Debts, guest: u16, address: Option<u8>) -> Result<Permit, Error> {
+        let guest = Identity::guest(guest.into());
+        let party = Party::of(guest, address.map(|it| [192, 0, 2, it].into()));
+        debts.permit(
+            (guest, party),
+            Purpose::Other,
+            &Tuning::default(),
+            Moment(0),
+        )
+    }
+
+    #[test]
+    fn new_guests_do_not_renew_the_allowance_of_an_address_but_a_proxys_have_one_each() {
+        let (mut debts, a_second) = (Debts::default(), Tuning::default().reader_rows_per_s);
+        let mut read =
+            |guest, address| ask(&mut debts, guest, address).map(|it| it.charge(a_second as usize));
+
+        assert_eq!((0..100).filter(|&it| read(it, Some(1)).is_ok()).count(), 11);
+        assert!(read(100, Some(2)).is_ok());
+        assert!((0..5000).all(|it| read(it, None).is_ok()));
+    }
+
+    #[test]
+    fn the_guests_of_an_address_leave_most_jobs_to_others() {
+        let mut debts = Debts::default();
+        let mut begin = |guest, address| {
+            let permit = ask(&mut debts, guest, Some(address)).unwrap();
+            permit.check_room_for_job().ok().map(|()| permit)
+        };
+
+        let running = Vec::from_iter((0..999).map_while(|it| begin(it, 1)));
+
+        assert!(running.len() < MAX_QUERY_JOBS / 4);
+        assert!(begin(999, 2).is_some());
+    }
+
+    #[test]
+    fn much_work_on_hidden_rows_is_charged_and_a_little_is_not() {
+        let charge = |hidden_rows: usize| {
+            let permit = ask(&mut Debts::default(), 1, None).unwrap();
+            let budget = Budget {
+                rows: 2000,
+                ..Budget::UNLIMITED
+            };
+            permit.spend(budget, |left| {
+                assert_eq!(left.hidden_rows, 2000);
+                left.hidden_rows -= hidden_rows;
+            });
+            permit.rows.load(Relaxed) as usize
+        };
+
+        assert_eq!(charge(FREE_HIDDEN_ROWS), charge(0));
+        assert_eq!(charge(FREE_HIDDEN_ROWS + 1000), charge(0) + 1000);
     }
 }

@@ -36,6 +36,7 @@ impl<'a> Reader<'a> {
         let inline = Budget {
             rows: tuning.inline_rows,
             bytes: MAX_INLINE_BYTES,
+            ..Budget::UNLIMITED
         };
         Self {
             world,
@@ -55,7 +56,7 @@ impl<'a> Reader<'a> {
         permit.check_room_for_job()?;
         reached("node: a read moves to a frozen view");
         let (rows, bytes) = match permit.is_owners {
-            // A job cannot be stopped, and its thread is shared with other worlds. This is enough to
+            // A job's thread is shared with other worlds. This is enough to
             // read every row many times over, and not to pair each with every other.
             true if permit.is_for_issued_token => (
                 MAX_QUERY_ROWS + self.tables.logical_bytes() as usize,
@@ -65,8 +66,13 @@ impl<'a> Reader<'a> {
             false => (MAX_QUERY_ROWS, MAX_QUERY_BYTES),
         };
         let frozen = self.tables.clone();
-        Ok(Effect::job("read", move || {
-            read(&frozen, Budget { rows, bytes }, &permit)
+        let budget = Budget {
+            rows,
+            bytes,
+            ..Budget::UNLIMITED
+        };
+        Ok(Effect::read_job(permit.party, move || {
+            read(&frozen, budget, &permit)
         }))
     }
 }

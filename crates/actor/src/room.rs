@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use reprise_types::Identity;
 
-use crate::limits::ROOM_SHARE_ONE_IN;
+use crate::limits::{ROOM_SHARE_ONE_IN, UNSENT_BYTES, UNSENT_ONE_IN};
 
 /// Those who have one share between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,6 +54,12 @@ impl Room {
     pub fn new(size: usize) -> Self {
         let (total, held) = Default::default();
         Self(Arc::new(Mutex::new(Book { size, total, held })))
+    }
+
+    /// The room for what waits to be sent, on a machine with so much memory.
+    pub fn for_unsent(memory_bytes: u64) -> Self {
+        let (least, most) = UNSENT_BYTES;
+        Self::new((memory_bytes / UNSENT_ONE_IN).clamp(least, most) as usize)
     }
 
     /// A holding that has nothing yet.

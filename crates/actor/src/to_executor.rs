@@ -12,7 +12,7 @@ use reprise_types::membership::{Configuration, Seats};
 use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_world::{Audit, Frozen, World};
 
-use crate::{Divergence, Promise, Ticket, ViewActorId};
+use crate::{Divergence, Party, Promise, Recipient, Ticket, ViewActorId};
 
 /// An event for an executor.
 pub enum ExecutorEvent {
@@ -45,6 +45,7 @@ pub enum ToExecutor {
         ticket: Ticket,
         edition: Edition,
         viewer: Identity,
+        recipient: Recipient,
         query: Box<Query>,
     },
     /// Asks for a frozen view of the tables, for a view actor's mirror.
@@ -70,6 +71,7 @@ pub enum ToExecutor {
 pub struct Admit {
     pub ticket: Ticket,
     pub player: Identity,
+    pub party: Party,
     /// The node's, since an idle world's time stands still.
     pub time: Timestamp,
 }

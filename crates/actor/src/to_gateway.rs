@@ -58,6 +58,8 @@ pub enum GatewayEvent {
         id: RequestId,
         request: Box<Request>,
     },
+    /// Its client has hung up. The answer is still given, to no one.
+    Abandoned { id: RequestId },
     /// Another actor of this node has something to say about one world.
     Local(WorldId, ToGateway),
 }

@@ -18,6 +18,7 @@ use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
 use super::signatures::{Doubt, Informed};
+use super::unsent::Unsent;
 use super::venue::Parting;
 use super::view::View;
 use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
@@ -50,6 +51,7 @@ pub(super) struct Player {
     pub world: WorldId,
     pub identity: Identity,
     pub party: Party,
+    pub unsent: Unsent,
     pub session: SessionId,
     pub attachment: u32,
     pub welcomed_at: Moment,
@@ -266,6 +268,9 @@ impl Gateway {
     pub(super) fn on_backlogged(&mut self, slot: usize, is_backlogged: bool) {
         let since = &mut self.connections[slot].outbox.backlogged_since;
         *since = is_backlogged.then(|| since.unwrap_or(self.now));
+        if !is_backlogged {
+            self.count_frame(slot, 0);
+        }
         self.hurry(slot);
         self.keep_sweeping();
     }
@@ -296,6 +301,9 @@ impl Gateway {
             (None, Some(_)) => self.await_pong(slot),
             (None, None) => self.send(slot),
         }
+        if (self.connections.get_mut(slot)).is_some_and(Connection::outgrows_room) {
+            self.overflow(slot);
+        }
     }
 
     fn send(&mut self, slot: usize) {
@@ -303,10 +311,12 @@ impl Gateway {
             outbox, flow, id, ..
         } = &mut self.connections[slot];
         if let Some(frame) = outbox.take_frame(self.now) {
-            let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
+            let bytes = frame.len();
+            let needs_ping = flow.on_write(bytes, &self.process.config.tuning, self.now);
             self.effects.push(Effect::SendClient(*id, frame));
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));
+            self.count_frame(slot, bytes);
         }
     }
 
@@ -390,8 +400,10 @@ impl Gateway {
                 attachment,
                 mut calls,
                 view,
+                unsent,
                 ..
             } = *player;
+            self.count_closed(unsent);
             self.venues.get(world).traffic.left.add(1);
             calls.release_all(self.venues.get(world));
             self.end_view(world, (ticket, identity), view);

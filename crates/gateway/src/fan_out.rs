@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use reprise_actor::limits::SMALL_UNSENT_BYTES;
 use reprise_actor::{Advance, Effect, Report, Ticket, ToExecutor};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
@@ -46,8 +47,11 @@ impl Gateway {
         for (feed, operations) in advance.changes.iter() {
             for watcher in watchers.of(feed) {
                 let slot = watcher.slot as usize;
-                let outbox = &mut self.connections[slot].outbox;
-                if !outbox.has_room_for_changes() {
+                let connection = &mut self.connections[slot];
+                let is_refused = connection.outbox.len() >= SMALL_UNSENT_BYTES
+                    && (full.contains(&slot) || connection.outgrows_room());
+                let outbox = &mut connection.outbox;
+                if is_refused || !outbox.has_room_for_changes() {
                     full.insert(slot);
                 } else if outbox.add(advance.position, watcher.query, operations) {
                     self.schedule.soon(slot, outbox, advance.waiting_since);

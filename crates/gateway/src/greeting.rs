@@ -18,6 +18,7 @@ use super::Gateway;
 use super::calls::Calls;
 use super::connection::{Player, Stage};
 use super::signatures::Informed;
+use super::unsent::Unsent;
 use super::venue::Venue;
 use super::view::View;
 
@@ -202,10 +203,12 @@ impl Gateway {
             nodes: self.listing.urls(world, &self.process.config),
         }));
         connection.outbox.say_at(position, &welcome);
+        let party = Party::of(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,
-            party: Party::of(identity, greeting.address),
+            party,
+            unsent: Unsent::new(self.process.unsent.open(party)),
             session,
             attachment,
             welcomed_at: self.now,

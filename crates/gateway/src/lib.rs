@@ -23,6 +23,7 @@ mod schedule;
 mod shedding;
 mod signatures;
 mod switch;
+mod unsent;
 mod venue;
 mod view;
 mod whereabouts;
@@ -49,6 +50,7 @@ use self::leases::Leases;
 use self::planning::Planning;
 use self::retraction::Trust;
 use self::schedule::Schedule;
+use self::unsent::InSockets;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
@@ -79,6 +81,7 @@ pub struct Gateway {
     heartbeats: Heartbeats,
     leases: Leases,
     planning: Planning,
+    in_sockets: InSockets,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     departures: Departures,
@@ -125,6 +128,7 @@ impl Actor for Gateway {
                 self.with_slot(connection, |this, slot| this.remove(slot, false));
             }
             GatewayEvent::Request { id, request } => self.on_request(id, *request),
+            GatewayEvent::Abandoned { id } => self.on_abandoned(id),
             GatewayEvent::Local(world, news) => self.on_news(world, news),
         }
         effects.append(&mut self.effects);
@@ -136,6 +140,7 @@ impl Actor for Gateway {
         if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
             self.sweep();
         }
+        self.review_sockets();
         self.review_backlogs();
         self.see_players_off();
         self.check_heartbeats();
@@ -196,6 +201,7 @@ impl Gateway {
             heartbeats: Heartbeats::default(),
             leases: Leases::default(),
             planning: Planning::default(),
+            in_sockets: InSockets::default(),
             sweep_at: None,
             departures: Departures::default(),
         }

@@ -89,3 +89,5 @@ pub(crate) const SMALL_INPUT_BYTES: usize = 8 << 10;
 /// The changed reducers that a gateway remembers for clients who have not said that they know of them.
 /// Beyond that, those clients must reconnect.
 pub(crate) const MAX_CHANGED_REDUCERS: usize = 4096;
+/// How long the shell may keep what a closed connection had yet to read.
+pub(crate) const CLOSED_SOCKET_TIME: Duration = Duration::from_secs(1);

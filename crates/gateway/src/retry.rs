@@ -38,6 +38,7 @@ impl Gateway {
 
     pub(super) fn sweep(&mut self) {
         let is_waiting = self.sweep_connections()
+            | self.sweep_unsent()
             | self.sweep_partings()
             | self.sweep_errands()
             | self.sweep_readiness()

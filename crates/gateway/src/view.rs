@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use reprise_actor::{Edition, Purpose, Switch, Ticket, ToViews, Watch, Watching};
+use reprise_actor::{Awaited, Edition, Purpose, Switch, Ticket, ToViews, Watch, Watching};
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
@@ -21,6 +21,10 @@ pub(super) struct View {
     queries: BTreeMap<QueryId, (FeedId, Planned)>,
     /// The first is with the view actor. The others wait, since each depends on the one before.
     changes: VecDeque<Subscribe>,
+    /// The size of their text.
+    waiting_bytes: usize,
+    /// The rows of the first, once it is with the view actor.
+    awaited: Option<Awaited>,
     /// How far the first has been planned, until it is with the view actor.
     draft: Option<Draft>,
     /// The queries that the first adds.
@@ -122,6 +126,10 @@ impl View {
         }
     }
 
+    pub(super) fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
     pub(super) fn note(&mut self) {
         self.unnoted = self.unnoted.saturating_sub(1);
     }
@@ -153,6 +161,11 @@ impl View {
     }
 }
 
+fn bytes_of(change: &Subscribe) -> usize {
+    let texts = change.add.iter().map(|(_, sql)| sql.len());
+    size_of_val(&change.add[..]) + size_of_val(&change.remove[..]) + texts.sum::<usize>()
+}
+
 impl Draft {
     /// Plans more of the change. Returns whether it is all planned, or must wait for another turn.
     fn extend(
@@ -178,7 +191,10 @@ impl Draft {
 impl Gateway {
     pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
         let View {
-            changes, unnoted, ..
+            changes,
+            unnoted,
+            waiting_bytes,
+            ..
         } = &mut self.connections[slot].player().view;
         if *unnoted > 0 && !planted("heed-stale-view-change") {
             return Ok(());
@@ -187,8 +203,13 @@ impl Gateway {
             let message = "too many changes of view are waiting; wait for each to be answered";
             return Err(ErrorCode::Overloaded.because(message));
         }
+        *waiting_bytes += bytes_of(&change);
         changes.push_back(change);
-        if changes.len() == 1 {
+        let is_first = changes.len() == 1;
+        if self.connections[slot].outgrows_room() {
+            return Err(ErrorCode::Overloaded.because("too many large changes of view are waiting"));
+        }
+        if is_first {
             self.begin_view_change(slot);
         }
         Ok(())
@@ -224,11 +245,13 @@ impl Gateway {
         match draft.extend(change, (catalog, viewer), &mut self.planning) {
             Ok(true) => {
                 view.adding = draft.queries.iter().map(Planned::of).collect();
+                let awaited = Awaited::new(&self.process.unsent, player.party);
                 let watch = Watch {
                     ticket,
                     edition: venue.edition,
                     viewer,
                     party: player.party,
+                    recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,
                     purpose: view.purpose(),
@@ -263,8 +286,10 @@ impl Gateway {
             }
             return;
         };
-        let change = self.connections[slot].player().view.changes.pop_front();
-        let change = change.expect("the view actor answers each change once");
+        let view = &mut self.connections[slot].player().view;
+        let change = (view.changes.pop_front()).expect("the view actor answers each change once");
+        view.waiting_bytes -= bytes_of(&change);
+        let awaited = view.awaited.take();
         let request = change.request;
 
         match result.map(|watching| self.swap(world, ticket, change, watching)) {
@@ -283,6 +308,8 @@ impl Gateway {
                 self.say(slot, &ServerMessage::Subscribed { request, result });
             }
         }
+        drop(awaited);
+        self.connections[slot].count_unsent();
         self.begin_view_change(slot);
     }
 

@@ -27,10 +27,10 @@ use reprise_types::BootId;
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, ENDED,
-    Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Need, Now,
-    OtherSecrets, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request,
-    RequestKind, Role, Severity, Shortfall, SignIn, Stopwatch, ToReplicator, TokenRequest, Tuning,
-    Until, ViewActorId, ViewEvent, WaitingWrites, metrics, survey,
+    Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Holding, Issuer, Job, Member,
+    Need, Now, OtherSecrets, Party, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report,
+    Request, RequestKind, Role, Room, Severity, Shortfall, SignIn, Stopwatch, ToReplicator,
+    TokenRequest, Tuning, Until, ViewActorId, ViewEvent, WaitingWrites, metrics, survey,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
@@ -50,6 +50,8 @@ pub struct Node {
     pub metrics: Arc<Metrics>,
     /// How loaded each gateway is, for choosing which gets a new socket.
     pub waiting_writes: Arc<WaitingWrites>,
+    /// For all that waits to be sent to clients, by the shell too.
+    pub unsent: Room,
 }
 
 impl Node {
@@ -68,6 +70,7 @@ impl Node {
         let boot = BootId(random.random_range(1..=u64::MAX));
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
+            unsent: Room::for_unsent(config.machine.memory_bytes),
             pulse: reprise_actor::Pulse::default(),
             config,
             boot,
@@ -82,7 +85,7 @@ impl Node {
 
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));
         let gateways = process.config.gateway_ids().map(gateway).collect();
-        let metrics = process.metrics.clone();
+        let (metrics, unsent) = (process.metrics.clone(), process.unsent.clone());
         let view_actors = ViewActors::new(process.clone(), random.random());
         let replicator = Replicator::new(process, recovered, random, now);
         Self {
@@ -91,6 +94,7 @@ impl Node {
             view_actors,
             metrics,
             waiting_writes,
+            unsent,
         }
     }
 }

@@ -3,13 +3,13 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Incarnation, Now, Process, Purpose, Reach, ReplicatorEvent, State, Ticket, ToExecutor,
-    ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    Actor, Awaited, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent,
+    GatewayId, Incarnation, Now, Party, Process, Purpose, Reach, ReplicatorEvent, Room, State,
+    Ticket, ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_disk::{Entry, File, Folder};
 use reprise_executor::Executor;
@@ -27,6 +27,10 @@ use reprise_world::directory::{Duty, Newcomer, calls};
 
 /// The directory is a world like any other, and needs no module.
 const WORLD: WorldId = WorldId::DIRECTORY;
+/// No read of these tests is given up.
+static AWAITED: LazyLock<Awaited> =
+    LazyLock::new(|| Awaited::new(&Room::new(0), Party::One(Identity::OWNER)));
+
 const EVERY_WORLD: &str = "SELECT * FROM world";
 /// Limits on the rows of a query that keep it on the executor's thread, and that send it to a job.
 const INLINE_ROWS: [usize; 2] = [1000, 0];
@@ -216,6 +220,8 @@ impl Rig {
             ticket: ticket(),
             edition,
             viewer: Identity::OWNER,
+            party: Party::One(Identity::OWNER),
+            recipient: AWAITED.recipient(),
             queries: [catalog.live(EVERY_WORLD, Identity::OWNER).unwrap()].into(),
             resume_from: None,
             purpose: Purpose::FirstView,
@@ -266,6 +272,7 @@ impl Rig {
             ticket: ticket(),
             edition,
             viewer: Identity::OWNER,
+            recipient: AWAITED.recipient(),
             query: Box::new(catalog.query(EVERY_WORLD, Identity::OWNER).unwrap()),
         });
         self.jobs - jobs

@@ -106,11 +106,10 @@ pub(crate) const JSON_RESULT_GROWTH: usize = 8;
 pub(crate) const JSON_VALUE_BYTES: usize = 8 << 20;
 /// How many larger answers than those are written at once, beside the owner's.
 pub(crate) const LARGE_ANSWERS_AT_ONCE: usize = 4;
-/// The answers that have not been read, but for small ones...
-pub(crate) const UNREAD_ANSWER_BYTES: usize = 512 << 20;
+/// An answer of this size is not counted in the node's room for what is unsent.
 pub(crate) const SMALL_ANSWER_BYTES: usize = 64 << 10;
-/// ...of which a caller may hold one part in this many of what is free.
-pub(crate) const UNREAD_SHARE_ONE_IN: usize = 6;
+/// How often a connection looks at whether its unread answers are in others' way.
+pub(crate) const UNREAD_REVIEW: Duration = Duration::from_secs(1);
 
 /// The players who may be connected by PostgreSQL's protocol.
 pub(crate) const MAX_POSTGRES_CONNECTIONS: usize = 256;
@@ -172,6 +171,8 @@ pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
 pub(crate) const PINNED_THREADS_ONE_IN: usize = 2;
 /// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
+/// One address or token reads on at most one in this many of them.
+pub(crate) const READER_THREADS_ONE_IN: usize = 2;
 /// The threads of the process that compiles a module.
 pub(crate) const COMPILER_THREADS: usize = 4;
 /// Their processor time in all, their memory, and what they may make, for a module that is offered.

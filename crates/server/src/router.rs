@@ -4,14 +4,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use reprise_node::{
-    Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent, WaitingWrites,
+    Effect, ExecutorEvent, Job, Party, ReplicatorEvent, Room, ViewActorId, ViewEvent, WaitingWrites,
 };
 use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
 use crate::executors::Executors;
-use crate::jobs::Jobs;
+use crate::jobs::{Jobs, Readers};
 use crate::mailbox::Mailbox;
 use crate::supervisor::{Supervisor, panic_message};
 use crate::views::Views;
@@ -23,7 +23,11 @@ pub(crate) struct Addresses {
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
     pub(crate) views: Views,
+    pub(crate) unsent: Room,
     pub(crate) jobs: Jobs,
+    pub(crate) readers: Readers,
+    /// On the threads of `jobs`.
+    pub(crate) token_reads: Jobs<()>,
     pub(crate) remote_jobs: Jobs,
     pub(crate) compilations: Jobs<Identity>,
     pub(crate) supervisor: Supervisor,
@@ -133,9 +137,11 @@ impl Router {
                 false => &self.addresses.jobs,
             };
             let (world, addresses) = (job.vital_to.or(self.world), self.addresses.clone());
-            match (job.publisher, move || run_job(job, addresses)) {
-                (Some(publisher), run) => self.addresses.compilations.submit(publisher, run),
-                (None, run) => jobs.submit(world, run),
+            let reader = job.reader.filter(|it| *it != Party::One(Identity::OWNER));
+            match (job.publisher, reader, move || run_job(job, addresses)) {
+                (Some(publisher), _, run) => self.addresses.compilations.submit(publisher, run),
+                (None, Some(party), run) => submit_read(&self.addresses, party, world, run),
+                (None, None, run) => jobs.submit(world, run),
             }
         }
     }
@@ -145,6 +151,25 @@ impl Router {
             self.addresses.executors.post(world, events);
         }
     }
+}
+
+fn submit_read(
+    addresses: &Arc<Addresses>,
+    party: Party,
+    world: Option<WorldId>,
+    run: impl FnOnce() + Send + 'static,
+) {
+    let threads = addresses.clone();
+    addresses.readers.submit(party, move |turn| {
+        let run = move || {
+            run();
+            drop(turn);
+        };
+        match party.is_administrator() {
+            true => threads.token_reads.submit((), run),
+            false => threads.jobs.submit(world, run),
+        }
+    });
 }
 
 fn run_job(job: Job, addresses: Arc<Addresses>) {

@@ -16,7 +16,7 @@ use crate::cores::Cores;
 use crate::disk::{self, CrumbFiles, DataFolder, MarkFile, mark_path};
 use crate::executors::Executors;
 use crate::http::Front;
-use crate::jobs::Jobs;
+use crate::jobs::{Jobs, Readers};
 use crate::metrics::Gauges;
 use crate::peers::{self, Credentials, Network};
 use crate::pool::Pool;
@@ -115,7 +115,10 @@ fn start_threads(
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
     let executor_threads = threads(limits::EXECUTOR_THREADS);
     let cores = Cores::new(executor_threads / limits::PINNED_THREADS_ONE_IN);
+    let job_width = threads(limits::JOB_THREADS);
+    let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {
+        unsent: node.unsent,
         waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
@@ -128,7 +131,9 @@ fn start_threads(
             node.view_actors,
             shared_pool("views", threads(limits::VIEW_THREADS))?,
         ),
-        jobs: jobs("job", threads(limits::JOB_THREADS))?,
+        jobs: Jobs::new(job_pool.clone(), job_width),
+        readers: Readers::new(job_width / limits::READER_THREADS_ONE_IN),
+        token_reads: Jobs::new(job_pool, job_width),
         remote_jobs: match settings.config.archiving {
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,
             None => Jobs::new(Pool::default(), 0),

@@ -15,6 +15,7 @@ use reprise_types::{Error, ErrorCode, Moment};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::http::Unread;
 use crate::{clock, limits};
 
 /// The limits on each address.
@@ -56,6 +57,7 @@ struct Tab {
 pub(crate) struct Visit {
     tab: Option<Arc<Tab>>,
     _socket: OwnedSemaphorePermit,
+    pub(crate) unread: Unread,
 }
 
 impl Visitors {
@@ -99,17 +101,14 @@ impl Visitors {
         let (address, _socket) = (address.to_canonical(), self.sockets.clone());
         let _socket = _socket.try_acquire_owned().ok()?;
         if self.limits.trusted.iter().any(|it| it.contains(&address)) {
-            return Some(Visit { tab: None, _socket });
+            return Some(Visit::new(None, _socket));
         }
 
         let tab = self
             .book
             .lock()
             .tab(subscriber(address), &self.limits, now)?;
-        let visit = Visit {
-            tab: Some(tab),
-            _socket,
-        };
+        let visit = Visit::new(Some(tab), _socket);
         visit.check(now).ok()?;
         visit.charge(now);
         Some(visit)
@@ -135,6 +134,15 @@ impl Book {
 }
 
 impl Visit {
+    fn new(tab: Option<Arc<Tab>>, _socket: OwnedSemaphorePermit) -> Self {
+        let unread = Unread::default();
+        Self {
+            tab,
+            _socket,
+            unread,
+        }
+    }
+
     /// Where it comes from, unless that address is trusted to speak for many.
     pub(crate) fn address(&self) -> Option<IpAddr> {
         self.tab.as_ref().map(|tab| tab.address)
@@ -178,7 +186,7 @@ fn subscriber(address: IpAddr) -> IpAddr {
 impl Visit {
     pub(crate) fn unlimited() -> Self {
         let _socket = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        Self { tab: None, _socket }
+        Self::new(None, _socket)
     }
 }
 

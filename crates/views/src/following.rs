@@ -179,7 +179,9 @@ impl Following {
         let watches = &mut self.watches;
         match request {
             ToViews::Watch(watch) => {
-                match (self.quotas).permit(watch.viewer, watch.purpose, tuning, now, effects) {
+                let asker = (watch.viewer, watch.party);
+                let permit = (self.quotas).permit(asker, watch.purpose, tuning, now, effects);
+                match permit.map(|it| it.sent_to(watch.recipient.clone())) {
                     Ok(permit) => effects.extend(watches.watch(watch, permit, &reader)),
                     Err(error) => {
                         effects.push(watch.ticket.done(world, Done::Watching(Err(error))))

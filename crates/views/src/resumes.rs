@@ -72,7 +72,7 @@ impl Resumes {
     ) {
         let budget = Budget {
             rows: reader.inline.rows * RESUME_ROWS_FACTOR,
-            ..reader.inline
+            ..reader.inline.clone()
         };
         let mut tasks = Vec::new();
         for (resume, past) in round {
@@ -88,7 +88,7 @@ impl Resumes {
         }
         while !tasks.is_empty() {
             let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
-            effects.push(job(share.collect(), budget, place.clone(), reader));
+            effects.push(job(share.collect(), budget.clone(), place.clone(), reader));
         }
     }
 
@@ -133,7 +133,7 @@ fn job(tasks: Vec<Task>, budget: Budget, place: Place, reader: &Reader<'_>) -> E
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
             let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
-            (task.ticket, task.permit.spend(budget, read))
+            (task.ticket, task.permit.spend(budget.clone(), read))
         };
         let views = tasks.iter().map(resume).collect();
         place.tell_self(ToViews::Resumed { edition, views })

@@ -208,7 +208,7 @@ impl Watches {
             Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
         };
 
-        let rows = load(&queries, reader.tables, reader.inline, &permit);
+        let rows = load(&queries, reader.tables, reader.inline.clone(), &permit);
         if !rows.as_ref().is_err_and(is_too_costly) {
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
@@ -370,5 +370,6 @@ fn load(
     permit: &Permit,
 ) -> Result<Vec<Bytes>, Error> {
     let load_all = |left: &mut _| queries.iter().map(|it| it.load(tables, left)).collect();
-    permit.spend(budget, load_all)
+    let rows: Result<_, Error> = permit.spend(budget, load_all);
+    permit.keep(rows?)
 }

@@ -2,8 +2,8 @@
 
 use reprise_actor::limits::MAX_PLAYER_QUERY_BYTES;
 use reprise_actor::{
-    Admit, Done, Effect, FromExecutor, Permit, Purpose, Reader, Ticket, ToExecutor, ToGateway,
-    ViewEvent, is_too_costly,
+    Admit, Done, Effect, FromExecutor, Party, Permit, Purpose, Reader, Ticket, ToExecutor,
+    ToGateway, ViewEvent, is_too_costly,
 };
 use reprise_query::{Budget, Query};
 use reprise_store::Tables;
@@ -37,12 +37,15 @@ impl Running {
                 ticket,
                 edition,
                 viewer,
+                recipient,
                 query,
-            } => Some(match self.permit(viewer, now, effects) {
-                Ok(_) if edition != self.edition => self.answer(ticket, Done::Outdated),
-                Ok(permit) => self.query(ticket, permit, *query),
-                Err(error) => self.answer(ticket, Done::Queried(Err(error))),
-            }),
+            } => Some(
+                match self.permit((viewer, recipient.party()), now, effects) {
+                    Ok(_) if edition != self.edition => self.answer(ticket, Done::Outdated),
+                    Ok(permit) => self.query(ticket, permit.sent_to(recipient), *query),
+                    Err(error) => self.answer(ticket, Done::Queried(Err(error))),
+                },
+            ),
             ToExecutor::Share(actor) => {
                 let tables = FromExecutor::Tables(self.world.tables().clone());
                 Some(self.tell_view_actor(actor, tables))
@@ -54,7 +57,7 @@ impl Running {
 
     /// The game's work is part of what the player's read costs them.
     fn admit(&mut self, admit: &Admit, now: Moment, effects: &mut Vec<Effect>) -> Effect {
-        let permit = self.permit(admit.player, now, effects);
+        let permit = self.permit((admit.player, admit.party), now, effects);
         let verdict = permit.and_then(|permit| {
             let admission = self
                 .world
@@ -76,12 +79,12 @@ impl Running {
 
     fn permit(
         &self,
-        viewer: Identity,
+        reader: (Identity, Party),
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {
         let tuning = &self.process.config.tuning;
-        (self.quotas).permit(viewer, Purpose::Other, tuning, now, effects)
+        (self.quotas).permit(reader, Purpose::Other, tuning, now, effects)
     }
 
     fn query(&self, ticket: Ticket, permit: Permit, query: Query) -> Effect {
@@ -96,7 +99,7 @@ impl Running {
             Ok(Rows {
                 position,
                 columns: query.columns().to_vec(),
-                rows,
+                rows: permit.keep(rows)?,
             })
         };
 
@@ -104,7 +107,7 @@ impl Running {
         let reader = Reader::new(world, tables, position, self.edition, &config.tuning);
         let (gateway, incarnation) = (ticket.gateway(), self.incarnation());
         let actor = config.view_actor_of(gateway);
-        match run(tables, reader.inline, &permit) {
+        match run(tables, reader.inline.clone(), &permit) {
             Err(error) if is_too_costly(&error) => {
                 let job = reader.elsewhere(permit, move |tables, budget, permit| {
                     let done = Done::Queried(run(tables, budget, permit));

@@ -13,6 +13,7 @@ mod losses;
 mod naming;
 mod publish;
 mod quotas;
+mod reads;
 mod responses;
 mod room;
 mod shares;
@@ -23,7 +24,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Bearer, Done, Effect, FleetRequest, Need, Proposal, Request, RequestKind, Ticket,
+    Awaited, Bearer, Done, Effect, FleetRequest, Need, Proposal, Request, RequestKind, Ticket,
 };
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
@@ -72,6 +73,8 @@ pub(super) struct Errand {
     offered: Option<Arc<Bytes>>,
     /// The key of an attempt that was packed for another module. The next has the same.
     earlier_key: Option<u128>,
+    /// What it has read for it, which stops if the errand ends first.
+    awaited: Awaited,
     wait: Wait,
 }
 
@@ -183,6 +186,7 @@ impl Gateway {
                 error.retry_after(self.process.config.tuning.input_retry),
             );
         }
+        let party = self.party_of(asker, caller);
         let errand = Errand {
             asker,
             caller,
@@ -200,6 +204,7 @@ impl Gateway {
             has_kept_quota: false,
             offered: None,
             earlier_key: None,
+            awaited: Awaited::new(&self.process.unsent, party),
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);
@@ -338,6 +343,7 @@ impl Gateway {
 
     /// Repeats what an errand asked for, or says why it has waited long enough.
     fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
+        self.check_asker(ticket)?;
         let (tuning, now) = (&self.process.config.tuning, self.now);
         let errand = self
             .errands

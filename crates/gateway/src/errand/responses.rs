@@ -25,6 +25,7 @@ impl Gateway {
             }
             self.connections[slot].player().queries_in_flight -= 1;
             self.say(slot, &ServerMessage::Rows { request, result });
+            self.connections[slot].count_unsent();
         }
     }
 

@@ -13,7 +13,7 @@ use reprise_actor::{
 use reprise_query::{Catalog, Query};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId};
+use reprise_types::{Error, ErrorCode, Trigger, Type, WorldId};
 use reprise_world::directory;
 use serde_json::json;
 
@@ -162,7 +162,7 @@ impl Gateway {
                 Ok(self.sync(world, ticket))
             }
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
-            _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand.caller)),
+            _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand)),
             RequestKind::Call { .. } => self.call(world, ticket, errand),
             _ if !self.may_plan(ticket, errand) => Ok(Step::Wait(Wait::Planning)),
             RequestKind::Sql { sql, arguments, .. } => {
@@ -230,10 +230,11 @@ impl Gateway {
         has_time
     }
 
-    fn admit(&mut self, world: WorldId, ticket: Ticket, player: Identity) -> Step {
+    fn admit(&mut self, world: WorldId, ticket: Ticket, errand: &Errand) -> Step {
         let admit = Admit {
             ticket,
-            player,
+            player: errand.caller,
+            party: errand.awaited.recipient().party(),
             time: self.wall,
         };
         self.ask(world, ToExecutor::Admit(admit))
@@ -261,6 +262,7 @@ impl Gateway {
                 ticket,
                 edition,
                 viewer,
+                recipient: errand.awaited.recipient(),
                 query,
             },
         ))

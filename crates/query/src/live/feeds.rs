@@ -64,6 +64,7 @@ impl Feeds {
             Budget {
                 rows: MAX_JOIN_BATCH_ROWS,
                 bytes: max_bytes,
+                ..Budget::UNLIMITED
             },
         )
     }

@@ -131,7 +131,7 @@ impl Past {
         budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
         // The budget has paid for every anchor, so there are too few for collisions to matter.
-        let mut feeds = Feeds::with_ceiling(0, *budget);
+        let mut feeds = Feeds::with_ceiling(0, budget.clone());
         let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 

@@ -68,7 +68,7 @@ fn a_query_that_reads_or_returns_too_much_is_refused() {
         .catalog
         .query(sql, ANN)
         .unwrap()
-        .run(game.store.tables(), budget);
+        .run(game.store.tables(), budget.clone());
     assert_eq!(once.unwrap_err().code, ErrorCode::QueryTooCostly);
     let live = game.live(ANN, sql).load(game.store.tables(), &mut budget);
     assert_eq!(live.unwrap_err().code, ErrorCode::QueryTooCostly);

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use self::connections::Connections;
 use crate::clock;
 use crate::http::Seat;
+use crate::mailbox::Mailbox;
 use crate::reactor::Reactor;
 use crate::router::Router;
 use crate::tls::Tls;
@@ -38,6 +39,29 @@ pub(crate) enum Mail {
     Event(GatewayEvent),
     Request(Box<Request>, Responder),
     Upgraded(Upgraded),
+    /// Some request's client has hung up.
+    HungUp,
+}
+
+/// A request that a gateway has. If this is dropped before the answer comes, the gateway is told.
+pub(crate) struct Asked<'a> {
+    pub(crate) gateway: &'a Mailbox<Mail>,
+    pub(crate) response: oneshot::Receiver<Result<Answer, Error>>,
+}
+
+impl Asked<'_> {
+    pub(crate) async fn answer(mut self) -> Option<Result<Answer, Error>> {
+        (&mut self.response).await.ok()
+    }
+}
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            self.response.close();
+            self.gateway.post([Mail::HungUp]);
+        }
+    }
 }
 
 /// A socket whose WebSocket handshake is done.
@@ -99,6 +123,10 @@ impl GatewayThread {
                 self.events.push(GatewayEvent::Request { id, request });
             }
             Mail::Upgraded(upgraded) => self.connections.add(upgraded, &self.reactor),
+            Mail::HungUp => {
+                let closed = self.responders.extract_if(|_, it| it.is_closed());
+                (self.events).extend(closed.map(|(id, _)| GatewayEvent::Abandoned { id }));
+            }
         }
     }
 

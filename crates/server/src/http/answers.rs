@@ -1,45 +1,45 @@
-//! The memory of large answers that clients have yet to read.
-//!
-//! An administrator's token, like a player, may hold a share of the room that is still free. So the
-//! room shrinks for those who hoard it, and lasts for those who hold none.
+//! The memory of large answers that clients have yet to read, in the node's [`Room`] for all that is unsent.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use reprise_types::{Bytes, Identity};
+use reprise_node::{Holding, Party, Room};
+use reprise_types::protocol::Rows;
+use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use tokio::sync::Semaphore;
 
-use crate::limits::{
-    LARGE_ANSWERS_AT_ONCE, SMALL_ANSWER_BYTES, UNREAD_ANSWER_BYTES, UNREAD_SHARE_ONE_IN,
-};
+use crate::limits::{LARGE_ANSWERS_AT_ONCE, SMALL_ANSWER_BYTES, UNREAD_REVIEW};
+use crate::visitors::Visit;
 
-/// What each caller holds.
-type Book = Arc<Mutex<BTreeMap<Identity, usize>>>;
-
-pub(super) struct Answers {
-    book: Book,
+pub(crate) struct Answers {
+    room: Room,
     /// Leave to write a large one.
     turns: Semaphore,
 }
 
+/// Who asked, and on which connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller<'a>(pub(crate) Identity, pub(crate) &'a Visit);
+
+/// The room that an answer takes, if it is large.
+pub(crate) type Charge = Option<Arc<Holding>>;
+
+/// The charges of one connection.
+#[derive(Default)]
+pub(crate) struct Unread(Mutex<Vec<Weak<Holding>>>);
+
 /// Charged for until the HTTP library drops it.
 struct Held {
     text: Vec<u8>,
-    caller: Identity,
-    book: Book,
-}
-
-impl Default for Answers {
-    fn default() -> Self {
-        Self {
-            book: Book::default(),
-            turns: Semaphore::new(LARGE_ANSWERS_AT_ONCE),
-        }
-    }
+    _charge: Charge,
 }
 
 impl Answers {
+    pub(super) fn new(room: Room) -> Self {
+        let turns = Semaphore::new(LARGE_ANSWERS_AT_ONCE);
+        Self { room, turns }
+    }
+
     /// An answer is charged for only once its size is known, so few are written at once. This thread's
     /// other requests go elsewhere meanwhile.
     pub(super) async fn write_large<T>(&self, caller: Identity, write: impl FnOnce() -> T) -> T {
@@ -51,24 +51,50 @@ impl Answers {
     }
 
     /// The text as a response's body, unless its caller has too much unread already.
-    pub(super) fn hold(&self, caller: Identity, mut text: Vec<u8>) -> Option<Bytes> {
-        if text.len() <= SMALL_ANSWER_BYTES || caller == Identity::OWNER {
-            return Some(text.into());
-        }
+    pub(super) fn hold(
+        &self,
+        caller: Caller<'_>,
+        mut text: Vec<u8>,
+        code: ErrorCode,
+    ) -> Result<Bytes, Error> {
+        text.push(b'\n');
+        let Some(charge) = self.charge(caller, text.len(), code)? else {
+            return Ok(text.into());
+        };
         text.shrink_to_fit();
-        let mut held = self.book.lock();
-        let free = UNREAD_ANSWER_BYTES.saturating_sub(held.values().sum());
-        // An administrator's one answer may be larger than any share.
-        let new = if caller.is_owner() { 0 } else { text.len() };
-        if held.get(&caller).unwrap_or(&0) + new > free / UNREAD_SHARE_ONE_IN {
-            return None;
+        let _charge = Some(charge);
+        Ok(Bytes::from_owner(Held { text, _charge }))
+    }
+
+    /// The same for rows that wait to be written out.
+    pub(crate) fn hold_rows(&self, caller: Caller<'_>, found: &Rows) -> Result<Charge, Error> {
+        let bytes = found.rows.iter().map(|row| size_of::<Bytes>() + row.len());
+        self.charge(caller, bytes.sum(), ErrorCode::Throttled)
+    }
+
+    fn charge(&self, caller: Caller<'_>, bytes: usize, code: ErrorCode) -> Result<Charge, Error> {
+        if bytes <= SMALL_ANSWER_BYTES {
+            return Ok(None);
         }
-        *held.entry(caller).or_default() += text.len();
-        Some(Bytes::from_owner(Held {
-            text,
-            caller,
-            book: self.book.clone(),
-        }))
+        let Caller(identity, visit) = caller;
+        let mut holding = self.room.open(Party::of(identity, visit.address()));
+        if !holding.try_resize(bytes) {
+            return Err(code.because("too many large answers have not been read"));
+        }
+        let (holding, mut unread) = (Arc::new(holding), visit.unread.0.lock());
+        unread.retain(|it| it.strong_count() > 0);
+        unread.push(Arc::downgrade(&holding));
+        Ok(Some(holding))
+    }
+}
+
+impl Unread {
+    /// Ends when the connection must be dropped, to make room for others.
+    pub(super) async fn until_in_the_way(&self) {
+        let is_in_the_way = |it: &Weak<Holding>| it.upgrade().is_some_and(|it| it.is_in_the_way());
+        while !self.0.lock().iter().any(is_in_the_way) {
+            tokio::time::sleep(UNREAD_REVIEW).await;
+        }
     }
 }
 
@@ -78,32 +104,27 @@ impl AsRef<[u8]> for Held {
     }
 }
 
-impl Drop for Held {
-    fn drop(&mut self) {
-        let mut held = self.book.lock();
-        match held[&self.caller] - self.text.len() {
-            0 => held.remove(&self.caller),
-            rest => held.insert(self.caller, rest),
-        };
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const ROOM_BYTES: usize = 512 << 20;
+
     #[test]
     fn a_caller_who_reads_nothing_is_refused_alone_until_they_do() {
-        let (answers, glutton) = (Answers::default(), Identity::guest(1));
-        let ask = |caller| answers.hold(caller, vec![0; 1 << 20]);
+        let (answers, visit) = (Answers::new(Room::new(ROOM_BYTES)), Visit::unlimited());
+        let ask = |guest, bytes| {
+            let caller = Caller(Identity::guest(guest), &visit);
+            (answers.hold(caller, vec![0; bytes], ErrorCode::Throttled)).ok()
+        };
 
-        let unread = Vec::from_iter((0..200).map_while(|_| ask(glutton)));
+        let unread = Vec::from_iter((0..200).map_while(|_| ask(1, 1 << 20)));
 
-        assert!(unread.len() << 20 <= UNREAD_ANSWER_BYTES / UNREAD_SHARE_ONE_IN);
-        assert!(answers.hold(glutton, vec![0; SMALL_ANSWER_BYTES]).is_some());
-        assert!(ask(Identity::guest(2)).is_some());
+        assert!(unread.len() << 20 <= ROOM_BYTES / 6);
+        assert!(ask(1, SMALL_ANSWER_BYTES - 1).is_some());
+        assert!(ask(2, 1 << 20).is_some());
         drop(unread);
-        assert!(ask(glutton).is_some());
-        assert!(answers.book.lock().is_empty());
+        assert!(ask(1, 1 << 20).is_some());
+        assert_eq!(answers.room.taken(), 0);
     }
 }

@@ -34,12 +34,13 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
 
 use self::answers::Answers;
+pub(crate) use self::answers::{Caller, Charge, Unread};
 use self::bodies::{Bodies, Body};
 use self::console::Historian;
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
-use crate::clients::{Answer, Mail};
+use crate::clients::{Answer, Asked, Mail};
 use crate::mailbox::Mailbox;
 use crate::metrics::Gauges;
 use crate::router::Addresses;
@@ -63,7 +64,7 @@ pub(crate) struct Front {
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     bodies: Arc<Bodies>,
-    answers: Answers,
+    pub(crate) answers: Answers,
     historian: Historian,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
@@ -78,6 +79,7 @@ impl Front {
     ) -> Arc<Self> {
         Arc::new(Self {
             seats: Seats::new(threads.waiting_writes.clone(), &settings.config.tuning),
+            answers: Answers::new(threads.unsent.clone()),
             threads,
             gauges,
             requests: AtomicUsize::new(0),
@@ -87,7 +89,6 @@ impl Front {
             door: Arc::default(),
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
-            answers: Answers::default(),
             historian: Historian::default(),
         })
     }
@@ -96,10 +97,13 @@ impl Front {
         let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
         while let Ok(place) = places.clone().acquire_owned().await {
             let (stream, visit) = self.visitors.accept(&listener).await;
-            let front = self.clone();
+            let (front, visit) = (self.clone(), Arc::new(visit));
             tokio::spawn(async move {
                 // A connection that fails is the client's own affair.
-                _ = front.converse(stream, Arc::new(visit)).await;
+                tokio::select! {
+                    _ = front.converse(stream, visit.clone()) => {}
+                    () = visit.unread.until_in_the_way() => {}
+                }
                 drop(place);
             });
         }
@@ -201,28 +205,26 @@ impl Front {
             None => self.ask(asked).await?,
         };
         // Those who have not signed in get only small answers.
-        let caller = caller.unwrap_or(Identity::guest(0));
+        let caller = Caller(caller.unwrap_or(Identity::guest(0)), visit);
+        let hold = |text| self.answers.hold(caller, text, ErrorCode::Unknown);
         // A call has run by now, so its caller must not be told that it did not.
         let body = match answer {
-            Answer::Json(json) => self.hold(caller, json.to_string().into(), ErrorCode::Unknown)?,
+            Answer::Json(json) => hold(json.to_string().into())?,
             Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
             Answer::Rows(rows) => self.write_rows(caller, &rows).await?,
             Answer::Value(at, ty, value) => {
-                let write = || {
-                    let text = write_result(at, &ty, &value, limits::JSON_VALUE_BYTES);
-                    self.hold(caller, text, ErrorCode::Unknown)
-                };
+                let write = || hold(write_result(at, &ty, &value, limits::JSON_VALUE_BYTES));
                 match value.len() <= limits::MAX_INLINE_VALUE_BYTES {
                     true => write()?,
-                    false => self.answers.write_large(caller, write).await?,
+                    false => self.answers.write_large(caller.0, write).await?,
                 }
             }
         };
         Ok(respond_with_text(200, body))
     }
 
-    async fn write_rows(&self, caller: Identity, found: &Rows) -> Result<Bytes, Error> {
-        let hold = |text| self.hold(caller, text, ErrorCode::Throttled);
+    async fn write_rows(&self, caller: Caller<'_>, found: &Rows) -> Result<Bytes, Error> {
+        let hold = |text| self.answers.hold(caller, text, ErrorCode::Throttled);
         let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
         // Names are repeated for each row, so only writing a few rows shows whether they are small.
         if found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
@@ -232,16 +234,12 @@ impl Front {
             return hold(text);
         }
         let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
-        (self
-            .answers
-            .write_large(caller, || hold(write_rows(found, limit)?)))
-        .await
-    }
-
-    fn hold(&self, caller: Identity, mut text: Vec<u8>, code: ErrorCode) -> Result<Bytes, Error> {
-        text.push(b'\n');
-        let unread = || code.because("too many large answers have not been read");
-        self.answers.hold(caller, text).ok_or_else(unread)
+        let waiting = self.answers.hold_rows(caller, found)?;
+        let write = || {
+            drop(waiting);
+            hold(write_rows(found, limit)?)
+        };
+        self.answers.write_large(caller.0, write).await
     }
 
     /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
@@ -312,9 +310,9 @@ impl Front {
     pub(crate) async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
         let _in_flight = self.pass()?;
         let (responder, response) = oneshot::channel();
-        self.next_gateway()
-            .post([Mail::Request(request, responder)]);
-        response.await.map_err(|_| stopping(ErrorCode::Unknown))?
+        let gateway = self.next_gateway();
+        gateway.post([Mail::Request(request, responder)]);
+        (Asked { gateway, response }.answer().await).ok_or_else(|| stopping(ErrorCode::Unknown))?
     }
 
     fn pass(&self) -> Result<Pass, Error> {

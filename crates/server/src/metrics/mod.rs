@@ -147,7 +147,7 @@ impl Gauges {
             ),
             ("executor", threads.executors.waiting()),
             ("views", threads.views.waiting()),
-            ("job", threads.jobs.waiting()),
+            ("job", threads.jobs.waiting() + threads.readers.waiting()),
         ] {
             page.add(QUEUE, &[("queue", queue)], length);
         }

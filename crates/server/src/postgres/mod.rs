@@ -131,13 +131,14 @@ fn negotiate(startup: &Startup, wire: &mut Wire) {
 
 async fn sign_in<'a>(
     front: &'a Front,
-    visit: &Visit,
+    visit: &'a Visit,
     claim: Claim,
 ) -> Result<(Reader<'a>, Option<Place<'a>>), Error> {
     let (world, password) = claim?;
     let (bearer, token) = front.identify(Ok(&password), visit)?;
     let reader = Reader {
         front,
+        visit,
         world,
         bearer: bearer.clone(),
         token,

@@ -3,22 +3,16 @@
 use std::net::IpAddr;
 
 use parking_lot::Mutex;
+use reprise_node::Party;
 use reprise_types::{Error, ErrorCode, Identity};
 
 use crate::limits::{MAX_POSTGRES_CONNECTIONS, MAX_POSTGRES_CONNECTIONS_EACH};
 
 #[derive(Default)]
-pub(crate) struct Places(Mutex<Vec<Holder>>);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Holder {
-    Player(Identity),
-    /// Their identities are free, so they count as one.
-    GuestsAt(IpAddr),
-}
+pub(crate) struct Places(Mutex<Vec<Party>>);
 
 /// It is free again when this is dropped.
-pub(super) struct Place<'a>(&'a Places, Holder);
+pub(super) struct Place<'a>(&'a Places, Party);
 
 impl Places {
     /// There is no `address` if it is one that speaks for many.
@@ -27,8 +21,7 @@ impl Places {
         player: Identity,
         address: Option<IpAddr>,
     ) -> Result<Place<'_>, Error> {
-        let address = address.filter(|_| player.is_guest());
-        let holder = address.map_or(Holder::Player(player), Holder::GuestsAt);
+        let holder = Party::of(player, address);
         let mut taken = self.0.lock();
         if taken.iter().filter(|it| **it == holder).count() >= MAX_POSTGRES_CONNECTIONS_EACH {
             return Err(ErrorCode::Throttled.because("you have too many connections of this kind"));

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::statement::{Reader, Statement};
 use super::values::{self, Formats};
 use super::wire::Wire;
+use crate::http::Charge;
 use crate::limits::{MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS, PORTAL_LEASE};
 
 /// The unnamed one is `None`.
@@ -47,6 +48,7 @@ struct Portal {
     columns: Vec<Field>,
     formats: Formats,
     rows: std::vec::IntoIter<Bytes>,
+    _charge: Charge,
     /// When the token was last known to be good.
     checked_at: Instant,
 }
@@ -247,6 +249,7 @@ impl<'a> Session<'a> {
             columns: found.columns,
             formats,
             rows: found.rows.into_iter(),
+            _charge: found.charge,
         })
     }
 

@@ -9,7 +9,8 @@ use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;
 
 use crate::clients::Answer;
-use crate::http::Front;
+use crate::http::{Caller, Charge, Front};
+use crate::visitors::Visit;
 
 #[derive(Clone)]
 pub(super) enum Statement {
@@ -31,11 +32,13 @@ pub(super) enum Statement {
 pub(super) struct Found {
     pub(super) columns: Vec<Field>,
     pub(super) rows: Vec<Bytes>,
+    pub(super) charge: Charge,
 }
 
 /// Someone who has signed in to a world.
 pub(super) struct Reader<'a> {
     pub(super) front: &'a Front,
+    pub(super) visit: &'a Visit,
     pub(super) world: String,
     pub(super) bearer: Bearer,
     pub(super) token: String,
@@ -126,12 +129,15 @@ impl Reader<'_> {
                 return Ok(Found {
                     columns: vec![Field::new("?column?", Type::I32)],
                     rows: vec![1_i32.to_packed().into()],
+                    charge: None,
                 });
             }
             _ => return Ok(Found::default()),
         };
         Ok(match self.ask(kind).await? {
             Answer::Rows(found) => Found {
+                charge: (self.front.answers)
+                    .hold_rows(Caller(self.bearer.identity, self.visit), &found)?,
                 columns: found.columns,
                 rows: found.rows,
             },
@@ -150,7 +156,7 @@ impl Reader<'_> {
                 nonce: None,
                 world,
                 token,
-                address: None,
+                address: self.visit.address(),
                 kind,
             }))
             .await?
@@ -179,5 +185,6 @@ fn list_columns(schema: &Json) -> Found {
     Found {
         columns: columns.into(),
         rows,
+        charge: None,
     }
 }

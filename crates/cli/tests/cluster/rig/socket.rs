@@ -1,15 +1,27 @@
 //! A bare WebSocket, for saying what the client never would.
 
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 
+use reprise_tls::Address;
 use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
 use reprise_types::{Error, wire};
+use socket2::{Domain, Type};
 use tungstenite::{Message, WebSocket};
 
 use super::{PATIENCE, Stage, find};
 
 pub(crate) struct Socket(WebSocket<TcpStream>);
+
+/// Connects from 127.0.0.`host`.
+pub(crate) fn connect_from(host: u8, url: &str) -> TcpStream {
+    let node: SocketAddr = Address::parse(url).unwrap().host_and_port.parse().unwrap();
+    let socket = socket2::Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    (socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into())).unwrap();
+    socket.connect(&node.into()).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.into()
+}
 
 impl Socket {
     pub(crate) fn open(stage: &Stage, node: usize) -> Self {

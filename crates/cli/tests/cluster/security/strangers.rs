@@ -1,15 +1,13 @@
 //! Someone who has not signed in, and wants to use a node up or to pass for one.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::thread;
 
-use reprise_tls::Address;
 use reprise_types::protocol::{ClientMessage, VERSION};
 use reprise_types::wire;
-use socket2::{Domain, Type};
 
-use crate::rig::{PATIENCE, Player, Socket, Stage, assert_says, wait_until};
+use crate::rig::{Player, Socket, Stage, assert_says, connect_from, wait_until};
 
 /// More than a node's hello, and less than that and its proof.
 const HELLO_BYTES: usize = 64;
@@ -21,16 +19,6 @@ fn guarded(limit: &str) -> Stage {
         &["mischief"],
         &["--trusted-networks=127.0.0.1/32", limit],
     )
-}
-
-/// Connects from 127.0.0.`host`.
-fn connect_from(host: u8, url: &str) -> TcpStream {
-    let node: SocketAddr = Address::parse(url).unwrap().host_and_port.parse().unwrap();
-    let socket = socket2::Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    (socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into())).unwrap();
-    socket.connect(&node.into()).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    socket.into()
 }
 
 /// The status of the answer, or `None` if the node hangs up.

@@ -2,6 +2,7 @@
 
 mod amplification;
 mod bodies;
+mod crowding;
 mod entries;
 mod grants;
 mod guests;

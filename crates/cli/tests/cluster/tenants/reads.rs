@@ -21,7 +21,7 @@ fn score(ticket: u32, level: u8, points: i32) -> Score {
 }
 
 /// Tickets below `crowded` are on level 1, and the next alone is on level 2.
-fn stage_with_scores(crowded: u32) -> Stage {
+pub(super) fn stage_with_scores(crowded: u32) -> Stage {
     let stage = Stage::with("mischief");
     let row = |ticket: u32| {
         let (player, level) = (ticket.to_string(), 1 + ticket / crowded);

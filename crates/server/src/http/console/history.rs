@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::http::routes::parameter;
-use crate::http::{Front, HttpRequest, HttpResponse, respond_with_text};
+use crate::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
 use crate::limits::{
     HISTORY_PAGE_TRANSACTIONS, HISTORY_TRANSACTION_BYTES, MAX_HISTORY_PAGE_BYTES, STACK_BYTES,
 };
@@ -78,7 +78,8 @@ impl Front {
             .map_err(|error| failed(&error))?;
         let page = page.await.map_err(|_| failed(&"the replay failed"))?;
         let page = page.map_err(|error| ErrorCode::BadQuery.because(format!("{error:#}")))?;
-        let body = self.hold(bearer.identity, page, ErrorCode::Throttled)?;
+        let body =
+            (self.answers).hold(Caller(bearer.identity, visit), page, ErrorCode::Throttled)?;
         Ok(respond_with_text(200, body))
     }
 }

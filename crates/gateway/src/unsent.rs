@@ -1,0 +1,112 @@
+//! Counting what waits for each client against the room that the node has for all of them.
+//!
+//! A view or an answer is refused if it does not fit. Changes cannot be, so a connection is closed
+//! once its party is [in the way](Holding::is_in_the_way).
+
+use std::collections::VecDeque;
+
+use reprise_actor::limits::SMALL_UNSENT_BYTES;
+use reprise_actor::{Holding, Ticket};
+use reprise_types::Moment;
+
+use super::Gateway;
+use super::connection::{Connection, Stage};
+use crate::limits::CLOSED_SOCKET_TIME;
+
+/// One player's part.
+pub(super) struct Unsent {
+    holding: Holding,
+    /// The last frame, which a full socket keeps whole until all of it has gone.
+    frame_bytes: usize,
+}
+
+/// What a gateway has handed to sockets, and must go on counting for a while.
+#[derive(Default)]
+pub(super) struct InSockets {
+    /// Those with a large frame. By the next turn it is known whether their sockets are full.
+    written: Vec<Ticket>,
+    /// Of connections that have been closed, and until when.
+    closed: VecDeque<(Moment, Holding)>,
+}
+
+impl Unsent {
+    pub(super) fn new(holding: Holding) -> Self {
+        let frame_bytes = 0;
+        Self {
+            holding,
+            frame_bytes,
+        }
+    }
+}
+
+impl Connection {
+    /// Brings the count up to date, in whole steps so that it seldom changes. Says whether it grew.
+    pub(super) fn count_unsent(&mut self) -> bool {
+        let Stage::Playing(player) = &mut self.stage else {
+            return false;
+        };
+        let bytes = self.outbox.len() + player.unsent.frame_bytes + player.view.waiting_bytes();
+        let (holding, counted) = (
+            &mut player.unsent.holding,
+            bytes - bytes % SMALL_UNSENT_BYTES,
+        );
+        let has_grown = counted > holding.bytes();
+        holding.resize(counted);
+        has_grown
+    }
+
+    pub(super) fn is_in_the_way(&self) -> bool {
+        matches!(&self.stage, Stage::Playing(it) if it.unsent.holding.is_in_the_way())
+    }
+
+    /// Counts, and says whether it must be closed.
+    pub(super) fn outgrows_room(&mut self) -> bool {
+        self.count_unsent() && self.is_in_the_way()
+    }
+}
+
+impl Gateway {
+    pub(super) fn count_frame(&mut self, slot: usize, bytes: usize) {
+        let connection = &mut self.connections[slot];
+        if let Stage::Playing(player) = &mut connection.stage {
+            player.unsent.frame_bytes = bytes;
+            connection.count_unsent();
+            if bytes >= SMALL_UNSENT_BYTES {
+                self.in_sockets.written.push(connection.ticket);
+                self.keep_sweeping();
+            }
+        }
+    }
+
+    /// Must come before a turn's writes.
+    pub(super) fn review_sockets(&mut self) {
+        while let Some(ticket) = self.in_sockets.written.pop() {
+            if let Some(slot) = self.slot_of(ticket)
+                && self.connections[slot].outbox.backlogged_since.is_none()
+            {
+                self.count_frame(slot, 0);
+            }
+        }
+    }
+
+    pub(super) fn count_closed(&mut self, Unsent { holding, .. }: Unsent) {
+        if holding.bytes() > 0 {
+            (self.in_sockets.closed).push_back((self.now + CLOSED_SOCKET_TIME, holding));
+            self.keep_sweeping();
+        }
+    }
+
+    pub(super) fn sweep_unsent(&mut self) -> bool {
+        let closed = &mut self.in_sockets.closed;
+        while closed
+            .pop_front_if(|(until, _)| *until <= self.now)
+            .is_some()
+        {}
+
+        let hoarders = self.connections.iter().filter(|(_, it)| it.is_in_the_way());
+        for slot in hoarders.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.overflow(slot);
+        }
+        !self.in_sockets.closed.is_empty()
+    }
+}
