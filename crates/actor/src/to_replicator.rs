@@ -93,6 +93,7 @@ pub struct Progress {
     pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,
+    pub cap_bytes: Option<u64>,
     pub edition: Edition,
     /// Of the inputs since the last report.
     pub timings: Timings,

@@ -123,3 +123,10 @@ pub(crate) const MAX_REST: Duration = Duration::from_secs(2);
 /// How long founders whose folders are all empty wait for a call from a node that has the cluster's data,
 /// before they found a new one. Such a node dials more often than this.
 pub(crate) const FOUNDING_GRACE: Duration = Duration::from_millis(500);
+
+/// How much of a node's memory its worlds may use, as their quotas count it.
+pub(crate) const WORLDS_MEMORY_PERCENT: u64 = 75;
+/// A world may grow until it is this many times as large as what is left of that...
+pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
+/// ...and always to this size.
+pub(crate) const LEAST_CAP_BYTES: u64 = 1 << 20;

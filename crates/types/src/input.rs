@@ -166,6 +166,9 @@ pub enum Input {
     /// Some copy has been found wrong, and may have shown wrong rows. This changes nothing in the world,
     /// but no view from before it is built on any further.
     Doubt,
+    /// A node that holds the world is nearly full, so it may not grow beyond this size, whatever its
+    /// quota. `None` lifts that. From revision 5.
+    Cap(Option<u64>),
 }
 
 /// What a history starts from, so that nothing of an earlier one means anything in it.

@@ -53,6 +53,7 @@ pub struct Header {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Additions {
     era: u64,
+    cap_bytes: Option<u64>,
     is_carrying: bool,
     session_offset: u64,
 }
@@ -112,6 +113,7 @@ impl World {
             checksums: None,
             additions: Additions {
                 era: self.era(),
+                cap_bytes: self.cap_bytes(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
             },
@@ -145,6 +147,7 @@ impl World {
         world.game.limits = header.limits;
         world.clock.era = header.additions.era;
         world.clock.session_offset = header.additions.session_offset;
+        world.game.limits.cap_bytes = header.additions.cap_bytes;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

@@ -205,6 +205,11 @@ impl World {
         self.game.limits.default_quota_bytes
     }
 
+    /// The size beyond which its nodes have no room for it, if they are nearly full.
+    pub fn cap_bytes(&self) -> Option<u64> {
+        self.game.limits.cap_bytes
+    }
+
     /// How much of its quota it has used.
     pub fn room(&self) -> Room {
         self.game.room()

@@ -14,7 +14,7 @@ pub(super) struct MachineFlags {
     /// voters are put in different zones
     #[arg(long, env = "REPRISE_ZONE", value_parser = crate::api::path_step)]
     zone: Option<String>,
-    /// The memory that worlds may be placed in [default: the machine's, or its container's]
+    /// The memory that worlds may be placed and grow in [default: the machine's, or its container's]
     #[arg(long, value_name = "MB", env = "REPRISE_MEMORY_MB", value_parser = clap::value_parser!(u32).range(1..))]
     memory_mb: Option<u32>,
     /// Run no world beyond this revision. That holds the whole cluster back, so that an upgrade of

@@ -68,6 +68,7 @@ impl Running {
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),
             default_quota_bytes: self.world.default_quota_bytes(),
+            cap_bytes: self.world.cap_bytes(),
             edition: self.edition,
             timings: std::mem::take(&mut self.timings),
             processes: self.world.attached_processes().collect(),

@@ -8,6 +8,7 @@ use reprise_types::probe::reached;
 use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use super::delivery::Delivery;
+use super::fullness::Capper;
 use super::intake::{Intake, stamp};
 use super::revisions::Reviser;
 use super::ticks::Ticks;
@@ -25,6 +26,7 @@ pub(super) struct Chores {
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
     reviser: Reviser,
+    capper: Capper,
     ticker: Ticker,
     /// Those of the epoch in `logged`.
     ticks: Option<Ticks>,
@@ -125,6 +127,7 @@ impl Chores {
         }
 
         let mut inputs = Vec::from_iter(self.reviser.advance(progress.revision, turn));
+        inputs.extend(self.capper.review(progress, turn));
         let quota_bytes = turn.tuning().quota_bytes;
         if progress.default_quota_bytes != Some(quota_bytes) && turn.world != WorldId::DIRECTORY {
             inputs.push(Input::DefaultQuota(quota_bytes));

@@ -14,6 +14,7 @@ mod departures;
 mod ending;
 mod fence;
 mod founding;
+mod fullness;
 mod intake;
 mod keeper;
 mod lifecycle;
@@ -161,12 +162,14 @@ impl Actor for Replicator {
         self.host.are_links_stale |= self.host.deletions.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
+        self.measure_fullness(now.steady);
 
         let config = &self.host.process.config;
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
+            free_bytes: self.host.fullness.free_bytes,
             votes_in_directory: self.directory().configuration().names(config.node),
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
@@ -218,6 +221,7 @@ impl Replicator {
                 writes: Writes::default(),
                 random,
                 is_leaving: false,
+                fullness: Default::default(),
                 declared_lost: Vec::new(),
                 are_links_stale: true,
                 directory_calls: Vec::new(),

@@ -355,6 +355,10 @@ impl Peers {
         (self.links.get(&peer)).is_some_and(|link| link.health.is_disk_full)
     }
 
+    pub(super) fn free_bytes(&self, peer: NodeId) -> Option<u64> {
+        (self.links.get(&peer)?.health.free_bytes).filter(|_| self.is_up(peer))
+    }
+
     pub(super) fn is_willing_to_lead(&self, peer: NodeId) -> bool {
         self.is_up(peer) && (self.links.get(&peer)).is_some_and(|link| link.health.willing_to_lead)
     }

@@ -18,6 +18,7 @@ use reprise_world::directory;
 
 use super::archivist::Backlog;
 use super::ending::Deletions;
+use super::fullness::Fullness;
 use super::message::{Body, Message};
 use super::peers::Peers;
 use super::time::{Calendars, WorldClock};
@@ -35,6 +36,7 @@ pub(super) struct Host {
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
+    pub fullness: Fullness,
     /// The nodes that an operator has told this process are lost.
     pub declared_lost: Vec<NodeId>,
     /// Something that decides which links the node needs has changed.

@@ -12,6 +12,9 @@ pub(crate) struct Limits {
     pub(crate) own_quota_bytes: Option<u64>,
     /// Until when each reducer's timers wait, after one of them looped or bred.
     pub(crate) paused_until: BTreeMap<ReducerId, Timestamp>,
+    /// A snapshot has it apart from the rest, which is as earlier releases wrote it.
+    #[serde(skip)]
+    pub(crate) cap_bytes: Option<u64>,
 }
 
 impl Limits {
@@ -20,9 +23,10 @@ impl Limits {
     }
 
     pub(crate) fn hash(&self) -> u128 {
+        let cap = (self.cap_bytes).map_or(0, |it| xxh3_128(&it.to_le_bytes()));
         match *self == Self::default() {
             true => 0,
-            false => xxh3_128(&wire::encode(self)),
+            false => xxh3_128(&wire::encode(self)).wrapping_add(cap),
         }
     }
 }

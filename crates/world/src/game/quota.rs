@@ -57,12 +57,14 @@ impl Game {
         if growth.sum::<i64>() <= freed && !planted("refuse-deletes-over-quota") {
             return Ok(());
         }
-        let Some(quota) = self.limits.quota_bytes() else {
+        let quotas = self.limits.quota_bytes().into_iter();
+        let Some(quota) = quotas.chain(self.limits.cap_bytes).min() else {
             return Ok(());
         };
         let used = self.tables().logical_bytes();
         match used <= quota || used - quota <= self.leeway(reducer, quota) {
             true => Ok(()),
+            false if self.limits.quota_bytes() != Some(quota) => Err(no_room()),
             false => Err(over(quota)),
         }
     }
@@ -95,5 +97,15 @@ fn over(quota_bytes: u64) -> Failure {
             "the world's rows would pass its quota of {quota_bytes} bytes; delete some, or raise \
              it with `reprise quota`"
         ),
+    }
+}
+
+#[cold]
+fn no_room() -> Failure {
+    Failure {
+        kind: FailureKind::OutOfMemory,
+        message: "a node that holds this world is nearly full, so the world cannot grow; delete \
+                  some rows or worlds, or add a node"
+            .to_owned(),
     }
 }

@@ -108,6 +108,10 @@ impl World {
                 self.game.limits.default_quota_bytes = Some(bytes);
                 Ok(())
             }
+            Input::Cap(bytes) => {
+                self.game.limits.cap_bytes = bytes;
+                Ok(())
+            }
         }
     }
 }

@@ -64,3 +64,24 @@ fn a_quota_of_its_own_outlasts_a_snapshot_and_only_the_owner_sets_it() {
     value(stage.ask(Action::SetQuota(None)));
     assert_no_room(stage.ask(invoke("fill", 1u32)));
 }
+
+#[test]
+fn a_cap_stops_growth_whatever_the_quota_and_outlasts_a_snapshot_until_it_is_lifted() {
+    let mut stage = crowded();
+    value(stage.ask(Action::SetQuota(Some(1 << 30))));
+    let uncapped = stage.world.hashes();
+
+    stage.apply([Input::Cap(Some(stage.world.room().used_bytes))]);
+
+    assert_ne!(stage.world.hashes(), uncapped);
+    let mut frozen = stage.world.freeze();
+    frozen.header = reprise_world::Header::decode(&frozen.header.encode()).unwrap();
+    stage.world = World::restore(runtime(), frozen).unwrap();
+    let refused = format!("{:?}", stage.ask(invoke("fill", 1u32)));
+    assert!(
+        refused.contains("OutOfMemory") && refused.contains("nearly full"),
+        "{refused}"
+    );
+    stage.apply([Input::Cap(None)]);
+    value(stage.ask(invoke("fill", 100u32)));
+}

@@ -4,6 +4,7 @@ mod amplification;
 mod bodies;
 mod crowding;
 mod entries;
+mod fullness;
 mod grants;
 mod guests;
 mod holding;

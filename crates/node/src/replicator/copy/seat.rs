@@ -51,6 +51,11 @@ impl WorldCopy {
         self.group.primary()
     }
 
+    /// Its world's size, whether or not it serves.
+    pub(in crate::replicator) fn used_bytes(&self) -> u64 {
+        self.delivery.progress().bytes
+    }
+
     /// What it costs, if it serves.
     pub(in crate::replicator) fn weigh(&mut self, now: Moment) -> Option<Weight> {
         if !self.is_serving() {

@@ -1,0 +1,94 @@
+//! Stopping worlds from growing once a node that holds them is nearly full, whatever their quotas add up to.
+//!
+//! Each node says in its pings how much room it has left. Copies must fail the same calls, so the primary
+//! logs a *cap*, and lifts it when there is room again. The largest worlds are capped first.
+
+use reprise_actor::Progress;
+use reprise_types::input::Input;
+use reprise_types::{Moment, Revision, WorldId};
+
+use super::Replicator;
+use super::turn::Turn;
+use crate::limits::{LEAST_CAP_BYTES, WORLD_BYTES_PER_FREE_BYTE, WORLDS_MEMORY_PERCENT};
+
+/// A node's part in that.
+#[derive(Default)]
+pub(super) struct Fullness {
+    /// What its worlds may still grow by.
+    pub free_bytes: Option<u64>,
+    measure_at: Moment,
+}
+
+/// A primary's part.
+#[derive(Default)]
+pub(super) struct Capper {
+    look_at: Moment,
+}
+
+impl Replicator {
+    pub(super) fn measure_fullness(&mut self, now: Moment) {
+        let config = &self.host.process.config;
+        if now >= self.host.fullness.measure_at {
+            let used = self.copies.values().map(|copy| copy.used_bytes()).sum();
+            let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
+            self.host.fullness = Fullness {
+                free_bytes: Some(room.saturating_sub(used)),
+                measure_at: now + config.tuning.peer_retry,
+            };
+        }
+    }
+}
+
+impl Capper {
+    /// The input that changes the world's cap, if it should change.
+    pub(super) fn review(&mut self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
+        if turn.world == WorldId::DIRECTORY || progress.revision < Revision::CORRECTIONS {
+            return None;
+        }
+        let mut cap = progress.cap_bytes;
+        if turn.now() >= self.look_at {
+            self.look_at = turn.now() + turn.tuning().peer_retry;
+            cap = least_free_bytes(turn).map_or(cap, |free| cap_for(progress.bytes, free, cap));
+        }
+        // An idle world has no turns, and its next call must not fail for want of one.
+        if cap.is_some() {
+            turn.wake_after(turn.tuning().input_retry);
+        }
+        (cap != progress.cap_bytes).then_some(Input::Cap(cap))
+    }
+}
+
+fn least_free_bytes(turn: &Turn<'_>) -> Option<u64> {
+    let free_bytes = |node| match node == turn.config().node {
+        true => turn.host.fullness.free_bytes,
+        false => turn.host.peers.free_bytes(node),
+    };
+    turn.holders().into_iter().filter_map(free_bytes).min()
+}
+
+/// A cap never rises, since timers may go beyond it. It follows a world down, since others take what is freed.
+fn cap_for(bytes: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
+    let is_near = |cap: &u64| bytes >= cap - cap / WORLD_BYTES_PER_FREE_BYTE;
+    (bytes / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
+        .then(|| cap.filter(is_near).unwrap_or(bytes).max(LEAST_CAP_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GB: u64 = 1 << 30;
+
+    #[test]
+    fn a_large_world_is_capped_before_a_small_one_and_no_longer_than_it_must_be() {
+        assert_eq!(cap_for(20 * GB, 4 * GB, None), None);
+        assert_eq!(cap_for(20 * GB, GB, None), Some(20 * GB));
+        assert_eq!(cap_for(GB, GB, None), None);
+        assert_eq!(cap_for(0, 0, None), Some(LEAST_CAP_BYTES));
+
+        let cap = Some(20 * GB);
+        assert_eq!(cap_for(21 * GB, 0, cap), cap);
+        assert_eq!(cap_for(10 * GB, 0, cap), Some(10 * GB));
+        assert_eq!(cap_for(20 * GB, 4 * GB, cap), None);
+    }
+}

@@ -1,0 +1,13 @@
+# K32. Quotas could add up to more than a node has
+
+**How it showed.** By reading. Each world may have 32 GB by default, and nothing looked at their sum, so worlds that kept growing would have every node killed, and again at each restart.
+
+**The cause.** A quota is a world's, and must be, since every copy has to fail the same calls. What a node has left is different on each.
+
+**The fix.** Each node adds up its worlds and says in its pings what is left of 75% of its memory. A primary logs `Input::Cap` once its world is sixteen times the least that any holder has left
+(`replicator/fullness.rs`), and lifts it again. The world treats a cap as a second quota, so deletes still work and timers have their leeway. Sizes are counted as quotas count them, and not by the process's
+resident memory, which a guest's passing load could raise and the allocator is slow to give back. An upgrade's converted tables are not counted.
+
+**The test.** `a_world_stops_growing_while_its_nodes_are_nearly_full` in `tenants/fullness.rs`, and `a_cap_stops_growth_whatever_the_quota_and_outlasts_a_snapshot_until_it_is_lifted` in `quota.rs`.
+
+**What it cost.** A new input, a field in a snapshot's header and one in each ping. A lone world stops at about 70% of its smallest node, be that only a read copy.
