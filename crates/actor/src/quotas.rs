@@ -227,16 +227,21 @@ impl Permit {
         }
     }
 
+    /// Fails if the guests of its address have their share of large reads running.
+    pub fn check_address(&self) -> Result<(), Error> {
+        let free = MAX_QUERY_JOBS.saturating_sub(others(&self.jobs));
+        match self.address_rows.as_ref().map_or(0, others) * ADDRESS_JOBS_ONE_IN > free {
+            true => Err(ErrorCode::Throttled
+                .because("too many large queries from your address are running")),
+            false => Ok(()),
+        }
+    }
+
     /// Whether the read may move to a job. No number of players can leave the owner without one.
     pub(crate) fn check_room_for_job(&self) -> Result<(), Error> {
-        let others = |holders: usize| holders.saturating_sub(2);
-        let (own, all) = (
-            others(Arc::strong_count(&self.rows)),
-            others(Arc::strong_count(&self.jobs)),
-        );
-        let of_address = (self.address_rows.as_ref()).map_or(0, |it| others(Arc::strong_count(it)));
-        let is_greedy = of_address * ADDRESS_JOBS_ONE_IN > MAX_QUERY_JOBS.saturating_sub(all);
-        if !self.is_owners && own >= MAX_READER_JOBS || is_greedy {
+        self.check_address()?;
+        let (own, all) = (others(&self.rows), others(&self.jobs));
+        if !self.is_owners && own >= MAX_READER_JOBS {
             Err(ErrorCode::Throttled.because("too many of your large queries are running"))
         } else if MAX_QUERY_JOBS <= if self.is_owners { own } else { all } {
             Err(ErrorCode::Overloaded.because("too many large queries are running"))
@@ -244,6 +249,11 @@ impl Permit {
             Ok(())
         }
     }
+}
+
+/// How many other permits hold a count, beside this one and the debts.
+fn others<T>(count: &Arc<T>) -> usize {
+    Arc::strong_count(count).saturating_sub(2)
 }
 
 #[cfg(test)]

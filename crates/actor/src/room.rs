@@ -68,6 +68,11 @@ impl Room {
         Holding { room, party, bytes }
     }
 
+    /// The most that one answer should count as. It is more than any share, but never in the way by itself.
+    pub fn largest_charge(&self) -> usize {
+        self.lock().size / 4
+    }
+
     /// What all parties hold.
     pub fn taken(&self) -> usize {
         self.lock().total

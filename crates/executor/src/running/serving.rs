@@ -107,7 +107,10 @@ impl Running {
         let reader = Reader::new(world, tables, position, self.edition, &config.tuning);
         let (gateway, incarnation) = (ticket.gateway(), self.incarnation());
         let actor = config.view_actor_of(gateway);
-        match run(tables, reader.inline.clone(), &permit) {
+        // An address could otherwise spend its whole allowance here, on tries that lead to no job.
+        let tried =
+            (permit.check_address()).and_then(|()| run(tables, reader.inline.clone(), &permit));
+        match tried {
             Err(error) if is_too_costly(&error) => {
                 let job = reader.elsewhere(permit, move |tables, budget, permit| {
                     let done = Done::Queried(run(tables, budget, permit));

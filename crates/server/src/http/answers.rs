@@ -78,7 +78,8 @@ impl Answers {
         }
         let Caller(identity, visit) = caller;
         let mut holding = self.room.open(Party::of(identity, visit.address()));
-        if !holding.try_resize(bytes) {
+        // Only an administrator can get so large an answer, and then no other until it has been read.
+        if !holding.try_resize(bytes.min(self.room.largest_charge())) {
             return Err(code.because("too many large answers have not been read"));
         }
         let (holding, mut unread) = (Arc::new(holding), visit.unread.0.lock());
@@ -126,5 +127,29 @@ mod tests {
         drop(unread);
         assert!(ask(1, 1 << 20).is_some());
         assert_eq!(answers.room.taken(), 0);
+    }
+
+    #[test]
+    fn an_issued_token_may_have_one_answer_that_is_larger_than_the_room() {
+        let (answers, visit) = (Answers::new(Room::new(1 << 20)), Visit::unlimited());
+        let caller = Caller(Identity::administrator(1), &visit);
+        let ask = || answers.charge(caller, 2 << 20, ErrorCode::Throttled);
+
+        let first = ask().unwrap().unwrap();
+
+        assert!(!first.is_in_the_way());
+        assert!(ask().is_err());
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_told_when_its_answer_has_come_to_be_in_the_way() {
+        let (answers, visit) = (Answers::new(Room::new(ROOM_BYTES)), Visit::unlimited());
+        let caller = Caller(Identity::guest(1), &visit);
+        let _unread = answers.charge(caller, 1 << 20, ErrorCode::Throttled);
+
+        let mut others = answers.room.open(Party::One(Identity::guest(2)));
+        others.resize(ROOM_BYTES);
+
+        visit.unread.until_in_the_way().await;
     }
 }
