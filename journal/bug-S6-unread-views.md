@@ -11,3 +11,4 @@ of view (`gateway/src/unsent.rs`). Updates cannot be refused, so a party that ho
 **The test.** `the_guests_of_an_address_have_one_share_for_views_that_they_do_not_read` and `guests_behind_a_trusted_proxy_have_a_share_each` in `tenants/crowding.rs`, and those in `room.rs`.
 
 **What it cost.** A crowd whose unread views come to more than the room, 512 MiB to 2 GiB, is told `overloaded` and loads in turns. One who is slowly loading a very large view may be closed by such a rush.
+The copies that a view goes through on its way to a socket are not counted, and the allocator keeps them for a while: with 70 addresses filling a room of 512 MiB, a node peaked at 1.6 GB.
