@@ -21,9 +21,11 @@ mod proposal;
 mod pulse;
 mod quotas;
 mod reader;
+mod recipient;
 mod refusals;
 mod report;
 mod request;
+mod room;
 mod status;
 pub mod survey;
 mod ticket;
@@ -48,11 +50,13 @@ pub use proposal::{Checksum, Payer, Proposal};
 pub use pulse::Pulse;
 pub use quotas::{Permit, Quotas};
 pub use reader::{Reader, is_too_costly};
+pub use recipient::{Awaited, Recipient};
 pub use refusals::Refusals;
 pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
 };
+pub use room::{Holding, Party, Room};
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{Stopwatch, Timing, Timings};

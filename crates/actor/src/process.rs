@@ -10,7 +10,7 @@ use reprise_world::World;
 
 use crate::metrics::Metrics;
 use crate::{
-    AgreedCalendar, Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, ToGateway,
+    AgreedCalendar, Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, Room, ToGateway,
     WaitingWrites,
 };
 
@@ -23,6 +23,8 @@ pub struct Process {
     pub refusals: Refusals,
     pub pulse: Pulse,
     pub calendar: AgreedCalendar,
+    /// For all that waits to be sent to clients.
+    pub unsent: Room,
     pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,

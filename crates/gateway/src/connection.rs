@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket, only_reads};
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Party, Proposal, Ticket, only_reads};
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
@@ -20,6 +20,7 @@ use super::outbox::Outbox;
 use super::progress::Progress;
 use super::queries::{Queries, Query};
 use super::signatures::{Doubt, Informed};
+use super::unsent::Unsent;
 use super::venue::Parting;
 use super::view::View;
 use crate::limits::MAX_DETACH_TRIES;
@@ -52,6 +53,8 @@ pub(super) enum Stage {
 pub(super) struct Player {
     pub world: WorldId,
     pub identity: Identity,
+    pub party: Party,
+    pub unsent: Unsent,
     pub session: SessionId,
     pub attachment: u32,
     pub welcomed_at: Moment,
@@ -280,6 +283,9 @@ impl Gateway {
         }
         let since = &mut self.connections[slot].outbox.backlogged_since;
         *since = is_backlogged.then(|| since.unwrap_or(self.now));
+        if !is_backlogged {
+            self.count_frame(slot, 0);
+        }
         self.hurry(slot);
         self.keep_sweeping();
     }
@@ -316,6 +322,9 @@ impl Gateway {
             (None, Some(_)) => self.await_pong(slot),
             (None, None) => self.send(slot),
         }
+        if (self.connections.get_mut(slot)).is_some_and(Connection::outgrows_room) {
+            self.overflow(slot);
+        }
     }
 
     fn send(&mut self, slot: usize) {
@@ -323,10 +332,12 @@ impl Gateway {
             outbox, flow, id, ..
         } = &mut self.connections[slot];
         if let Some(frame) = outbox.take_frame(self.now) {
-            let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
+            let bytes = frame.len();
+            let needs_ping = flow.on_write(bytes, &self.process.config.tuning, self.now);
             self.effects.push(Effect::SendClient(*id, frame));
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));
+            self.count_frame(slot, bytes);
             self.ask_postponed(slot);
         }
     }
@@ -412,8 +423,10 @@ impl Gateway {
                 attachment,
                 mut calls,
                 view,
+                unsent,
                 ..
             } = *player;
+            self.count_closed(unsent);
             self.venues.get(world).traffic.left.add(1);
             calls.release_all(self.venues.get(world));
             self.end_view(world, (ticket, identity), view);

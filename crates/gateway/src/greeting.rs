@@ -6,7 +6,9 @@
 use std::net::IpAddr;
 
 use rand::Rng;
-use reprise_actor::{Bearer, Listing, Need, Payer, Proposal, ToReplicator, revoked, unknown_world};
+use reprise_actor::{
+    Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world,
+};
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
@@ -16,6 +18,7 @@ use super::Gateway;
 use super::calls::Calls;
 use super::connection::{Player, Stage};
 use super::signatures::Informed;
+use super::unsent::Unsent;
 use super::venue::Venue;
 use super::view::View;
 
@@ -201,9 +204,12 @@ impl Gateway {
             nodes: self.listing.urls(world, &self.process.config),
         }));
         connection.outbox.say_at(position, &welcome);
+        let party = Party::of(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,
+            party,
+            unsent: Unsent::new(self.process.unsent.open(party)),
             session,
             attachment,
             welcomed_at: self.now,

@@ -126,3 +126,10 @@ pub(crate) const FOUNDING_GRACE: Duration = Duration::from_millis(500);
 
 /// A retired node is called in at most one of this many turns, each as long as `node_lost`.
 pub(crate) const LEAST_TURNS_PER_CALL: usize = 4;
+
+/// How much of a node's memory its worlds may use, as their quotas count it.
+pub(crate) const WORLDS_MEMORY_PERCENT: u64 = 75;
+/// A world may grow until it is this many times as large as what is left of that...
+pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
+/// ...and always to this size.
+pub(crate) const LEAST_CAP_BYTES: u64 = 1 << 20;

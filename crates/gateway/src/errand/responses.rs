@@ -24,6 +24,7 @@ impl Gateway {
                 self.count_refusal(self.connections[slot].world(), error);
             }
             self.answer_query(slot, request, result);
+            self.connections[slot].count_unsent();
         }
     }
 

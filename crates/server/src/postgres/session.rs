@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::statement::{Reader, Statement};
 use super::values::{self, Formats};
 use super::wire::Wire;
+use crate::http::Charge;
 use crate::limits::{MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS, PORTAL_LEASE};
 
 /// The unnamed one is `None`.
@@ -47,6 +48,7 @@ struct Portal {
     columns: Vec<Field>,
     formats: Formats,
     rows: std::vec::IntoIter<Bytes>,
+    _charge: Charge,
     /// When the token was last known to be good.
     checked_at: Instant,
 }
@@ -162,7 +164,9 @@ impl<'a> Session<'a> {
         // A client may say what it will send, or leave that to the server with a zero.
         let parameters = outline.parameters.iter().enumerate().map(|(place, ty)| {
             let declared = parse.type_oids.get(place).filter(|it| **it != 0);
-            declared.copied().unwrap_or_else(|| values::type_of(ty))
+            declared
+                .copied()
+                .unwrap_or_else(|| values::type_of_parameter(ty))
         });
         let prepared = Prepared {
             statement,
@@ -245,6 +249,7 @@ impl<'a> Session<'a> {
             columns: found.columns,
             formats,
             rows: found.rows.into_iter(),
+            _charge: found.charge,
         })
     }
 

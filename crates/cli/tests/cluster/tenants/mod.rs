@@ -2,7 +2,9 @@
 
 mod amplification;
 mod bodies;
+mod crowding;
 mod entries;
+mod fullness;
 mod grants;
 mod guests;
 mod holding;
