@@ -17,4 +17,4 @@ only because patterns were free, keeps Q2's charge from turning the clock into a
 **What it cost.** A column that both the rule and the query test is read twice, and so is the rule in a read of several ranges.
 
 **On a second reading.** The same guess inside a subquery was still charged for its patterns, so one view was closed if it was right (`live/triggers.rs`). The test is
-`changes_to_a_hidden_row_are_not_charged_to_the_patterns_of_a_subquery`. Thousands of views can still tell a value of a row that keeps changing: [N5](bug-N5-hidden-values-by-closing.md).
+`changes_to_a_hidden_row_are_not_charged_to_the_patterns_of_a_subquery`. Thousands of views could still tell a value of a row that keeps changing: [N5](bug-N5-hidden-values-by-closing.md).

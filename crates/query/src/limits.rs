@@ -53,6 +53,14 @@ pub(crate) const MAX_COMBINED_ANCHORS: usize = 128;
 /// Combinations of columns that one table's live queries are indexed by. Past this, a new query
 /// is indexed by a single column.
 pub(crate) const MAX_COMBINED_SHAPES: usize = 16;
+/// The ways that a visibility rule is taken apart into.
+pub(crate) const MAX_WAYS: usize = 8;
+/// A way is narrow if it is at least as narrow as a range with two ends.
+pub(crate) const LEAST_NARROWNESS: u32 = 2;
+/// Once a table's live queries have this many gates that every change must try...
+pub(crate) const MAX_WIDE_GATES: usize = 32;
+/// ...a rule gets another only when it has this many queries that go without.
+pub(crate) const MAX_UNGATED_FEEDS: usize = 64;
 
 /// Comparisons, and rows read by joins, that may lead to no output, on average, for each change.
 pub const IDLE_COMPARISONS_PER_CHANGE: usize = 1024;

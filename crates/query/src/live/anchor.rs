@@ -10,6 +10,7 @@ use std::hash::{Hash, Hasher};
 use reprise_types::Table;
 use rustc_hash::FxHasher;
 
+use super::ways::Way;
 use crate::limits::MAX_COMBINED_ANCHORS;
 use crate::plan::{ColumnSet, Datum, Filter, Region, RowRef, ValueSet, narrowness};
 
@@ -47,6 +48,8 @@ pub(super) struct Anchors {
     pub(super) list: Vec<Anchor>,
     /// That of the least narrow alternative.
     pub(super) narrowness: u32,
+    /// If the viewer's own conditions may have chosen the anchors, a row must pass one of these first.
+    pub(super) ways: Vec<Way>,
 }
 
 /// How many columns a shape may have.
@@ -115,6 +118,7 @@ impl Anchors {
             side,
             list: Vec::new(),
             narrowness: u32::MAX,
+            ways: Vec::new(),
         };
         let regions = Region::covering(filter, side);
         let ruled = filter.rules().flat_map(|rule| rule.columns(side).places());
@@ -130,6 +134,9 @@ impl Anchors {
         }
         anchors.list.sort_unstable();
         anchors.list.dedup();
+        if !anchors.list.is_empty() {
+            anchors.ways = Way::all_of(filter, side, table);
+        }
         Some(anchors)
     }
 

@@ -1,144 +1,161 @@
-//! An index of feeds by their anchors. Finding those for a row takes one lookup for each shape in
-//! use, however many feeds there are.
+//! Finding the feeds that a row may concern, without letting a hidden row find any.
+//!
+//! Work that is done for a feed shows, in time and in who is given up on. If a hidden row found feeds
+//! by their viewers' own conditions, that would tell them what is in it. So a feed stands behind a
+//! *gate* for each way in which its rule can hold, and a row looks only behind the gates that it passes.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::FixedState;
-use iset::IntervalMap;
-use smallvec::SmallVec;
 
 use super::FeedId;
-use super::anchor::{Anchor, Anchors, Mark, Shape};
-use super::boxes::Boxes;
-use crate::limits::MAX_COMBINED_SHAPES;
-use crate::plan::RowRef;
-
-type Bucket = SmallVec<[FeedId; 4]>;
+use super::anchor::Anchors;
+use super::buckets::Buckets;
+use super::ways::Way;
+use crate::limits::{MAX_UNGATED_FEEDS, MAX_WIDE_GATES};
+use crate::plan::{Filter, RowRef};
 
 /// The feeds that want some of one table's rows.
 pub(super) struct Matcher {
-    /// Each with the number of anchors that have it.
-    shapes: Vec<(Shape, usize)>,
-    exact: HashMap<u64, Bucket, FixedState>,
-    /// The flag turns a closed run of marks into the half-open range that the tree takes.
-    ranged: IntervalMap<(Mark, bool), Bucket>,
-    boxes: HashMap<u64, Boxes, FixedState>,
-    unanchored: Vec<FeedId>,
+    /// Those that a hidden row can tell nothing, and those in `ungated`.
+    direct: Buckets,
+    /// Gates are numbered as feeds are, apart from them.
+    gate_ids: HashMap<Filter, FeedId, FixedState>,
+    gates: Vec<Option<Gate>>,
+    free: Vec<FeedId>,
+    gates_by_anchor: Buckets,
+    wide_gates: usize,
+    /// Every row tries every wide gate, and a rule such as `owner <> :caller` would have one for each
+    /// player. So a few feeds under each such rule go without, and have it tried once they are found.
+    ungated: BTreeMap<FeedId, Filter>,
+    ungated_by_rule: BTreeMap<Filter, usize>,
+}
+
+struct Gate {
+    filter: Filter,
+    behind: Buckets,
 }
 
 impl Matcher {
     pub(super) fn new(hasher: FixedState) -> Self {
         Self {
-            shapes: Vec::new(),
-            exact: HashMap::with_hasher(hasher.clone()),
-            ranged: IntervalMap::new(),
-            boxes: HashMap::with_hasher(hasher),
-            unanchored: Vec::new(),
+            direct: Buckets::new(hasher.clone()),
+            gates_by_anchor: Buckets::new(hasher.clone()),
+            gate_ids: HashMap::with_hasher(hasher),
+            gates: Vec::new(),
+            free: Vec::new(),
+            wide_gates: 0,
+            ungated: BTreeMap::new(),
+            ungated_by_rule: BTreeMap::new(),
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.shapes.is_empty() && self.unanchored.is_empty()
+        self.direct.is_empty() && self.gate_ids.is_empty()
     }
 
     /// Whether these anchors would leave few enough shapes for every row to be looked up under.
     pub(super) fn has_room_for(&self, anchors: &Anchors) -> bool {
-        let new = anchors
-            .list
-            .chunk_by(|left, right| left.shape == right.shape);
-        let new = new
-            .map(|run| run[0].shape)
-            .filter(|&shape| self.place_of(shape).is_none());
-        let shapes = self.shapes.iter().map(|(shape, _)| *shape).chain(new);
-        shapes.filter(|shape| shape.is_combined()).count() <= MAX_COMBINED_SHAPES
+        let ids = (anchors.ways.iter()).filter_map(|way| self.gate_ids.get(&way.filter));
+        let mut buckets = ids.map(|&id| &self.gate(id).behind).chain([&self.direct]);
+        buckets.all(|it| it.has_room_for(anchors))
     }
 
     /// A feed without anchors is a candidate for every row.
     pub(super) fn insert(&mut self, feed: FeedId, anchors: Option<&Anchors>) {
-        let Some(anchors) = anchors else {
-            return self.unanchored.push(feed);
-        };
-        for anchor in &anchors.list {
-            match self.place_of(anchor.shape) {
-                Some(place) => self.shapes[place].1 += 1,
-                None => self.shapes.push((anchor.shape, 1)),
-            }
-            match (anchor.shape.ranged, anchor.shape.crossed) {
-                (None, _) => self.exact.entry(anchor.first.hash).or_default().push(feed),
-                (_, None) => self.ranged.entry(interval(anchor)).or_default().push(feed),
-                _ => (self.boxes.entry(anchor.first.hash))
-                    .or_insert_with(|| Boxes::around(anchor.first))
-                    .insert(feed, anchor),
-            }
+        let ways = anchors.map_or(&[][..], |it| &it.ways);
+        if ways.is_empty() || self.leave_ungated(feed, ways) {
+            return self.direct.insert(feed, anchors);
+        }
+        for way in ways {
+            let id = self.gate_ids.get(&way.filter).copied();
+            let id = id.unwrap_or_else(|| self.add_gate(way));
+            let gate = self.gates[id.place()].as_mut().expect("it is in use");
+            gate.behind.insert(feed, anchors);
         }
     }
 
     /// Undoes an `insert` with the same arguments.
     pub(super) fn remove(&mut self, feed: FeedId, anchors: Option<&Anchors>) {
-        let Some(anchors) = anchors else {
-            return self.unanchored.retain(|&other| other != feed);
-        };
-        let is_emptied = |bucket: &mut Bucket| {
-            bucket.retain(|other| *other != feed);
-            bucket.is_empty()
-        };
-        for anchor in &anchors.list {
-            let place = self.place_of(anchor.shape).expect("it was inserted");
-            self.shapes[place].1 -= 1;
-
-            if anchor.shape.crossed.is_some() {
-                let boxes = self.boxes.get_mut(&anchor.first.hash);
-                let boxes = boxes.expect("it was inserted");
-                boxes.remove(feed, anchor);
-                if boxes.is_empty() {
-                    self.boxes.remove(&anchor.first.hash);
-                }
-            } else if anchor.shape.ranged.is_some() {
-                if self
-                    .ranged
-                    .get_mut(interval(anchor))
-                    .is_some_and(is_emptied)
-                {
-                    self.ranged.remove(interval(anchor));
-                }
-            } else if self
-                .exact
-                .get_mut(&anchor.first.hash)
-                .is_some_and(is_emptied)
-            {
-                self.exact.remove(&anchor.first.hash);
+        let ways = anchors.map_or(&[][..], |it| &it.ways);
+        if ways.is_empty() || self.forget_ungated(feed) {
+            return self.direct.remove(feed, anchors);
+        }
+        for way in ways {
+            let id = self.gate_ids[&way.filter];
+            let is_emptied = |gate: &mut Gate| {
+                gate.behind.remove(feed, anchors);
+                gate.behind.is_empty()
+            };
+            if self.gates[id.place()].take_if(is_emptied).is_some() {
+                self.gate_ids.remove(&way.filter);
+                self.gates_by_anchor.remove(id, way.anchors.as_ref());
+                self.wide_gates -= usize::from(way.is_wide());
+                self.free.push(id);
             }
         }
-        self.shapes.retain(|&(_, anchors)| anchors > 0);
     }
 
     /// Every feed that might want `row`. Some may come more than once.
     #[inline]
     pub(super) fn candidates(&self, row: RowRef<'_>, mut visit: impl FnMut(FeedId)) {
-        let mut visit_all = |feeds: &[FeedId]| feeds.iter().copied().for_each(&mut visit);
-        for (shape, _) in &self.shapes {
-            let mark = shape.mark(row);
-            if shape.crossed.is_some() {
-                if let Some(boxes) = self.boxes.get(&mark.hash) {
-                    boxes.find(mark, |feed| visit_all(&[feed]));
-                }
-            } else if shape.ranged.is_some() {
-                self.ranged
-                    .values_overlap((mark, false))
-                    .for_each(|bucket| visit_all(bucket));
-            } else if let Some(bucket) = self.exact.get(&mark.hash) {
-                visit_all(bucket);
+        self.direct.candidates(row, |feed| {
+            if (self.ungated.get(&feed)).is_none_or(|rule| rule.accepts(row)) {
+                visit(feed);
             }
+        });
+        self.gates_by_anchor.candidates(row, |id| {
+            let Gate { filter, behind } = self.gate(id);
+            if filter.accepts(row) {
+                behind.candidates(row, &mut visit);
+            }
+        });
+    }
+
+    fn gate(&self, id: FeedId) -> &Gate {
+        self.gates[id.place()].as_ref().expect("it is in use")
+    }
+
+    fn add_gate(&mut self, way: &Way) -> FeedId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.gates.push(None);
+            FeedId(self.gates.len() as u32 - 1)
+        });
+        self.gates[id.place()] = Some(Gate {
+            filter: way.filter.clone(),
+            behind: Buckets::new(self.gate_ids.hasher().clone()),
+        });
+        self.gate_ids.insert(way.filter.clone(), id);
+        self.gates_by_anchor.insert(id, way.anchors.as_ref());
+        self.wide_gates += usize::from(way.is_wide());
+        id
+    }
+
+    /// Says whether the feed is to go without gates, and if so notes its rule.
+    fn leave_ungated(&mut self, feed: FeedId, ways: &[Way]) -> bool {
+        let is_new = |way: &Way| way.is_wide() && !self.gate_ids.contains_key(&way.filter);
+        if self.wide_gates < MAX_WIDE_GATES || !ways.iter().any(is_new) {
+            return false;
         }
-        visit_all(&self.unanchored);
+        let rule = Filter::Any(ways.iter().map(|way| way.filter.clone()).collect());
+        let count = self.ungated_by_rule.entry(rule.clone()).or_default();
+        let has_room = *count < MAX_UNGATED_FEEDS;
+        if has_room {
+            *count += 1;
+            self.ungated.insert(feed, rule);
+        }
+        has_room
     }
 
-    fn place_of(&self, shape: Shape) -> Option<usize> {
-        self.shapes.iter().position(|(other, _)| *other == shape)
+    fn forget_ungated(&mut self, feed: FeedId) -> bool {
+        let Some(rule) = self.ungated.remove(&feed) else {
+            return false;
+        };
+        let count = self.ungated_by_rule.get_mut(&rule).expect("it was counted");
+        *count -= 1;
+        if *count == 0 {
+            self.ungated_by_rule.remove(&rule);
+        }
+        true
     }
-}
-
-fn interval(anchor: &Anchor) -> Range<(Mark, bool)> {
-    (anchor.first, false)..(anchor.last, true)
 }

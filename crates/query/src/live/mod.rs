@@ -10,6 +10,7 @@
 
 mod anchor;
 mod boxes;
+mod buckets;
 mod carry;
 mod change_log;
 mod derived;
@@ -27,6 +28,7 @@ mod replay;
 mod segment;
 mod step;
 mod triggers;
+mod ways;
 
 pub use carry::Passage;
 pub use change_log::ChangeLog;

@@ -19,7 +19,7 @@ use super::segment::{Segment, Time};
 use super::step::Step;
 use super::{FeedId, Feeds, History, LiveQuery};
 use crate::Budget;
-use crate::plan::{RowRef, Selection};
+use crate::plan::{Filter, RowRef, Selection};
 
 /// The end of a [`History`](super::History), as it stood at one moment.
 pub struct Past {
@@ -35,6 +35,11 @@ struct Place {
     segment: u32,
     entry: u32,
 }
+
+/// What a search goes by: anchors, if there are any, among the rows that pass a filter.
+type By<'a> = (Option<&'a [Anchor]>, &'a Filter);
+
+const ANY_ROW: &Filter = &Filter::ALWAYS;
 
 /// One client's search for the changes that matter to it.
 struct Search<'a> {
@@ -176,8 +181,9 @@ impl Past {
         let (id, mut places) = (selections[0].table, Vec::new());
         for selection in selections.iter().filter(|_| self.has_changes(id)) {
             let anchors = Anchors::of(&selection.filter, 0, schema.table(id), Detail::Combined);
-            let anchors = anchors.as_ref().map(|anchors| &anchors.list[..]);
-            self.search(schema, id, anchors, after, budget, &mut places)?;
+            for by in searches(anchors.as_ref()) {
+                self.search(schema, id, by, after, budget, &mut places)?;
+            }
         }
         places.sort_unstable();
         places.dedup();
@@ -193,7 +199,7 @@ impl Past {
         &self,
         schema: &Schema,
         table: TableId,
-        anchors: Option<&[Anchor]>,
+        by: By<'_>,
         after: Time,
         budget: &mut Budget,
         places: &mut Vec<Place>,
@@ -207,7 +213,7 @@ impl Past {
                     entry,
                 })
             };
-            changes.search(schema.table(table), anchors, after, budget, found)?;
+            changes.search(schema.table(table), by, after, budget, found)?;
         }
         Ok(())
     }
@@ -221,10 +227,11 @@ impl Search<'_> {
     fn gather(&mut self, query: &LiveQuery) -> Result<(), Error> {
         let anchors = query.anchors(Detail::Combined);
         let near = anchors.as_ref().map_or(OUTPUT, |anchors| anchors.side);
-        let list = anchors.as_ref().map(|anchors| &anchors.list[..]);
-        self.budget.spend_rows(list.map_or(0, <[_]>::len))?;
+        (self.budget).spend_rows(anchors.as_ref().map_or(0, |it| it.list.len()))?;
         let start = self.found.len();
-        self.search(query.side(near).table, list)?;
+        for by in searches(anchors.as_ref()) {
+            self.search(query.side(near).table, by)?;
+        }
 
         let far = if near == OUTPUT { PARTNER } else { OUTPUT };
         let Some(link) = query
@@ -250,11 +257,27 @@ impl Search<'_> {
             .iter()
             .map(|value| Anchor::exact(link[far].column, value))
             .collect();
-        self.search(link[far].table, Some(&anchors))
+        self.search(link[far].table, (Some(&anchors), ANY_ROW))
     }
 
-    fn search(&mut self, table: TableId, anchors: Option<&[Anchor]>) -> Result<(), Error> {
+    fn search(&mut self, table: TableId, by: By<'_>) -> Result<(), Error> {
         let (schema, from) = (self.tables.schema(), self.past.from);
-        (self.past).search(schema, table, anchors, from, self.budget, &mut self.found)
+        (self.past).search(schema, table, by, from, self.budget, &mut self.found)
     }
+}
+
+/// The searches that between them find a filter's rows. None finds a hidden row by the viewer's own
+/// conditions, since its cost would then say what is in that row.
+fn searches(anchors: Option<&Anchors>) -> Vec<By<'_>> {
+    let Some(Anchors { list, ways, .. }) = anchors else {
+        return vec![(None, ANY_ROW)];
+    };
+    if ways.is_empty() {
+        return vec![(Some(list), ANY_ROW)];
+    }
+    let by_way = ways.iter().map(|way| match &way.anchors {
+        Some(narrow) => (Some(&narrow.list[..]), ANY_ROW),
+        None => (Some(&list[..]), &way.filter),
+    });
+    by_way.collect()
 }

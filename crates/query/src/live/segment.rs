@@ -10,7 +10,7 @@ use super::anchor::{Anchor, Mark, Shape};
 use super::step::Step;
 use crate::Budget;
 use crate::limits::{MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
-use crate::plan::RowRef;
+use crate::plan::{Filter, RowRef};
 
 #[derive(Clone, Default)]
 pub(super) struct Segment {
@@ -43,6 +43,8 @@ struct Entry {
 #[derive(Clone)]
 struct Index {
     shape: Shape,
+    /// It has only the rows that pass this.
+    among: Filter,
     /// Each entry's place, under the marks of its row before and after. Sorted.
     marks: Vec<(Mark, u32)>,
 }
@@ -140,26 +142,27 @@ impl Segment {
             + marks * size_of::<(Mark, u32)>()
     }
 
-    /// Shows `found` the place of each entry since `from` that has a row under one of the anchors,
-    /// and perhaps of others since then. With no anchors to go by, it shows them all.
+    /// Shows `found` the place of each entry since `from` that has a row under one of the anchors
+    /// and `among` those that pass a filter, and perhaps of others since then. With no anchors to go by, it
+    /// shows them all. What it costs does not depend on the rows that fail the filter being under an anchor.
     pub(super) fn search(
         &self,
         table: &Table,
-        anchors: Option<&[Anchor]>,
+        (anchors, among): (Option<&[Anchor]>, &Filter),
         from: Time,
         budget: &mut Budget,
         mut found: impl FnMut(u32),
     ) -> Result<(), Error> {
         let first = self.entries.partition_point(|entry| entry.time <= from) as u32;
         let mut since = first..self.entries.len() as u32;
-        let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape).is_some();
+        let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape, among).is_some();
         let anchors = anchors.filter(|it| it.len() < since.len() && it.iter().all(is_indexed));
         let Some(anchors) = anchors else {
             return since.try_for_each(|place| budget.spend_rows(1).map(|()| found(place)));
         };
 
         for anchor in anchors {
-            let index = self.index(table, anchor.shape);
+            let index = self.index(table, anchor.shape, among);
             let marks = &index.expect("it was just built").marks;
             let start = marks.partition_point(|&entry| entry < (anchor.first, first));
 
@@ -178,23 +181,32 @@ impl Segment {
     }
 
     /// The index of one shape, if it has been built or there is room for it.
-    fn index(&self, table: &Table, shape: Shape) -> Option<&Index> {
+    fn index(&self, table: &Table, shape: Shape, among: &Filter) -> Option<&Index> {
         let indexes = self.indexes.iter();
-        let mut indexes = indexes.map(|slot| slot.get_or_init(|| self.build_index(table, shape)));
-        indexes.find(|index| index.shape == shape)
+        let mut indexes =
+            indexes.map(|slot| slot.get_or_init(|| self.build_index(table, shape, among)));
+        indexes.find(|index| index.shape == shape && index.among == *among)
     }
 
-    fn build_index(&self, table: &Table, shape: Shape) -> Index {
+    fn build_index(&self, table: &Table, shape: Shape, among: &Filter) -> Index {
         let mut marks = Vec::with_capacity(self.entries.len());
         for place in 0..self.entries.len() as u32 {
             let [_, before, after] = self.parts(place);
-            let mark = |row| (shape.mark(RowRef::new(table, row)), place);
-            let (before, after) = (before.map(mark), after.map(mark));
+            let mark = |row| {
+                let row = RowRef::new(table, row);
+                among.accepts(row).then(|| (shape.mark(row), place))
+            };
+            let (before, after) = (before.and_then(mark), after.and_then(mark));
             marks.extend(before.filter(|_| before != after));
             marks.extend(after);
         }
         marks.sort_unstable();
-        Index { shape, marks }
+        let among = among.clone();
+        Index {
+            shape,
+            among,
+            marks,
+        }
     }
 }
 

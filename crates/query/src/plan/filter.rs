@@ -133,6 +133,11 @@ impl Filter {
         (self.conjuncts().iter()).take_while(|part| matches!(part, Self::Rule(_)))
     }
 
+    /// Whether it has both a rule and conditions of the viewer's own.
+    pub(crate) fn has_rule_and_more(&self) -> bool {
+        (1..self.conjuncts().len()).contains(&self.rules().count())
+    }
+
     /// What a conjunct asks, whoever asks it.
     pub(crate) fn unmarked(&self) -> &Self {
         match self {

@@ -1,7 +1,7 @@
 //! Ann asks for more than she pays for, and watches what hidden rows do to the bill.
 
-use reprise_query::Budget;
-use reprise_types::{ErrorCode, Field, Identity, Schema, Type, Visibility};
+use reprise_query::{Budget, History};
+use reprise_types::{ErrorCode, Field, Identity, Position, Schema, Type, Visibility};
 use serde_json::json;
 
 use crate::game::{ANN, BOB, Game, table};
@@ -236,22 +236,47 @@ fn a_join_tries_the_rule_on_such_a_row_only_once() {
     assert_eq!(costs(&game, &sql(1)), costs(&game, &sql(3)));
 }
 
-/// Whether any of Ann's views is closed while an unseen unit, which is at 477, changes.
-fn is_closed_by_hidden_changes(views: impl IntoIterator<Item = String>, bytes: usize) -> bool {
+fn battlefield(rule: &str) -> Game {
     let unit = [
         ("id", Type::U32),
         ("x", Type::U32),
         ("cloak", Type::U32),
+        ("owner", Type::Identity),
+        ("victim", Type::Identity),
         ("text", Type::String),
     ];
-    let rule = Visibility::Rule("cloak <> 1".to_owned());
+    let rule = Visibility::Rule(rule.to_owned());
     let tables = vec![table("unit", rule, &unit, &[&[0]])];
     let reducers = Vec::new();
-    let mut game = Game::with_schema(Schema { tables, reducers });
+    Game::with_schema(Schema { tables, reducers })
+}
+
+/// Each of these hides from Ann the unit that `stir` changes.
+const CLOAKS: [&str; 4] = [
+    "cloak <> 1",
+    "cloak <> 1 OR owner = :caller",
+    "cloak = 0 OR cloak = 2",
+    "victim <> :caller",
+];
+
+/// Changes Bob's unit, which is at 477.
+fn stir(game: &mut Game, bytes: usize) {
+    let (owner, victim) = (BOB.to_string(), ANN.to_string());
+    game.put("unit", json!([1, 477, 1, owner, victim, "a".repeat(bytes)]));
+}
+
+/// Whether any of Ann's views is closed while that unit changes, with some other players watching too.
+fn is_closed_by_hidden_changes(
+    rule: &str,
+    views: impl IntoIterator<Item = String>,
+    bytes: usize,
+) -> bool {
+    let mut game = battlefield(rule);
+    (100..200).for_each(|it| _ = game.watch(Identity(it), "SELECT * FROM unit WHERE x = 5"));
     views.into_iter().for_each(|sql| _ = game.watch(ANN, &sql));
 
     (0..1000).any(|round| {
-        game.put("unit", json!([1, 477, 1, "a".repeat(bytes + round % 2)]));
+        stir(&mut game, bytes + round % 2);
         !game.advance().overrun().is_empty()
     })
 }
@@ -260,15 +285,52 @@ fn is_closed_by_hidden_changes(views: impl IntoIterator<Item = String>, bytes: u
 fn changes_to_a_hidden_row_are_not_charged_to_the_patterns_of_a_subquery() {
     let guess = format!("SELECT id FROM unit b WHERE x = 477 AND {}", patterns());
     let view = format!("SELECT * FROM unit WHERE id IN ({guess})");
-    assert!(!is_closed_by_hidden_changes([view], TEXT_BYTES));
+    assert!(!is_closed_by_hidden_changes(CLOAKS[0], [view], TEXT_BYTES));
 }
 
 #[test]
-#[should_panic(expected = "only the right guess")]
 fn many_views_cannot_tell_a_value_of_a_hidden_row_that_keeps_changing() {
-    let [right, wrong] = [477, 478].map(|x| {
-        let view = |id| format!("SELECT * FROM unit WHERE x = {x} AND id <> {id}");
-        is_closed_by_hidden_changes((2..3000).map(view), 0)
-    });
-    assert!(right == wrong, "only the right guess was closed");
+    for rule in CLOAKS {
+        let view = |id| format!("SELECT * FROM unit WHERE x = 477 AND id <> {id}");
+        let is_closed = is_closed_by_hidden_changes(rule, (2..3000).map(view), 0);
+        assert!(!is_closed, "the right guess was closed under `{rule}`");
+    }
+}
+
+#[test]
+fn a_resume_costs_the_same_whether_its_guess_about_a_hidden_row_is_right_or_wrong() {
+    for rule in CLOAKS {
+        let (mut game, mut history) = (battlefield(rule), History::new(1 << 20));
+        for entry in 0..100 {
+            stir(&mut game, entry as usize % 2);
+            history.record(Position(entry), Position(entry + 1), &game.commit(), []);
+        }
+        let past = history.since(Position(1)).unwrap();
+        for view in [
+            "SELECT * FROM unit WHERE x = ?",
+            "SELECT id, x FROM unit WHERE x = ?",
+            "SELECT * FROM unit WHERE id IN (SELECT id FROM unit WHERE x = ?)",
+        ] {
+            let [right, wrong] = ["477", "478"].map(|x| {
+                let queries = [game.live(ANN, &view.replace('?', x))];
+                cost(|budget| drop(past.resume(game.store.tables(), &queries, budget).unwrap()))
+            });
+            assert_eq!(right, wrong, "{view} under `{rule}`");
+        }
+    }
+}
+
+#[test]
+fn a_crowd_that_each_have_a_rule_of_their_own_are_told_what_they_may_see() {
+    let mut game = battlefield("victim <> :caller");
+    let sql = |x: u128| format!("SELECT * FROM unit WHERE x = {}", 477 + x % 2);
+    let crowd = Vec::from_iter((0..5000).rev().map(|it| game.watch(Identity(it), &sql(it))));
+
+    for round in 0..10 {
+        stir(&mut game, round);
+        let changes = game.advance();
+        assert_eq!((changes.iter().count(), changes.overrun()), (2499, &[][..]));
+    }
+    crowd.into_iter().for_each(|feed| game.feeds.close(feed));
+    assert!(game.feeds.is_empty());
 }

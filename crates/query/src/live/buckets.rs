@@ -1,0 +1,144 @@
+//! An index of feeds by their anchors. Finding those for a row takes one lookup for each shape in
+//! use, however many feeds there are.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use foldhash::fast::FixedState;
+use iset::IntervalMap;
+use smallvec::SmallVec;
+
+use super::FeedId;
+use super::anchor::{Anchor, Anchors, Mark, Shape};
+use super::boxes::Boxes;
+use crate::limits::MAX_COMBINED_SHAPES;
+use crate::plan::RowRef;
+
+type Bucket = SmallVec<[FeedId; 4]>;
+
+/// Feeds that want some of one table's rows.
+pub(super) struct Buckets {
+    /// Each with the number of anchors that have it.
+    shapes: Vec<(Shape, usize)>,
+    exact: HashMap<u64, Bucket, FixedState>,
+    /// The flag turns a closed run of marks into the half-open range that the tree takes.
+    ranged: IntervalMap<(Mark, bool), Bucket>,
+    boxes: HashMap<u64, Boxes, FixedState>,
+    unanchored: Vec<FeedId>,
+}
+
+impl Buckets {
+    pub(super) fn new(hasher: FixedState) -> Self {
+        Self {
+            shapes: Vec::new(),
+            exact: HashMap::with_hasher(hasher.clone()),
+            ranged: IntervalMap::new(),
+            boxes: HashMap::with_hasher(hasher),
+            unanchored: Vec::new(),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.shapes.is_empty() && self.unanchored.is_empty()
+    }
+
+    /// Whether these anchors would leave few enough shapes for every row to be looked up under.
+    pub(super) fn has_room_for(&self, anchors: &Anchors) -> bool {
+        let new = anchors
+            .list
+            .chunk_by(|left, right| left.shape == right.shape);
+        let new = new
+            .map(|run| run[0].shape)
+            .filter(|&shape| self.place_of(shape).is_none());
+        let shapes = self.shapes.iter().map(|(shape, _)| *shape).chain(new);
+        shapes.filter(|shape| shape.is_combined()).count() <= MAX_COMBINED_SHAPES
+    }
+
+    /// A feed without anchors is a candidate for every row.
+    pub(super) fn insert(&mut self, feed: FeedId, anchors: Option<&Anchors>) {
+        let Some(anchors) = anchors else {
+            return self.unanchored.push(feed);
+        };
+        for anchor in &anchors.list {
+            match self.place_of(anchor.shape) {
+                Some(place) => self.shapes[place].1 += 1,
+                None => self.shapes.push((anchor.shape, 1)),
+            }
+            match (anchor.shape.ranged, anchor.shape.crossed) {
+                (None, _) => self.exact.entry(anchor.first.hash).or_default().push(feed),
+                (_, None) => self.ranged.entry(interval(anchor)).or_default().push(feed),
+                _ => (self.boxes.entry(anchor.first.hash))
+                    .or_insert_with(|| Boxes::around(anchor.first))
+                    .insert(feed, anchor),
+            }
+        }
+    }
+
+    /// Undoes an `insert` with the same arguments.
+    pub(super) fn remove(&mut self, feed: FeedId, anchors: Option<&Anchors>) {
+        let Some(anchors) = anchors else {
+            return self.unanchored.retain(|&other| other != feed);
+        };
+        let is_emptied = |bucket: &mut Bucket| {
+            bucket.retain(|other| *other != feed);
+            bucket.is_empty()
+        };
+        for anchor in &anchors.list {
+            let place = self.place_of(anchor.shape).expect("it was inserted");
+            self.shapes[place].1 -= 1;
+
+            if anchor.shape.crossed.is_some() {
+                let boxes = self.boxes.get_mut(&anchor.first.hash);
+                let boxes = boxes.expect("it was inserted");
+                boxes.remove(feed, anchor);
+                if boxes.is_empty() {
+                    self.boxes.remove(&anchor.first.hash);
+                }
+            } else if anchor.shape.ranged.is_some() {
+                if self
+                    .ranged
+                    .get_mut(interval(anchor))
+                    .is_some_and(is_emptied)
+                {
+                    self.ranged.remove(interval(anchor));
+                }
+            } else if self
+                .exact
+                .get_mut(&anchor.first.hash)
+                .is_some_and(is_emptied)
+            {
+                self.exact.remove(&anchor.first.hash);
+            }
+        }
+        self.shapes.retain(|&(_, anchors)| anchors > 0);
+    }
+
+    /// Every feed that might want `row`. Some may come more than once.
+    #[inline]
+    pub(super) fn candidates(&self, row: RowRef<'_>, mut visit: impl FnMut(FeedId)) {
+        let mut visit_all = |feeds: &[FeedId]| feeds.iter().copied().for_each(&mut visit);
+        for (shape, _) in &self.shapes {
+            let mark = shape.mark(row);
+            if shape.crossed.is_some() {
+                if let Some(boxes) = self.boxes.get(&mark.hash) {
+                    boxes.find(mark, |feed| visit_all(&[feed]));
+                }
+            } else if shape.ranged.is_some() {
+                self.ranged
+                    .values_overlap((mark, false))
+                    .for_each(|bucket| visit_all(bucket));
+            } else if let Some(bucket) = self.exact.get(&mark.hash) {
+                visit_all(bucket);
+            }
+        }
+        visit_all(&self.unanchored);
+    }
+
+    fn place_of(&self, shape: Shape) -> Option<usize> {
+        self.shapes.iter().position(|(other, _)| *other == shape)
+    }
+}
+
+fn interval(anchor: &Anchor) -> Range<(Mark, bool)> {
+    (anchor.first, false)..(anchor.last, true)
+}
