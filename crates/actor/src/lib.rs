@@ -23,6 +23,7 @@ mod reader;
 mod refusals;
 mod report;
 mod request;
+mod room;
 mod status;
 pub mod survey;
 mod ticket;
@@ -51,6 +52,7 @@ pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
 };
+pub use room::{Holding, Party, Room};
 pub use status::{ArchiveStatus, ENDED, Ending, Role, Status};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{Stopwatch, Timing, Timings};

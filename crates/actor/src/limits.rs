@@ -8,6 +8,9 @@ pub const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 /// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
+/// A party may hold one part in this many of what is free in a [`Room`](crate::Room).
+pub(crate) const ROOM_SHARE_ONE_IN: usize = 6;
+
 /// The rows that one query, or one change of view, may read.
 pub(crate) const MAX_QUERY_ROWS: usize = 2_000_000;
 /// The memory that a change of view may take.

@@ -12,7 +12,7 @@ use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Identity, Moment, Position};
 use reprise_world::Notice;
 
-use crate::{Edition, GatewayId, Incarnation, Purpose, Quotas, Ticket, ToGateway};
+use crate::{Edition, GatewayId, Incarnation, Party, Purpose, Quotas, Ticket, ToGateway};
 
 /// An event for a view actor.
 pub enum ViewEvent {
@@ -93,6 +93,7 @@ pub struct Watch {
     pub ticket: Ticket,
     pub edition: Edition,
     pub viewer: Identity,
+    pub party: Party,
     pub queries: Arc<[LiveQuery]>,
     pub resume_from: Option<Position>,
     pub purpose: Purpose,

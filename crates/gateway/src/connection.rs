@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket, only_reads};
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Party, Proposal, Ticket, only_reads};
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
@@ -49,6 +49,7 @@ pub(super) enum Stage {
 pub(super) struct Player {
     pub world: WorldId,
     pub identity: Identity,
+    pub party: Party,
     pub session: SessionId,
     pub attachment: u32,
     pub welcomed_at: Moment,

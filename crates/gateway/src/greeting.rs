@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 
 use rand::Rng;
-use reprise_actor::{Bearer, Listing, Need, Payer, Proposal, ToReplicator, revoked, unknown_world};
+use reprise_actor::{Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world};
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
@@ -203,6 +203,7 @@ impl Gateway {
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,
+            party: Party::of(identity, greeting.address),
             session,
             attachment,
             welcomed_at: self.now,

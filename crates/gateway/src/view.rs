@@ -228,6 +228,7 @@ impl Gateway {
                     ticket,
                     edition: venue.edition,
                     viewer,
+                    party: player.party,
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,
                     purpose: view.purpose(),

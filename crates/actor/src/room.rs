@@ -1,0 +1,201 @@
+//! The one way in which a node shares out memory among those whom it serves.
+//!
+//! A room has a fixed size, and a party may hold only a part of what is still free in it. So the room
+//! shrinks for those who hoard it, and lasts for those who hold little.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use reprise_types::Identity;
+
+use crate::limits::ROOM_SHARE_ONE_IN;
+
+/// Those who have one share between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    /// Identities are free, so the guests of an address count as one.
+    Guests(IpAddr),
+    /// Anyone else, and a guest behind a trusted proxy.
+    One(Identity),
+}
+
+/// Some of a node's memory. Its clones are the same room.
+#[derive(Clone)]
+pub struct Room(Arc<Mutex<Book>>);
+
+struct Book {
+    size: usize,
+    total: usize,
+    held: BTreeMap<Party, usize>,
+}
+
+/// Bytes of a room, until it is dropped.
+pub struct Holding {
+    room: Room,
+    party: Party,
+    bytes: usize,
+}
+
+impl Party {
+    /// A trusted proxy has no address.
+    pub fn of(identity: Identity, address: Option<IpAddr>) -> Self {
+        (address.filter(|_| identity.is_guest())).map_or(Self::One(identity), Self::Guests)
+    }
+
+    /// Whether it is the cluster's owner, or an issued token.
+    pub fn is_administrator(self) -> bool {
+        matches!(self, Self::One(identity) if identity.is_owner())
+    }
+}
+
+impl Room {
+    /// Of so many bytes.
+    pub fn new(size: usize) -> Self {
+        let (total, held) = Default::default();
+        Self(Arc::new(Mutex::new(Book { size, total, held })))
+    }
+
+    /// A holding that has nothing yet.
+    pub fn open(&self, party: Party) -> Holding {
+        let (room, bytes) = (self.clone(), 0);
+        Holding { room, party, bytes }
+    }
+
+    /// What all parties hold.
+    pub fn taken(&self) -> usize {
+        self.lock().total
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Book> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Book {
+    fn free(&self) -> usize {
+        self.size.saturating_sub(self.total)
+    }
+
+    fn held_by(&self, party: Party) -> usize {
+        self.held.get(&party).copied().unwrap_or(0)
+    }
+
+    /// An administrator's one request may be larger than any share.
+    fn has_room(&self, party: Party, more: usize) -> bool {
+        let (held, share) = (self.held_by(party), self.free() / ROOM_SHARE_ONE_IN);
+        match party.is_administrator() {
+            true => held < share,
+            false => held + more <= share,
+        }
+    }
+
+    fn replace(&mut self, party: Party, old: usize, new: usize) {
+        self.total = self.total - old + new;
+        match self.held_by(party) - old + new {
+            0 => self.held.remove(&party),
+            held => self.held.insert(party, held),
+        };
+    }
+}
+
+impl Holding {
+    /// Whose it is.
+    pub fn party(&self) -> Party {
+        self.party
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Makes it this size, unless that takes its party past its share. Says whether it did.
+    #[must_use]
+    pub fn try_resize(&mut self, bytes: usize) -> bool {
+        if bytes <= self.bytes || self.is_exempt() {
+            self.resize(bytes);
+            return true;
+        }
+        let mut book = self.room.lock();
+        let has_room = book.has_room(self.party, bytes - self.bytes);
+        if has_room {
+            book.replace(self.party, std::mem::replace(&mut self.bytes, bytes), bytes);
+        }
+        has_room
+    }
+
+    /// Makes it this size in any case, for what has been let in already.
+    pub fn resize(&mut self, bytes: usize) {
+        let old = std::mem::replace(&mut self.bytes, bytes);
+        if old != bytes && !self.is_exempt() {
+            self.room.lock().replace(self.party, old, bytes);
+        }
+    }
+
+    /// Whether the room has since become so full that its party holds more than is free. If such
+    /// holdings are given up, a hundred hoarders still leave a hundredth of the room.
+    pub fn is_in_the_way(&self) -> bool {
+        self.bytes > 0 && {
+            let book = self.room.lock();
+            book.held_by(self.party) > book.free()
+        }
+    }
+
+    /// The cluster's owner has no bound, and takes nothing from anyone's share.
+    fn is_exempt(&self) -> bool {
+        self.party == Party::One(Identity::OWNER)
+    }
+}
+
+impl Drop for Holding {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn guest(number: u8, address: u8) -> Party {
+        let address = IpAddr::from([192, 0, 2, address]);
+        Party::of(Identity::guest(number.into()), Some(address))
+    }
+
+    fn take(room: &Room, party: Party, bytes: usize) -> Option<Holding> {
+        let mut holding = room.open(party);
+        holding.try_resize(bytes).then_some(holding)
+    }
+
+    #[test]
+    fn the_guests_of_an_address_are_refused_together_and_alone_until_they_give_some_back() {
+        let room = Room::new(7000);
+
+        let held = Vec::from_iter((0..=255).map_while(|it| take(&room, guest(it, 1), 100)));
+
+        assert_eq!((held.len(), room.taken()), (10, 1000));
+        assert!(take(&room, guest(0, 2), 1000).is_some());
+        assert!(take(&room, Party::One(Identity::OWNER), 9999).is_some());
+        drop(held);
+        assert!(room.lock().held.is_empty() && room.taken() == 0);
+    }
+
+    #[test]
+    fn those_who_hold_most_are_in_the_way_once_many_have_come() {
+        let room = Room::new(6000);
+        let hoard = |address| {
+            let most = room.lock().free() / ROOM_SHARE_ONE_IN;
+            take(&room, guest(0, address), most).unwrap()
+        };
+        let mut held = vec![hoard(0)];
+        assert!(!held[0].is_in_the_way());
+
+        for address in 1..100 {
+            held.push(hoard(address));
+            held.retain(|it| !it.is_in_the_way());
+        }
+
+        assert!(room.lock().free() >= 6000 / 100);
+    }
+}
