@@ -6,7 +6,9 @@
 use std::net::IpAddr;
 
 use rand::Rng;
-use reprise_actor::{Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world};
+use reprise_actor::{
+    Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world,
+};
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};

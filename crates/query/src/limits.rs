@@ -83,14 +83,42 @@ pub const MAX_DERIVED_BATCH_ROWS: usize = 4 * MAX_JOIN_BATCH_ROWS;
 pub(crate) const TOTAL_CHARGE: usize = 4;
 /// This many values that a subquery finds count as a row, even if another query has read them.
 pub(crate) const VALUES_PER_ROW_CHARGE: usize = 4;
+/// Keeping this many bytes of the texts that it finds counts as a row too.
+pub(crate) const TEXT_BYTES_PER_ROW_CHARGE: usize = 128;
 /// What finding a derived query's plain one again counts as, in comparisons...
 pub(crate) const REBINDING_CHARGE: usize = 32;
 /// ...each comparison and listed value of the derived one...
 pub(crate) const REBINDING_CHARGE_PER_VALUE: usize = 4;
 /// ...and each anchor of that plain one, if no one had it yet.
 pub(crate) const ANCHOR_CHARGE: usize = 8;
+/// Updates that one batch may yield, counting one for each feed that gets it...
+pub const MAX_BATCH_UPDATES: usize = 16 << 20;
+/// ...and that a second may, while changes wait too long to be followed.
+pub const MAX_UPDATES_WHEN_BEHIND: usize = 8 << 20;
+/// Finding an update counts as one more for each this many comparisons.
+pub(crate) const COMPARISONS_PER_UPDATE: usize = 8;
+/// When a ration runs out, the costliest are given up on until that saves one part in this many...
+pub(crate) const BLAMED_ONE_IN: usize = 4;
+/// ...or they have been picked out this often.
+pub(crate) const PICKS_PER_BLAMING: usize = 4;
+/// This many times in a batch, a ration that runs out costs the costliest players their feeds...
+pub(crate) const BLAMINGS_OF_PLAYERS: usize = 16;
+/// ...and up to this many times the costliest addresses. After that it costs everyone.
+pub(crate) const BLAMINGS_OF_ADDRESSES: usize = 32;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
+/// The room that is kept for the next batch's updates, and for their bytes.
+pub(crate) const MAX_KEPT_DELIVERIES: usize = 128 << 10;
+pub(crate) const MAX_KEPT_OUTBOX_BYTES: usize = 1 << 20;
+
+/// The memory of the least feed, with the rows that a mirror may keep for it.
+pub(crate) const FEED_BYTES: usize = 3 << 10;
+/// That of an anchor with its place in a matcher, of a gate, and of a pattern.
+pub(crate) const ANCHOR_BYTES: usize = 160;
+pub(crate) const GATE_BYTES: usize = 1 << 10;
+pub(crate) const PATTERN_PLAN_BYTES: usize = 256;
+/// A view whose feeds take no more than this is modest.
+pub(crate) const MODEST_VIEW_BYTES: usize = 512 << 10;
 
 /// The plans of live queries that a catalog remembers, and the longest text that one may have.
 pub(crate) const MAX_SHARED_PLANS: usize = 16 << 10;

@@ -76,7 +76,7 @@ impl Following {
         effects.extend(place.gateways().map(tell));
     }
 
-    pub(super) fn on_ran(&mut self, mut ran: Ran, effects: &mut Vec<Effect>) {
+    pub(super) fn on_ran(&mut self, mut ran: Ran, now: Moment, effects: &mut Vec<Effect>) {
         self.position = ran.position;
         let tables = self.rows.follow(&ran.changes, || {
             let problem = "a row, as a view actor had it".to_owned();
@@ -86,7 +86,8 @@ impl Following {
                 verdict,
             )));
         });
-        let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes));
+        let waited = now.since(ran.waiting_since);
+        let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes, waited));
         let advance = Advance {
             position: ran.position,
             waiting_since: ran.waiting_since,
@@ -149,11 +150,11 @@ impl Following {
             ToViews::Release {
                 ticket,
                 edition,
-                viewer,
                 feeds,
+                ..
             } => {
                 if *edition >= self.first_edition {
-                    self.watches.release(ticket.gateway(), *viewer, feeds);
+                    self.watches.release(*ticket, feeds);
                 }
                 return;
             }

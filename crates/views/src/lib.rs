@@ -9,8 +9,10 @@
 
 mod following;
 mod limits;
+mod memory;
 mod resumes;
 mod rows;
+mod unindexed;
 mod watches;
 
 use std::sync::Arc;
@@ -22,11 +24,13 @@ use reprise_actor::{
 use reprise_types::{Moment, WorldId};
 
 use self::following::Following;
+use self::memory::FeedRooms;
 
 /// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
 #[derive(Clone)]
 pub struct ViewActors {
     process: Arc<Process>,
+    rooms: FeedRooms,
     seed: u64,
 }
 
@@ -49,12 +53,18 @@ struct Place {
     world: WorldId,
     id: ViewActorId,
     process: Arc<Process>,
+    rooms: FeedRooms,
 }
 
 impl ViewActors {
     /// The seed must be secret.
     pub fn new(process: Arc<Process>, seed: u64) -> Self {
-        Self { process, seed }
+        let rooms = FeedRooms::new();
+        Self {
+            process,
+            rooms,
+            seed,
+        }
     }
 
     /// Each world's.
@@ -64,9 +74,14 @@ impl ViewActors {
 
     /// One that has heard nothing yet.
     pub fn make(&self, world: WorldId, id: ViewActorId) -> ViewActor {
-        let process = self.process.clone();
+        let (process, rooms) = (self.process.clone(), self.rooms.clone());
         ViewActor {
-            place: Place { world, id, process },
+            place: Place {
+                world,
+                id,
+                process,
+                rooms,
+            },
             seed: self.seed,
             incarnation: Incarnation::default(),
             has_ended: false,
@@ -130,7 +145,7 @@ impl ViewActor {
     fn on_news(&mut self, news: FromExecutor, now: Moment, effects: &mut Vec<Effect>) {
         let place = &self.place;
         match (news, &mut self.following) {
-            (FromExecutor::Ran(ran), Some(following)) => following.on_ran(ran, effects),
+            (FromExecutor::Ran(ran), Some(following)) => following.on_ran(ran, now, effects),
             (FromExecutor::Ran(ran), None) => {
                 let advance = Advance {
                     position: ran.position,

@@ -9,9 +9,14 @@ pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
 /// ...so that a small, busy world does not keep copying its leaves.
 pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
 
+/// The memory of all of a node's live queries...
+pub(crate) const FEED_ROOM_BYTES: usize = 1 << 30;
+/// ...and what those of small views may take besides.
+pub(crate) const MODEST_FEED_ROOM_BYTES: usize = 1 << 30;
+
 /// Live queries are judged by the work that they have caused for nothing in at most this long.
 pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
-/// One player's comparisons in live queries that have to be tried on every change.
+/// One party's comparisons in live queries that have to be tried on every change.
 pub(crate) const MAX_READER_UNINDEXED: usize = reprise_query::limits::MAX_UNINDEXED_COMPARISONS / 4;
 /// The changes that may pile up for one change of view while its rows are read.
 pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;

@@ -4,24 +4,27 @@
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use reprise_actor::limits::ROWS_PER_QUERY;
 use reprise_actor::{
-    Done, Effect, GatewayId, Missed, Permit, Reader, Ticket, ToViews, Watch, Watching,
+    Done, Effect, GatewayId, Missed, Party, Permit, Reader, Ticket, ToViews, Watch, Watching,
     is_too_costly,
 };
 use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
-use reprise_query::{Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
+use reprise_query::{
+    Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
+};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableKind};
 
 use super::Place;
+use super::memory::party_of;
 use super::resumes::{Resume, Resumes};
+use super::unindexed::Unindexed;
 use crate::limits::{
-    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
-    MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED,
+    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES,
 };
 
 pub(super) struct Watches {
@@ -34,8 +37,7 @@ pub(super) struct Watches {
     forgive_at: Moment,
     /// How many feeds each gateway holds.
     held: Vec<usize>,
-    /// Each viewer's part of the comparisons that are made on every change, if it is any.
-    unindexed: BTreeMap<Identity, usize>,
+    unindexed: Unindexed,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
     /// A view from this position or before may have come from a copy that was wrong.
@@ -56,12 +58,12 @@ impl Watches {
     pub(super) fn new(place: Place, position: Position, seed: u64) -> Self {
         let config = &place.process.config;
         let mut watches = Self {
-            feeds: Feeds::new(seed, config.tuning.advance_bytes),
+            feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.rooms.clone()),
             history: History::new(MAX_HISTORY_BYTES),
             ageing: (position, Moment(0)),
             forgive_at: Moment(0),
             held: vec![0; config.gateways.into()],
-            unindexed: BTreeMap::new(),
+            unindexed: Unindexed::default(),
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
             doubted: None,
@@ -75,10 +77,10 @@ impl Watches {
     /// or resumed are dropped, for their gateways to ask again.
     pub(super) fn carry_over(&mut self, passage: &Passage, position: Position) -> Vec<FeedId> {
         for (ticket, loading) in std::mem::take(&mut self.loading) {
-            self.release(ticket.gateway(), loading.viewer, &loading.feeds);
+            self.release(ticket, &loading.feeds);
         }
         for Resume { watch, feeds, .. } in std::mem::take(&mut self.resumes).into_running() {
-            self.release(watch.ticket.gateway(), watch.viewer, &feeds);
+            self.release(watch.ticket, &feeds);
         }
         self.history.clear();
         self.history.record(position, position, &[], []);
@@ -119,7 +121,13 @@ impl Watches {
         }
     }
 
-    pub(super) fn advance(&mut self, tables: &Tables, changes: &ChangeLog) -> FeedChanges {
+    pub(super) fn advance(
+        &mut self,
+        tables: &Tables,
+        changes: &ChangeLog,
+        waited: Duration,
+    ) -> FeedChanges {
+        (self.feeds).set_behind(waited > self.place.process.config.tuning.peer_timeout);
         let changes = self.feeds.advance_by(tables, changes);
         if !planted("load-misses-changes") {
             self.loading
@@ -154,7 +162,7 @@ impl Watches {
                 effects.push(self.load(watch, permit, reader));
                 continue;
             };
-            match self.open(watch.ticket.gateway(), watch.viewer, &watch.queries) {
+            match self.open(&watch) {
                 Ok(feeds) => round.push((
                     Resume {
                         watch,
@@ -189,7 +197,7 @@ impl Watches {
         // This is asked last, since a doubt may have come while the job was at work.
         let Some(missed) = missed.filter(|_| watch.resume_from > self.doubted) else {
             reached("node: a resume is given up for a reload");
-            self.release(ticket.gateway(), watch.viewer, &feeds);
+            self.release(ticket, &feeds);
             return self.load(watch, permit, reader);
         };
         reached("node: a view is resumed");
@@ -197,13 +205,14 @@ impl Watches {
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
+        let opened = self.open(&watch);
         let Watch {
             ticket,
             viewer,
             queries,
             ..
         } = watch;
-        let feeds = match self.open(ticket.gateway(), viewer, &queries) {
+        let feeds = match opened {
             Ok(feeds) => feeds,
             Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
         };
@@ -265,57 +274,37 @@ impl Watches {
         Some(self.finish((ticket, viewer), feeds, operations, false, reader))
     }
 
-    pub(super) fn release(&mut self, gateway: GatewayId, viewer: Identity, feeds: &[FeedId]) {
-        self.held[usize::from(gateway.0)] -= feeds.len();
+    pub(super) fn release(&mut self, ticket: Ticket, feeds: &[FeedId]) {
+        let Some(party) = self.feeds.watcher(ticket.0).map(party_of) else {
+            return;
+        };
+        self.held[usize::from(ticket.gateway().0)] -= feeds.len();
         for &feed in feeds {
-            if let Entry::Occupied(mut share) = self.unindexed.entry(viewer) {
-                *share.get_mut() -= self.feeds.unindexed_comparisons(feed);
-                if *share.get() == 0 {
-                    share.remove();
-                }
-            }
-            self.feeds.close(feed);
+            self.unindexed.remove(party, feed);
+            self.feeds.close_for(ticket.0, feed);
         }
     }
 
-    fn open(
-        &mut self,
-        gateway: GatewayId,
-        viewer: Identity,
-        queries: &[LiveQuery],
-    ) -> Result<Vec<FeedId>, Error> {
-        let (mut feeds, mut added) = (Vec::with_capacity(queries.len()), 0);
+    fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Error> {
+        let (ticket, queries) = (watch.ticket, &watch.queries);
+        let watcher = Watcher {
+            connection: ticket.0,
+            identity: watch.viewer,
+            address: match watch.party {
+                Party::Guests(address) => Some(address),
+                Party::One(_) => None,
+            },
+        };
+        let mut feeds = Vec::with_capacity(queries.len());
         let opened = queries.iter().try_for_each(|query| {
-            let feed = self.feeds.open(query.clone())?;
-            feeds.push(feed);
-            added += self.feeds.unindexed_comparisons(feed);
+            feeds.push(self.feeds.open_for(watcher, query.clone())?);
             Ok(())
         });
-        self.held[usize::from(gateway.0)] += feeds.len();
+        self.held[usize::from(ticket.gateway().0)] += feeds.len();
 
-        let counted = self.count_unindexed(viewer, added);
-        (counted.and(opened)).inspect_err(|_| self.release(gateway, viewer, &feeds))?;
+        let counted = self.unindexed.add(watch.party, &feeds, &self.feeds);
+        (counted.and(opened)).inspect_err(|_| self.release(ticket, &feeds))?;
         Ok(feeds)
-    }
-
-    /// A table can bear few of these, so no one player may have them all.
-    fn count_unindexed(&mut self, viewer: Identity, comparisons: usize) -> Result<(), Error> {
-        if comparisons == 0 || viewer.is_owner() {
-            return Ok(());
-        }
-        let share = self.unindexed.entry(viewer).or_default();
-        *share += comparisons;
-
-        // What is over the limit only with older queries may fit once those have been released.
-        let code = match (comparisons, *share) {
-            (_, ..=MAX_READER_UNINDEXED) => return Ok(()),
-            (..=MAX_READER_UNINDEXED, _) => ErrorCode::Throttled,
-            _ => ErrorCode::QueryTooCostly,
-        };
-        Err(code.because(
-            "too much of your view must be tried on every change; narrow each alternative with =, \
-             IN or a range",
-        ))
     }
 
     fn finish(
@@ -327,7 +316,7 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Effect {
         if operations.is_err() {
-            self.release(ticket.gateway(), viewer, &feeds);
+            self.release(ticket, &feeds);
         }
         let watching = operations.map(|operations| Watching {
             position: reader.position,

@@ -11,7 +11,7 @@ use reprise_types::Table;
 use rustc_hash::FxHasher;
 
 use super::ways::Way;
-use crate::limits::MAX_COMBINED_ANCHORS;
+use crate::limits::{ANCHOR_BYTES, GATE_BYTES, MAX_COMBINED_ANCHORS};
 use crate::plan::{ColumnSet, Datum, Filter, Region, RowRef, ValueSet, narrowness};
 
 /// Columns that are matched exactly, and up to two that are matched by range.
@@ -134,10 +134,20 @@ impl Anchors {
         }
         anchors.list.sort_unstable();
         anchors.list.dedup();
+        anchors.list.shrink_to_fit();
         if !anchors.list.is_empty() {
             anchors.ways = Way::all_of(filter, side, table);
         }
         Some(anchors)
+    }
+
+    /// About the memory that they take, with their places in a matcher.
+    pub(super) fn bytes(&self) -> usize {
+        let of_way = |way: &Way| {
+            GATE_BYTES + way.filter.bytes() + way.anchors.as_ref().map_or(0, Self::bytes)
+        };
+        let ways: usize = self.ways.iter().map(of_way).sum();
+        self.list.len() * ANCHOR_BYTES * self.ways.len().max(1) + ways
     }
 
     fn add(&mut self, shape: Shape, region: &Region) {

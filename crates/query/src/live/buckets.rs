@@ -14,6 +14,7 @@ use super::boxes::Boxes;
 use crate::limits::MAX_COMBINED_SHAPES;
 use crate::plan::RowRef;
 
+/// Sorted, so that thousands can leave one together.
 type Bucket = SmallVec<[FeedId; 4]>;
 
 /// Feeds that want some of one table's rows.
@@ -65,8 +66,8 @@ impl Buckets {
                 None => self.shapes.push((anchor.shape, 1)),
             }
             match (anchor.shape.ranged, anchor.shape.crossed) {
-                (None, _) => self.exact.entry(anchor.first.hash).or_default().push(feed),
-                (_, None) => self.ranged.entry(interval(anchor)).or_default().push(feed),
+                (None, _) => add(self.exact.entry(anchor.first.hash).or_default(), feed),
+                (_, None) => add(self.ranged.entry(interval(anchor)).or_default(), feed),
                 _ => (self.boxes.entry(anchor.first.hash))
                     .or_insert_with(|| Boxes::around(anchor.first))
                     .insert(feed, anchor),
@@ -80,7 +81,7 @@ impl Buckets {
             return self.unanchored.retain(|&other| other != feed);
         };
         let is_emptied = |bucket: &mut Bucket| {
-            bucket.retain(|other| *other != feed);
+            bucket.remove(bucket.binary_search(&feed).expect("it was inserted"));
             bucket.is_empty()
         };
         for anchor in &anchors.list {
@@ -137,6 +138,10 @@ impl Buckets {
     fn place_of(&self, shape: Shape) -> Option<usize> {
         self.shapes.iter().position(|(other, _)| *other == shape)
     }
+}
+
+fn add(bucket: &mut Bucket, feed: FeedId) {
+    bucket.insert(bucket.partition_point(|&other| other < feed), feed);
 }
 
 fn interval(anchor: &Anchor) -> Range<(Mark, bool)> {

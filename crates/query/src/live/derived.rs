@@ -24,9 +24,9 @@ use super::triggers::{TriggerId, Triggers};
 use super::{FeedChanges, FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
-    ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_DERIVED_BATCH_ROWS,
-    OWN_BATCH_ROWS, OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE,
-    TOTAL_CHARGE,
+    ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_BATCH_UPDATES,
+    MAX_DERIVED_BATCH_ROWS, OWN_BATCH_ROWS, OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE,
+    REBINDING_CHARGE_PER_VALUE, TOTAL_CHARGE,
 };
 use crate::plan::{Dependency, RowRef};
 
@@ -72,6 +72,15 @@ impl Derived {
     pub(super) fn add(&mut self, id: FeedId) {
         self.unbound.insert(id);
     }
+
+    /// Leaves a feed with the plain one that it has, if any.
+    pub(super) fn stop_triggering(&mut self, id: FeedId) {
+        self.unbound.remove(&id);
+        let binding = self.bound.get_mut(&id).into_iter();
+        for trigger in binding.flat_map(|it| it.triggers.drain(..)) {
+            self.triggers.remove(id, trigger);
+        }
+    }
 }
 
 impl Feeds {
@@ -91,8 +100,7 @@ impl Feeds {
     pub(super) fn rebind(&mut self, tables: &Tables, steps: &[Step<'_>]) {
         self.derived.shared_rows = self.ceiling.rows;
         self.derived.rows_read = 0;
-        let schema = tables.schema();
-        let mut stale = (self.derived.triggers).fire(schema, steps, &mut self.open);
+        let mut stale = self.fire(tables, steps);
         if stale.is_empty() && self.derived.unbound.is_empty() {
             return;
         }
@@ -104,10 +112,20 @@ impl Feeds {
             for id in self.derived.unbound.clone() {
                 self.bind_as_of(id, past.from, &mut replay, tables);
             }
-            stale = (self.derived.triggers).fire(schema, steps, &mut self.open);
+            stale = self.fire(tables, steps);
         }
         if !probe::planted("subquery-misses-changes") {
             self.refresh(stale, &mut replay, tables);
+        }
+    }
+
+    fn fire(&mut self, tables: &Tables, steps: &[Step<'_>]) -> BTreeSet<FeedId> {
+        loop {
+            self.silence();
+            let stale = (self.derived.triggers).fire(tables.schema(), steps, &mut self.open);
+            if !self.open.is_interrupted() {
+                return stale;
+            }
         }
     }
 
@@ -132,9 +150,11 @@ impl Feeds {
                 _ => {}
             }
         }
-        for (ends, ids) in moves {
+        for (ends, mut ids) in moves {
             probe::reached("query: a feed comes to another plain query");
             let [old, new] = ends.map(|id| self.query(id));
+            self.silence();
+            ids.retain(|&id| self.open.is_wanted(id));
             self.derived.replayed.extend(&ids);
             self.work_for(&ids, |feeds, budget| {
                 replay.send_rows([&old, &new], &ids, &mut feeds.outbox, budget)
@@ -143,7 +163,7 @@ impl Feeds {
         for (old, id) in held {
             // A feed cannot shed what it has cost by moving on.
             if self.open.get(old).holders == 1 {
-                self.open.pass_charge(old, id);
+                self.open.rations.pass_charge(old, id);
             }
             self.close(old);
         }
@@ -157,21 +177,29 @@ impl Feeds {
         replay: &mut Replay<'_>,
         tables: &Tables,
     ) -> Option<FeedId> {
+        self.silence();
         let query = self.query(id);
         let (plain, dependencies) =
             self.work_for(&[id], |_, budget| replay.resolve(&query, time, budget))?;
 
         // The new is taken before the old is let go, since they are mostly the same.
-        let plain = self.hold(plain);
+        let Some(plain) = self.hold(plain, id) else {
+            self.open.give_up_on(id);
+            return None;
+        };
         let feed = self.open.get(plain);
         let anchors = feed.anchors.as_ref().filter(|_| feed.holders == 1);
         let anchors = anchors.map_or(0, |anchors| anchors.list.len());
         let size: usize = query.sides().map(|side| side.filter.size()).sum();
         let charge = REBINDING_CHARGE + size * REBINDING_CHARGE_PER_VALUE + anchors * ANCHOR_CHARGE;
-        self.open.charge(id, charge);
 
-        let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema());
-        let mut triggers: Vec<_> = dependencies.into_iter().map(add).collect();
+        let lease = |bytes| self.open.watchers.lease_for(self.open.get(id), bytes);
+        let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema(), lease);
+        let wanted = dependencies.len();
+        let mut triggers: Vec<_> = dependencies.into_iter().map_while(add).collect();
+        if triggers.len() < wanted {
+            self.open.give_up_on(id);
+        }
         triggers.sort_unstable();
         triggers.dedup();
         if let Some(mut old) = self.derived.bound.remove(&id) {
@@ -181,6 +209,7 @@ impl Feeds {
         self.open.get_mut(plain).followers.insert(id);
         self.derived.unbound.remove(&id);
         self.derived.bound.insert(id, Binding { plain, triggers });
+        self.open.charge(id, charge);
         Some(plain)
     }
 
@@ -207,27 +236,31 @@ impl Feeds {
         ids: &[FeedId],
         work: impl FnOnce(&mut Self, &mut Budget) -> Result<T, Error>,
     ) -> Option<T> {
-        // Culprits are found between batches. Within one, this is what stops a thousand of them.
+        if !ids.iter().any(|&id| self.open.is_wanted(id)) {
+            return None;
+        }
         let has_read_too_much = self.derived.rows_read > MAX_DERIVED_BATCH_ROWS;
-        let own_rows = match has_read_too_much || self.open.is_overdrawn() {
+        let own_rows = match has_read_too_much || self.open.rations.has_blamed() {
             true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
             false => OWN_BATCH_ROWS,
         };
         let rows = self.derived.shared_rows.saturating_add(own_rows);
         let sent = self.outbox.sent();
-        let mut budget = Budget {
-            rows,
-            ..Budget::UNLIMITED
-        };
+        let mut budget = Budget::UNLIMITED;
+        (budget.rows, budget.bytes) = (rows, MAX_BATCH_UPDATES);
         let result = work(self, &mut budget);
         self.derived.shared_rows = self.derived.shared_rows.min(budget.rows);
         self.derived.rows_read += rows - budget.rows;
 
-        let earned = JOIN_ROWS_PER_CHANGE + (self.outbox.sent() - sent) * JOIN_ROWS_PER_OPERATION;
+        let updates = self.outbox.sent() - sent;
+        let earned = JOIN_ROWS_PER_CHANGE + updates * JOIN_ROWS_PER_OPERATION;
         let share = (rows - budget.rows).saturating_sub(earned) / ids.len();
-        ids.iter().for_each(|&id| self.open.charge(id, share));
-        if result.is_err() {
-            self.outbox.give_up_on(ids.iter().copied());
+        for &id in ids {
+            self.open.charge(id, share);
+            self.open.charge_updates(id, updates / ids.len());
+            if result.is_err() {
+                self.open.give_up_on(id);
+            }
         }
         result.ok()
     }
@@ -241,16 +274,11 @@ impl Feeds {
         net: &NetSteps<'_>,
     ) {
         let replayed = std::mem::take(&mut self.derived.replayed);
-        for id in std::mem::take(&mut changes.overrun) {
-            changes.overrun.extend(self.audience(id));
-        }
-        let mut overrun = BTreeSet::from_iter(changes.overrun.drain(..));
-
         let mut earlier = BTreeMap::new();
         for (source, range) in std::mem::take(&mut changes.feeds) {
             let is_owed = |id: &FeedId| *id == source || !replayed.contains(id);
             for id in Vec::from_iter(self.audience(source).filter(is_owed)) {
-                if overrun.contains(&id) {
+                if !self.open.is_wanted(id) {
                     continue;
                 }
                 let Some(form) = self.open.get(id).query.form() else {
@@ -260,7 +288,7 @@ impl Feeds {
                 // Named columns are copied for each feed, so they count towards the ceiling.
                 if !form.is_totals() && changes.operations.len() + range.len() > self.ceiling.bytes
                 {
-                    overrun.insert(id);
+                    self.open.give_up_on(id);
                     continue;
                 }
                 let table = self.open.get(id).query.table();
@@ -268,20 +296,15 @@ impl Feeds {
                 let earlier = earlier.entry(table).or_insert_with(rows);
                 match self.reform(id, &changes.operations[range.clone()], tables, earlier) {
                     Some(operations) => changes.add(id, &operations),
-                    None => drop(overrun.insert(id)),
+                    None => self.open.give_up_on(id),
                 }
             }
         }
         changes.feeds.sort_unstable_by_key(|(id, _)| *id);
-
-        // One that has missed a batch can keep nothing from before it.
-        overrun.extend(self.outbox.take_overrun());
-        overrun.iter().for_each(|&id| self.unbind(id));
-        changes.overrun.extend(overrun);
     }
 
     /// The feeds that are told what becomes of one.
-    fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
+    pub(super) fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
         let feed = self.open.get(id);
         let is_watched = feed.holders > feed.followers.len();
         (feed.followers.iter().copied()).chain(is_watched.then_some(id))
@@ -304,6 +327,7 @@ impl Feeds {
         let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
         let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
         (self.open).charge(id, (taken - given) * adding_up.max(JOIN_ROWS_PER_OPERATION));
+        self.open.charge_updates(id, given);
         Some(own)
     }
 

@@ -6,9 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::FixedState;
-use reprise_store::{Change, Tables};
-use reprise_types::protocol::delta::Operation;
-use reprise_types::{Error, ErrorCode, Table, TableId};
+use reprise_types::{Error, ErrorCode, TableId};
 
 use super::anchor::{Anchors, Detail};
 use super::derived::Derived;
@@ -17,30 +15,31 @@ use super::matcher::Matcher;
 use super::open::{Feed, OpenFeeds};
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
-use super::step::{Event, NetSteps, Step};
-use super::{FeedChanges, FeedId, LiveQuery, Passage};
+use super::{FeedId, LiveQuery, Memory, Passage, Watcher};
 use crate::Budget;
 use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_BATCH_ROWS, MAX_UNINDEXED_COMPARISONS};
-use crate::plan::{ColumnCounts, RowRef};
+use crate::plan::ColumnCounts;
 
 /// The open live queries of one world, all planned by the same [`Catalog`](crate::Catalog).
 pub struct Feeds {
     pub(super) open: OpenFeeds,
     by_query: HashMap<LiveQuery, FeedId, FixedState>,
-    tables: BTreeMap<TableId, Watched>,
-    joins: BTreeMap<Link, Join>,
+    pub(super) tables: BTreeMap<TableId, Watched>,
+    pub(super) joins: BTreeMap<Link, Join>,
     /// The most that a join may read, and that all feeds may yield, in one batch.
     pub(super) ceiling: Budget,
     pub(super) outbox: Outbox,
     pub(super) derived: Derived,
+    /// Those that have been silenced in this batch.
+    pub(super) overrun: Vec<FeedId>,
 }
 
 /// A table that some feed reads.
-struct Watched {
+pub(super) struct Watched {
     /// The feeds on it that have no join.
-    plain: Matcher,
+    pub(super) plain: Matcher,
     /// The columns that their filters read.
-    tested: ColumnCounts,
+    pub(super) tested: ColumnCounts,
     /// Feeds of any kind that read it.
     readers: usize,
     /// Those of them that are derived.
@@ -56,8 +55,8 @@ impl Default for Feeds {
 
 impl Feeds {
     /// A seed that players do not know stops them choosing values that collide in the hash tables.
-    /// It has no effect on any result. If one batch yields more than `max_bytes`, the largest feeds
-    /// are given up on.
+    /// It has no effect on any result. If one batch yields more than `max_bytes`, the feeds of those
+    /// who get most are given up on.
     pub fn new(seed: u64, max_bytes: usize) -> Self {
         Self::with_ceiling(
             seed,
@@ -77,17 +76,18 @@ impl Feeds {
             ceiling,
             outbox: Outbox::default(),
             derived: Derived::new(FixedState::with_seed(seed)),
+            overrun: Vec::new(),
         }
     }
 
     /// How many distinct queries are open, with the plain ones that derived ones come to.
     pub fn len(&self) -> usize {
-        self.by_query.len()
+        self.open.len()
     }
 
     /// Whether none is open.
     pub fn is_empty(&self) -> bool {
-        self.by_query.is_empty()
+        self.len() == 0
     }
 
     /// The tables that the open queries read.
@@ -95,23 +95,50 @@ impl Feeds {
         self.tables.keys().copied()
     }
 
-    /// Starts following a query, or takes another hold on the feed of an equal one.
+    /// Has the feeds of watchers take their memory from here.
+    pub fn with_memory(mut self, memory: impl Memory + 'static) -> Self {
+        self.open.watchers.memory = Some(Box::new(memory));
+        self
+    }
+
+    /// Starts following a query, or takes another hold on the feed of an equal one. The feed answers for
+    /// its own work.
     pub fn open(&mut self, query: LiveQuery) -> Result<FeedId, Error> {
+        self.open_within(query, None)
+    }
+
+    /// The same for a watcher, who answers for its work and its memory.
+    pub fn open_for(&mut self, watcher: Watcher, query: LiveQuery) -> Result<FeedId, Error> {
+        let id = self.open_within(query, Some(watcher))?;
+        let feed = self.open.feeds[id.place()].as_mut();
+        (self.open.watchers).add(watcher, feed.expect("it was just opened"));
+        Ok(id)
+    }
+
+    fn open_within(&mut self, query: LiveQuery, payer: Option<Watcher>) -> Result<FeedId, Error> {
         if let Some(id) = self.hold_again(&query) {
             return Ok(id);
         }
         let anchors = self.choose_anchors(&query);
         let unindexed = (anchors.as_ref()).map_or_else(|| query.unindexed_comparisons(), |_| 0);
-        let feed = Feed::new(query, anchors, unindexed);
+        let mut feed = Feed::new(query, anchors, unindexed);
         self.check_room_for(&feed)?;
+        if let Some(watcher) = payer {
+            let problem = "your live queries take too much of this node's memory; watch less";
+            let lease = self.open.watchers.lease(watcher, feed.bytes());
+            feed.lease = Some(lease.ok_or_else(|| ErrorCode::Throttled.because(problem))?);
+        }
         Ok(self.insert(feed))
     }
 
-    /// The same for a derived feed, which was given its room when it was opened.
-    pub(super) fn hold(&mut self, query: LiveQuery) -> FeedId {
-        self.hold_again(&query).unwrap_or_else(|| {
+    /// The same for the plain query that a derived feed has come to, unless its watchers lack the memory.
+    pub(super) fn hold(&mut self, query: LiveQuery, follower: FeedId) -> Option<FeedId> {
+        self.hold_again(&query).or_else(|| {
             let anchors = self.choose_anchors(&query);
-            self.insert(Feed::new(query, anchors, 0))
+            let mut feed = Feed::new(query, anchors, 0);
+            feed.lease =
+                Some((self.open.watchers).lease_for(self.open.get(follower), feed.bytes())?);
+            Some(self.insert(feed))
         })
     }
 
@@ -133,8 +160,19 @@ impl Feeds {
     pub fn close(&mut self, id: FeedId) {
         if let Some(feed) = self.open.release(id).filter(|feed| !feed.has_ended) {
             self.unregister(id, &feed);
-            self.by_query.remove(&feed.query);
         }
+    }
+
+    /// The same for one that was opened for the watcher on this connection.
+    pub fn close_for(&mut self, connection: u64, id: FeedId) {
+        let feed = self.open.feeds[id.place()].as_mut();
+        (self.open.watchers).remove(connection, feed.expect("the feed is open"));
+        self.close(id);
+    }
+
+    /// The watcher on a connection that holds some feed.
+    pub fn watcher(&self, connection: u64) -> Option<Watcher> {
+        self.open.watchers.get(connection)
     }
 
     /// Goes on under a new schema, with the same ids. Returns, in order, the feeds that cannot.
@@ -144,12 +182,11 @@ impl Feeds {
         let moving = (self.open).lift(|feed| !feed.has_ended && !passage.spares(&feed.query));
         for (id, feed) in &moving {
             self.unregister(*id, feed);
-            self.by_query.remove(&feed.query);
         }
 
         let mut ended = Vec::new();
         for (id, mut feed) in moving {
-            if let Some(query) = passage.carry(&feed.query) {
+            if let Some(query) = passage.carry(&feed.query).filter(|_| !feed.is_given_up) {
                 let anchors = self.choose_anchors(&query);
                 feed.replan(query, anchors);
                 self.register(id, &feed);
@@ -171,66 +208,12 @@ impl Feeds {
     /// Forgets the work that feeds have caused for nothing. Called as time passes, it lets a quiet
     /// world bear what would be too much for each change of a busy one.
     pub fn forgive(&mut self) {
-        self.open.begin_window();
+        self.open.rations.forgive();
     }
 
-    /// Works out every feed's operations for a run of whole transactions, given the tables after
-    /// them. A row gets at most one operation in a feed; events come one by one, in order.
-    pub fn advance<'a>(
-        &mut self,
-        tables: &Tables,
-        changes: &[Change],
-        events: impl IntoIterator<Item = Event<'a>>,
-    ) -> FeedChanges {
-        self.follow(tables, Step::interleave(changes, events))
-    }
-
-    /// The steps are changes and events, in the order in which they happened.
-    pub(super) fn follow<'a>(
-        &mut self,
-        tables: &Tables,
-        steps: impl Iterator<Item = Step<'a>>,
-    ) -> FeedChanges {
-        let steps: Vec<_> = (steps.filter(|it| self.tables.contains_key(&it.table))).collect();
-        let has_derived = !self.derived.is_empty();
-        if has_derived {
-            self.rebind(tables, &steps);
-        }
-
-        let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
-        for (id, steps) in net.by_table() {
-            self.tables[&id].follow(
-                tables.schema().table(id),
-                steps,
-                &mut self.open,
-                &mut self.outbox,
-            );
-        }
-        for join in self.joins.values_mut() {
-            join.follow(tables, &net, &mut self.open, &mut self.outbox);
-        }
-
-        let (mut listeners, mut changes) = (Vec::new(), net.len());
-        for (id, event) in steps
-            .iter()
-            .filter_map(|it| Some((it.table, it.as_event()?)))
-        {
-            changes += 1;
-            self.tables[&id].find(
-                tables.schema().table(id),
-                Some(event),
-                &mut self.open,
-                &mut listeners,
-            );
-            self.outbox.send(Operation::Event(event), listeners.iter());
-        }
-
-        self.outbox.give_up_on(self.open.settle(changes));
-        let mut changes = self.outbox.deal(self.open.id_count(), self.ceiling.bytes);
-        if has_derived {
-            self.pass_on(&mut changes, tables, &net);
-        }
-        changes
+    /// Says whether changes are waiting too long to be followed. While they are, updates are rationed.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.open.rations.is_behind = is_behind;
     }
 
     pub(super) fn is_read_by_derived(&self, table: TableId) -> bool {
@@ -304,16 +287,11 @@ impl Feeds {
         }
     }
 
-    fn unregister(&mut self, id: FeedId, feed: &Feed) {
-        let watched = self
-            .tables
-            .get_mut(&feed.query.table())
-            .expect("it was registered");
-        watched.unindexed_comparisons -= feed.unindexed_comparisons();
-
-        let is_derived = !feed.query.is_plain();
-        if is_derived {
-            self.remove_derived(id);
+    /// Its tables stay among those that are read, since a view that has it may yet be loaded again.
+    pub(super) fn stop_finding(&mut self, id: FeedId, feed: &Feed) {
+        self.by_query.remove(&feed.query);
+        if !feed.query.is_plain() {
+            self.derived.stop_triggering(id);
         } else if let Some(link) = feed.query.link() {
             let join = self.joins.get_mut(link).expect("it was registered");
             join.remove(id, &feed.query.side(PARTNER).filter, feed.anchors.as_ref());
@@ -321,11 +299,25 @@ impl Feeds {
                 self.joins.remove(link);
             }
         } else {
+            let watched = self.tables.get_mut(&feed.query.table());
+            let watched = watched.expect("it was registered");
             watched.plain.remove(id, feed.anchors.as_ref());
             watched
                 .tested
                 .remove(feed.query.side(OUTPUT).filter.columns(OUTPUT));
         }
+    }
+
+    fn unregister(&mut self, id: FeedId, feed: &Feed) {
+        if !feed.is_silent {
+            self.stop_finding(id, feed);
+        }
+        let is_derived = !feed.query.is_plain();
+        if is_derived {
+            self.remove_derived(id);
+        }
+        let watched = self.tables.get_mut(&feed.query.table());
+        watched.expect("it was registered").unindexed_comparisons -= feed.unindexed_comparisons();
 
         for table in feed.query.tables() {
             let watched = self.tables.get_mut(&table).expect("it was registered");
@@ -346,40 +338,6 @@ impl Watched {
             readers: 0,
             derived_readers: 0,
             unindexed_comparisons: 0,
-        }
-    }
-
-    fn follow(&self, table: &Table, steps: &[Step<'_>], open: &mut OpenFeeds, outbox: &mut Outbox) {
-        if self.plain.is_empty() {
-            return;
-        }
-        let (mut had, mut have) = (Vec::new(), Vec::new());
-        for step in steps {
-            self.find(table, step.after, open, &mut have);
-            // Most updates, such as a move within a chunk, alter nothing that a filter reads.
-            if step.touches(table, self.tested.columns()) {
-                self.find(table, step.before, open, &mut had);
-                outbox.send_step(table, step, &had, &have);
-            } else {
-                outbox.send_step(table, step, &have, &have);
-            }
-        }
-    }
-
-    /// Leaves in `feeds`, sorted, the plain feeds that want `row`.
-    fn find(
-        &self,
-        table: &Table,
-        row: Option<&[u8]>,
-        open: &mut OpenFeeds,
-        feeds: &mut Vec<FeedId>,
-    ) {
-        feeds.clear();
-        if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
-            self.plain.candidates(row, |feed| feeds.push(feed));
-            feeds.sort_unstable();
-            feeds.dedup();
-            feeds.retain(|&feed| open.test(feed, OUTPUT, row));
         }
     }
 }

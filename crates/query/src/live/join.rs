@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
-use reprise_types::{Error, IndexId, Table, probe};
+use reprise_types::{Error, ErrorCode, IndexId, Table, probe};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::FeedId;
@@ -105,17 +105,18 @@ impl Join {
         self.tested.remove(on_partner.columns(PARTNER));
     }
 
+    /// Says whether it got to the end without being interrupted.
     pub(super) fn follow(
         &mut self,
         tables: &Tables,
         net: &NetSteps<'_>,
         open: &mut OpenFeeds,
         outbox: &mut Outbox,
-    ) {
+    ) -> bool {
         let [outputs, partners] = self.link.map(|end| net.of(end.table));
         let earned = (outputs.len() + partners.len()) * JOIN_ROWS_PER_CHANGE;
         if earned == 0 {
-            return;
+            return true;
         }
 
         let rows = self.max_batch_rows.saturating_add(earned);
@@ -125,10 +126,14 @@ impl Join {
         let followed = followed.and_then(|()| pass.follow_unchanged_rows(outputs, outbox));
 
         let unshared = pass.unshared;
+        if open.is_interrupted() {
+            return false;
+        }
         self.share_out(unshared, open);
         if followed.is_err() {
-            outbox.give_up_on(self.feeds.iter().flatten().copied());
+            (self.feeds.iter().flatten()).for_each(|&feed| open.give_up_on(feed));
         }
+        true
     }
 
     fn share_out(&mut self, rows: [usize; 2], open: &mut OpenFeeds) {
@@ -167,16 +172,29 @@ impl<'a> Pass<'a> {
         self.tables.schema().table(self.join.link[side].table)
     }
 
+    fn check_interruption(&self) -> Result<(), Error> {
+        match self.open.is_interrupted() {
+            true => Err(ErrorCode::Throttled.because("some feeds have been given up on")),
+            false => Ok(()),
+        }
+    }
+
     /// A partner that changed only where no filter looks can stand in for its earlier self.
     fn note_partners(&mut self, steps: &[Step<'a>]) {
         let (table, column) = (self.table(PARTNER), self.join.link[PARTNER].column);
         let watched = self.join.tested.columns().with(column);
         for step in steps.iter().filter(|step| step.touches(table, watched)) {
+            if self.open.is_interrupted() {
+                return;
+            }
             for row in [step.before, step.after].into_iter().flatten() {
                 let row = RowRef::new(table, row);
                 self.disturbed.insert(row.datum(column));
                 let mut is_wanted = !self.join.feeds[OUTPUT].is_empty();
-                self.join.matchers[PARTNER].candidates(row, |_| is_wanted = true);
+                self.join.matchers[PARTNER].candidates(row, |feed| {
+                    self.open.charge_updates(feed, 1);
+                    is_wanted = true;
+                });
                 if is_wanted {
                     self.unsettled.insert(row.datum(column));
                 }
@@ -286,6 +304,7 @@ impl<'a> Pass<'a> {
 
     /// The partners with a join value, before the batch and after it.
     fn partners(&mut self, value: Datum<'a>) -> Result<[Partners; 2], Error> {
+        self.check_interruption()?;
         if let Some(known) = self.known.get(&value) {
             return Ok(known.clone());
         }
@@ -316,6 +335,9 @@ impl<'a> Pass<'a> {
     fn match_rows_from(&mut self, start: usize) -> Partners {
         let first = self.feeds.len();
         for &row in &self.rows[start..] {
+            if self.open.is_interrupted() {
+                break;
+            }
             self.join.matchers[PARTNER].candidates(row, |feed| {
                 if self.open.test(feed, PARTNER, row) {
                     self.feeds.push(feed);
@@ -339,6 +361,7 @@ impl<'a> Pass<'a> {
         partners: &Partners,
         members: &mut Vec<FeedId>,
     ) -> Result<(), Error> {
+        self.check_interruption()?;
         members.clear();
         let rows = &self.rows[partners.rows.clone()];
         if rows.is_empty() {

@@ -9,6 +9,7 @@
 //! query that it comes to for the time being.
 
 mod anchor;
+mod batch;
 mod boxes;
 mod buckets;
 mod carry;
@@ -24,10 +25,12 @@ mod open;
 mod outbox;
 mod past;
 mod query;
+mod rations;
 mod replay;
 mod segment;
 mod step;
 mod triggers;
+mod watchers;
 mod ways;
 
 pub use carry::Passage;
@@ -40,3 +43,4 @@ pub use outbox::FeedChanges;
 pub use past::Past;
 pub use query::LiveQuery;
 pub use step::Event;
+pub use watchers::{Lease, Memory, Watcher};

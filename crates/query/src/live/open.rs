@@ -1,18 +1,13 @@
-//! The open feeds by id, and the work that each has caused for nothing.
-//!
-//! Anchors cannot tell `id > 0 AND x < y` from a query that is really narrow, and a thousand of
-//! those would each be tried on every change. So tests that lead to no output are counted, as are
-//! the rows that a join reads in vain, and when there are too many for the changes seen, the feeds
-//! most to blame are given up on.
+//! The open feeds by id, and testing rows for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::query::PARTNER;
-use crate::limits::{
-    IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, PATTERN_BYTES_PER_COMPARISON,
-};
+use super::rations::Rations;
+use super::watchers::{Lease, Watchers};
+use crate::limits::{COMPARISONS_PER_UPDATE, FEED_BYTES, PATTERN_BYTES_PER_COMPARISON};
 use crate::plan::{Datum, Filter, RowRef};
 
 /// One distinct live query that is open. Ids are small, and are used again once closed.
@@ -23,10 +18,18 @@ pub(super) struct Feed {
     pub(super) query: LiveQuery,
     pub(super) anchors: Option<Anchors>,
     pub(super) holders: usize,
+    /// How many of those holds each connection has.
+    pub(super) watchers: BTreeMap<u64, u32>,
+    /// It stays in the name of whoever first needed the feed.
+    pub(super) lease: Option<Lease>,
     /// The derived feeds that come to this one. Each is one of its holders.
     pub(super) followers: BTreeSet<FeedId>,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
+    /// Whether it has missed changes, so that it too only waits to be closed...
+    pub(super) is_given_up: bool,
+    /// ...and has been taken out of everything by which a row or an equal query would find it.
+    pub(super) is_silent: bool,
     comparisons: usize,
     patterns: usize,
     unindexed_comparisons: usize,
@@ -52,12 +55,12 @@ enum Shortcut {
 #[derive(Default)]
 pub(super) struct OpenFeeds {
     /// By id.
-    feeds: Vec<Option<Feed>>,
+    pub(super) feeds: Vec<Option<Feed>>,
     free: Vec<FeedId>,
-    /// By id: comparisons in the present window that sent nothing to anyone.
-    idle: Vec<usize>,
-    total_idle: usize,
-    window_changes: usize,
+    pub(super) watchers: Watchers,
+    pub(super) rations: Rations,
+    /// Those that have been given up on, and have yet to be silenced.
+    pub(super) unsilenced: Vec<FeedId>,
 }
 
 impl FeedId {
@@ -101,7 +104,11 @@ impl Feed {
             anchors,
             holders: 1,
             followers: BTreeSet::new(),
+            watchers: BTreeMap::new(),
+            lease: None,
             has_ended: false,
+            is_given_up: false,
+            is_silent: false,
             comparisons,
         }
     }
@@ -110,6 +117,13 @@ impl Feed {
     pub(super) fn replan(&mut self, query: LiveQuery, anchors: Option<Anchors>) {
         self.shortcuts = Shortcut::for_sides_of(&query);
         (self.query, self.anchors) = (query, anchors);
+    }
+
+    /// About the memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        let filters: usize = self.query.sides().map(|side| side.filter.bytes()).sum();
+        let anchors = self.anchors.as_ref().map_or(0, Anchors::bytes);
+        FEED_BYTES + filters.max(self.query.footprint()) + anchors
     }
 
     /// It never changes, so what was charged for the feed is what is given back.
@@ -128,7 +142,7 @@ impl OpenFeeds {
     pub(super) fn reserve(&mut self) -> FeedId {
         self.free.pop().unwrap_or_else(|| {
             self.feeds.push(None);
-            self.idle.push(0);
+            self.rations.add_id();
             FeedId(self.feeds.len() as u32 - 1)
         })
     }
@@ -145,6 +159,24 @@ impl OpenFeeds {
             .collect()
     }
 
+    /// The same for one, if it is open.
+    pub(super) fn lift_one(&mut self, id: FeedId, test: fn(&Feed) -> bool) -> Option<Feed> {
+        self.feeds[id.place()].take_if(|feed| test(feed))
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.feeds.len() - self.free.len()
+    }
+
+    pub(super) fn find(&self, id: FeedId) -> Option<&Feed> {
+        self.feeds[id.place()].as_ref()
+    }
+
+    pub(super) fn is_wanted(&self, id: FeedId) -> bool {
+        self.find(id).is_some_and(|feed| !feed.is_given_up)
+    }
+
+    #[inline]
     pub(super) fn get(&self, id: FeedId) -> &Feed {
         self.feeds[id.place()].as_ref().expect("the feed is open")
     }
@@ -158,7 +190,7 @@ impl OpenFeeds {
         let slot = &mut self.feeds[id.place()];
         slot.as_mut().expect("the feed is open").holders -= 1;
         let feed = slot.take_if(|feed| feed.holders == 0)?;
-        self.total_idle -= std::mem::take(&mut self.idle[id.place()]);
+        self.rations.forget(id);
         self.free.push(id);
         Some(feed)
     }
@@ -167,6 +199,9 @@ impl OpenFeeds {
     #[inline]
     pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
         let feed = self.feeds[id.place()].as_ref().expect("the feed is open");
+        if feed.is_given_up {
+            return false;
+        }
         let is_passed = match feed.shortcuts[side] {
             Shortcut::Always => true,
             Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
@@ -185,63 +220,31 @@ impl OpenFeeds {
                 is_passed
             }
         };
-        if !is_passed || side == PARTNER {
-            self.charge(id, work_on(row, feed.comparisons, feed.patterns));
+        let work = work_on(row, feed.comparisons, feed.patterns);
+        match is_passed && side != PARTNER {
+            true => self.charge_updates(id, 1 + work / COMPARISONS_PER_UPDATE),
+            false => self.charge(id, work),
         }
         is_passed
     }
 
-    /// Counts work that was done for a feed, and sent it nothing.
-    pub(super) fn charge(&mut self, id: FeedId, work: usize) {
-        self.idle[id.place()] += work;
-        self.total_idle += work;
-    }
-
-    /// Moves all that one feed has been charged to another.
-    pub(super) fn pass_charge(&mut self, from: FeedId, to: FeedId) {
-        self.idle[to.place()] += std::mem::take(&mut self.idle[from.place()]);
-    }
-
     /// Takes back the charge for a partner that passed, now that something has come of it.
     pub(super) fn refund_test(&mut self, id: FeedId) {
-        let work = self.get(id).comparisons.min(self.idle[id.place()]);
-        self.idle[id.place()] -= work;
-        self.total_idle -= work;
+        self.rations.refund(id, self.get(id).comparisons);
     }
 
-    pub(super) fn begin_window(&mut self) {
-        if self.total_idle > 0 {
-            self.idle.fill(0);
+    pub(super) fn give_up_on(&mut self, id: FeedId) {
+        let feed = self.get_mut(id);
+        if !feed.has_ended && !std::mem::replace(&mut feed.is_given_up, true) {
+            self.rations.forget(id);
+            self.unsilenced.push(id);
         }
-        (self.total_idle, self.window_changes) = (0, 0);
     }
 
-    /// Whether more has been done for nothing than the changes of this window allow.
-    pub(super) fn is_overdrawn(&self) -> bool {
-        self.total_idle > self.window_changes.max(IDLE_WINDOW_CHANGES) * IDLE_COMPARISONS_PER_CHANGE
-    }
-
-    /// Ends a batch, and names any feeds that are to be given up on.
-    pub(super) fn settle(&mut self, changes: usize) -> Vec<FeedId> {
-        self.window_changes += changes;
-        let is_over = self.is_overdrawn();
-        let culprits = if is_over {
-            self.most_idle()
-        } else {
-            Vec::new()
-        };
-
-        if is_over || self.window_changes >= IDLE_WINDOW_CHANGES {
-            self.begin_window();
-        }
-        culprits
-    }
-
-    /// The worst feed, and those that are nearly as bad.
-    fn most_idle(&self) -> Vec<FeedId> {
-        let worst = self.idle.iter().copied().max().unwrap_or(0);
-        let ids = (0..self.idle.len() as u32).map(FeedId);
-        ids.filter(|id| self.idle[id.place()] > worst / 2).collect()
+    /// Whether work should stop until some feeds have been silenced.
+    #[inline]
+    pub(super) fn is_interrupted(&self) -> bool {
+        !self.unsilenced.is_empty()
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use reprise_types::Table;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{Table, probe};
 
 use super::FeedId;
 use super::step::Step;
+use crate::limits::{MAX_KEPT_DELIVERIES, MAX_KEPT_OUTBOX_BYTES};
 
 /// What a batch did to the feeds.
 #[derive(Debug, Default)]
@@ -33,7 +34,8 @@ impl FeedChanges {
     }
 
     /// The feeds that cost too much to follow through this batch. Whoever watches one has missed
-    /// changes, and must be told so before being shown this batch's position.
+    /// changes, and must be told so before being shown this batch's position. They get no more operations,
+    /// and must still be closed.
     pub fn overrun(&self) -> &[FeedId] {
         &self.overrun
     }
@@ -57,9 +59,10 @@ impl FeedChanges {
 #[derive(Default)]
 pub(super) struct Outbox {
     encoded: Vec<u8>,
-    /// In the order in which they were found, which keeps events in theirs.
-    deliveries: Vec<(FeedId, Range<usize>)>,
-    overrun: Vec<FeedId>,
+    /// Where each operation is in that.
+    ranges: Vec<Range<usize>>,
+    /// Each with a place in `ranges`. In the order in which they were found, which keeps events in theirs.
+    deliveries: Vec<(FeedId, u32)>,
     patch_values: Vec<u8>,
     /// By feed: while dealing, how many bytes it gets and then where the next ones go.
     cursors: Vec<usize>,
@@ -127,9 +130,9 @@ impl Outbox {
         if feeds.peek().is_some() {
             let start = self.encoded.len();
             operation.write(&mut self.encoded);
-            let range = start..self.encoded.len();
-            self.deliveries
-                .extend(feeds.map(|&feed| (feed, range.clone())));
+            let place = self.ranges.len() as u32;
+            self.ranges.push(start..self.encoded.len());
+            self.deliveries.extend(feeds.map(|&feed| (feed, place)));
         }
     }
 
@@ -143,21 +146,39 @@ impl Outbox {
         self.deliveries[sent..].iter().map(|(feed, _)| *feed)
     }
 
-    pub(super) fn give_up_on(&mut self, feeds: impl IntoIterator<Item = FeedId>) {
-        self.overrun.extend(feeds);
+    /// Forgets the operations since there were `sent`.
+    pub(super) fn take_back(&mut self, sent: usize) {
+        self.deliveries.truncate(sent);
+    }
+
+    pub(super) fn keep_only(&mut self, is_wanted: impl Fn(FeedId) -> bool) {
+        self.deliveries.retain(|(feed, _)| is_wanted(*feed));
+    }
+
+    /// By feed, the bytes that it would get, if they come to more than `max_bytes`.
+    pub(super) fn sizes_if_over(&self, max_bytes: usize, feed_ids: usize) -> Option<Vec<usize>> {
+        let total: usize = self.sizes().map(|(_, size)| size).sum();
+        (total > max_bytes).then(|| {
+            let mut sizes = vec![0; feed_ids];
+            (self.sizes()).for_each(|(feed, size)| sizes[feed.place()] += size);
+            sizes
+        })
+    }
+
+    fn sizes(&self) -> impl Iterator<Item = (FeedId, usize)> {
+        (self.deliveries.iter()).map(|&(feed, place)| (feed, self.ranges[place as usize].len()))
     }
 
     /// Gathers each feed's operations together, by a counting sort, and starts afresh.
-    pub(super) fn deal(&mut self, feed_ids: usize, max_bytes: usize) -> FeedChanges {
+    pub(super) fn deal(&mut self, feed_ids: usize) -> FeedChanges {
         self.cursors.resize(feed_ids, 0);
         let mut changed = Vec::new();
-        for (feed, range) in &self.deliveries {
+        for (feed, place) in &self.deliveries {
             if self.cursors[feed.place()] == 0 {
                 changed.push(*feed);
             }
-            self.cursors[feed.place()] += range.len();
+            self.cursors[feed.place()] += self.ranges[*place as usize].len();
         }
-        self.shed(&mut changed, max_bytes);
         changed.sort_unstable();
 
         let mut end = 0;
@@ -169,7 +190,8 @@ impl Outbox {
         let feeds: Vec<_> = changed.iter().map(|&feed| make_room(feed)).collect();
 
         let mut operations = vec![0; end];
-        for (feed, range) in self.deliveries.drain(..) {
+        for (feed, place) in self.deliveries.drain(..) {
+            let range = &self.ranges[place as usize];
             let cursor = &mut self.cursors[feed.place()];
             operations[*cursor..][..range.len()].copy_from_slice(&self.encoded[range.clone()]);
             *cursor += range.len();
@@ -177,45 +199,16 @@ impl Outbox {
         changed
             .iter()
             .for_each(|feed| self.cursors[feed.place()] = 0);
+        self.ranges.clear();
+        self.ranges.shrink_to(MAX_KEPT_DELIVERIES);
         self.encoded.clear();
+        self.encoded.shrink_to(MAX_KEPT_OUTBOX_BYTES);
+        self.deliveries.shrink_to(MAX_KEPT_DELIVERIES);
 
         FeedChanges {
             operations,
             feeds,
-            overrun: self.take_overrun(),
+            overrun: Vec::new(),
         }
-    }
-
-    pub(super) fn take_overrun(&mut self) -> Vec<FeedId> {
-        let mut overrun = std::mem::take(&mut self.overrun);
-        overrun.retain(|_| !probe::planted("hide-overrun"));
-        overrun
-    }
-
-    /// Gives up on the largest feeds until the rest fit, and drops all that was found for any feed
-    /// that has been given up on.
-    fn shed(&mut self, changed: &mut Vec<FeedId>, max_bytes: usize) {
-        let size = |feed: &FeedId| self.cursors[feed.place()];
-        if changed.iter().map(size).sum::<usize>() > max_bytes {
-            changed.sort_unstable_by_key(size);
-            let mut total = 0;
-            self.overrun.extend(changed.iter().skip_while(|feed| {
-                total += size(feed);
-                total <= max_bytes
-            }));
-        }
-        if self.overrun.is_empty() {
-            return;
-        }
-
-        probe::reached("query: a feed overran");
-        self.overrun.sort_unstable();
-        self.overrun.dedup();
-        self.overrun
-            .iter()
-            .for_each(|feed| self.cursors[feed.place()] = 0);
-        changed.retain(|feed| self.cursors[feed.place()] > 0);
-        self.deliveries
-            .retain(|(feed, _)| self.cursors[feed.place()] > 0);
     }
 }

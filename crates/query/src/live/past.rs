@@ -94,7 +94,7 @@ impl Past {
             let (new, _) = replay.resolve(query, Time::NOW, budget)?;
             replay.send_rows([&old, &new], &[feed], &mut outbox, budget)?;
         }
-        let operations = outbox.deal(1, usize::MAX).operations;
+        let operations = outbox.deal(1).operations;
         budget.spend_bytes(operations.len())?;
         Ok(match query.form() {
             Some(form) => form.project(tables.schema().table(query.table()), &operations),

@@ -68,6 +68,8 @@ impl<'a> Replay<'a> {
         let new = self.without_join(new, Time::NOW, budget)?;
         let table = self.tables.schema().table(new.table);
         let net = (self.since(self.past.from)).net_steps(&[&old, &new], budget)?;
+        // Each update is at least a byte.
+        budget.spend_bytes(net.len() * feeds.len())?;
 
         let mut holders = |selection: &Selection, row: Option<&[u8]>| match row {
             Some(row) if selection.filter.admits(RowRef::new(table, row), budget)? => Ok(feeds),
@@ -84,6 +86,7 @@ impl<'a> Replay<'a> {
         for (one, other, had, have) in [(&old, &new, feeds, &[][..]), (&new, &old, &[], feeds)] {
             let difference = one.with_filter(one.filter.except(&other.filter, table));
             let rows = difference.read(self.tables, budget)?;
+            budget.spend_bytes(rows.len() * feeds.len())?;
             for row in rows.iter().filter(|row| !changed.contains(row.bytes)) {
                 key.clear();
                 table.write_key(&mut key, IndexId::PRIMARY, row.bytes);

@@ -14,6 +14,8 @@ use super::anchor::{Anchors, Detail};
 use super::matcher::Matcher;
 use super::open::{OpenFeeds, work_if_hidden, work_on};
 use super::step::Step;
+use super::watchers::Lease;
+use crate::limits::FEED_BYTES;
 use crate::plan::{ColumnCounts, Dependency, RowRef};
 
 /// Triggers are numbered as feeds are, apart from them, so that a [`Matcher`] can hold them.
@@ -33,6 +35,7 @@ struct Trigger {
     dependency: Dependency,
     anchors: Option<Anchors>,
     feeds: BTreeSet<FeedId>,
+    _lease: Lease,
 }
 
 impl Triggers {
@@ -45,18 +48,26 @@ impl Triggers {
         }
     }
 
-    pub(super) fn add(&mut self, feed: FeedId, on: Dependency, schema: &Schema) -> TriggerId {
-        let id = (self.ids.get(&on).copied()).unwrap_or_else(|| self.insert(on, schema));
+    /// It fails if the trigger is new, and `lease` has no memory for it.
+    pub(super) fn add(
+        &mut self,
+        feed: FeedId,
+        on: Dependency,
+        schema: &Schema,
+        lease: impl FnOnce(usize) -> Option<Lease>,
+    ) -> Option<TriggerId> {
+        let id = (self.ids.get(&on).copied()).or_else(|| self.insert(on, schema, lease))?;
         let trigger = self.triggers[id.0.place()].as_mut();
         trigger.expect("it is set").feeds.insert(feed);
-        id
+        Some(id)
     }
 
-    fn insert(&mut self, dependency: Dependency, schema: &Schema) -> TriggerId {
-        let id = self.free.pop().unwrap_or_else(|| {
-            self.triggers.push(None);
-            TriggerId(FeedId(self.triggers.len() as u32 - 1))
-        });
+    fn insert(
+        &mut self,
+        dependency: Dependency,
+        schema: &Schema,
+        lease: impl FnOnce(usize) -> Option<Lease>,
+    ) -> Option<TriggerId> {
         let (rows, hasher) = (&dependency.rows, self.ids.hasher());
         let (matcher, columns) = (self.tables.entry(rows.table))
             .or_insert_with(|| (Matcher::new(hasher.clone()), ColumnCounts::default()));
@@ -64,6 +75,13 @@ impl Triggers {
         let anchors = |detail| Anchors::of(&rows.filter, 0, schema.table(rows.table), detail);
         let combined = anchors(Detail::Combined).filter(|it| matcher.has_room_for(it));
         let anchors = combined.or_else(|| anchors(Detail::Single));
+        let lease =
+            lease(FEED_BYTES + rows.filter.bytes() + anchors.as_ref().map_or(0, Anchors::bytes))?;
+
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.triggers.push(None);
+            TriggerId(FeedId(self.triggers.len() as u32 - 1))
+        });
         matcher.insert(id.0, anchors.as_ref());
         columns.add(dependency.columns);
 
@@ -72,8 +90,9 @@ impl Triggers {
             dependency,
             anchors,
             feeds: BTreeSet::new(),
+            _lease: lease,
         });
-        id
+        Some(id)
     }
 
     pub(super) fn remove(&mut self, feed: FeedId, id: TriggerId) {
@@ -97,6 +116,7 @@ impl Triggers {
     }
 
     /// The feeds whose triggers these steps set off. One feed of each pays for its being tried.
+    /// It stops short if it is interrupted.
     pub(super) fn fire(
         &self,
         schema: &Schema,
@@ -105,6 +125,9 @@ impl Triggers {
     ) -> BTreeSet<FeedId> {
         let (mut fired, mut feeds) = (BTreeSet::new(), BTreeSet::new());
         for step in steps {
+            if open.is_interrupted() {
+                break;
+            }
             let table = schema.table(step.table);
             let watched = self.tables.get(&step.table);
             let Some((matcher, _)) = watched.filter(|it| step.touches(table, it.1.columns()))
@@ -117,6 +140,9 @@ impl Triggers {
                     let trigger = self.triggers[id.place()].as_ref().expect("it is set");
                     let Dependency { rows, columns } = &trigger.dependency;
                     let payer = *trigger.feeds.first().expect("a trigger has a feed");
+                    if open.is_interrupted() {
+                        return;
+                    }
                     let (filter, is_passed) = (&rows.filter, rows.filter.accepts(row));
                     let whole = || work_on(row, filter.comparisons().max(1), filter.patterns());
                     let work = (!is_passed).then(|| work_if_hidden(filter, row)).flatten();

@@ -82,6 +82,14 @@ impl<'a> Datum<'a> {
         Self::Number((packed.iter()).fold(0, |bits, &byte| bits << 8 | u128::from(byte)))
     }
 
+    /// What a copy of it takes beyond its own size.
+    pub(crate) fn text_bytes(&self) -> usize {
+        match self {
+            Self::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn into_owned(self) -> Datum<'static> {
         match self {
             Self::Null => Datum::Null,

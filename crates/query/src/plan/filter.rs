@@ -11,7 +11,7 @@ use std::sync::Arc;
 use reprise_types::{Table, Type};
 
 use super::{Column, ColumnSet, Cut, Datum, Pattern, Subquery, ValueSet};
-use crate::limits::COMPARISONS_PER_PATTERN;
+use crate::limits::{COMPARISONS_PER_PATTERN, PATTERN_PLAN_BYTES};
 use crate::sql::Comparison;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -343,6 +343,19 @@ impl Filter {
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::size).sum(),
             Self::Compare(..) | Self::Like(..) => self.comparisons(),
         }
+    }
+
+    /// About the memory that it takes, if it shares none.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::In(_, values) => size_of_val(values.spans()) + values.text_bytes(),
+                Self::Subquery(subquery) => size_of::<Subquery>() + subquery.rows.filter.bytes(),
+                Self::Rule(rule) => rule.bytes(),
+                Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::bytes).sum(),
+                Self::Like(..) => PATTERN_PLAN_BYTES,
+                Self::Compare(..) => 0,
+            }
     }
 
     /// Its comparisons times its size, and the same for each of its subqueries.

@@ -9,7 +9,9 @@ use rustc_hash::FxHashMap;
 use super::subquery::Found;
 use super::{ColumnSet, Datum, Filter, RowRef, Selection, Subquery, Top, ValueSet};
 use crate::Budget;
-use crate::limits::{MAX_FOUND_VALUES, VALUES_PER_ROW_CHARGE};
+use crate::limits::{
+    BYTES_PER_ROW_CHARGE, MAX_FOUND_VALUES, TEXT_BYTES_PER_ROW_CHARGE, VALUES_PER_ROW_CHARGE,
+};
 
 /// The changes that have been made since some moment.
 pub(crate) trait Undo<'a> {
@@ -103,12 +105,14 @@ impl<'a> Resolver<'a> {
         let ty = &self.tables.schema().table(table).columns[usize::from(column)].ty;
         let Reading { rows, found, .. } =
             self.read(&subquery.rows, ColumnSet::default().with(column), budget)?;
-        let found = found.entry(column).or_insert_with(|| {
-            let values = rows.iter().map(|row| row.datum(column));
-            Found {
-                has_null: values.clone().any(|value| value == Datum::Null),
-                values: ValueSet::list(values),
-            }
+        let values = rows.iter().map(|row| row.datum(column));
+        if !found.contains_key(&column) {
+            let text_bytes: usize = values.clone().map(|value| value.text_bytes()).sum();
+            budget.spend_rows(text_bytes / TEXT_BYTES_PER_ROW_CHARGE)?;
+        }
+        let found = found.entry(column).or_insert_with(|| Found {
+            has_null: values.clone().any(|value| value == Datum::Null),
+            values: ValueSet::list(values),
         });
         if found.values.spans().len() > MAX_FOUND_VALUES {
             return Err(ErrorCode::QueryTooCostly.because(format!(
@@ -117,6 +121,7 @@ impl<'a> Resolver<'a> {
             )));
         }
         budget.spend_rows(found.values.spans().len() / VALUES_PER_ROW_CHARGE)?;
+        budget.spend_rows(found.values.text_bytes() / BYTES_PER_ROW_CHARGE)?;
         Ok(subquery.given(found, ty))
     }
 

@@ -114,6 +114,12 @@ impl ValueSet {
         &self.0
     }
 
+    /// The length of all the texts that it holds.
+    pub(crate) fn text_bytes(&self) -> usize {
+        let cuts = self.0.iter().flatten();
+        cuts.map(|cut| cut.datum.text_bytes()).sum()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -1,5 +1,6 @@
 //! What players and owners can rely on, told over one small game.
 
+mod blame;
 mod derived;
 mod feeds;
 mod game;

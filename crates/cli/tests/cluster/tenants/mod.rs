@@ -8,6 +8,7 @@ mod guests;
 mod holding;
 mod modules;
 mod reads;
+mod watching;
 
 use reprise_harness::Response;
 use reprise_types::{Data, Reducer, Schema, Trigger, Type, wire};

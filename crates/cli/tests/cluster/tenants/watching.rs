@@ -1,0 +1,113 @@
+//! What one guest's live queries cannot do to a node, or to those who watch beside them.
+
+use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
+use reprise_types::{Error, ErrorCode, QueryId, RequestId, wire};
+use serde_json::json;
+
+use super::peak_megabytes;
+use crate::rig::{Socket, Stage, find};
+
+/// A new guest asks for a view, and is told whether they have it.
+fn watch(stage: &Stage, count: u32, sql: impl Fn(u32) -> String) -> Result<Socket, Error> {
+    let subscribe = wire::encode(&ClientMessage::Subscribe(Subscribe {
+        request: RequestId(1),
+        add: (0..count).map(|id| (QueryId(id), sql(id))).collect(),
+        remove: Vec::new(),
+        resume_from: None,
+    }));
+    find("a lasting answer", || {
+        let mut socket = Socket::welcomed(stage, 0);
+        socket.send(subscribe.clone());
+        let answer = find("an answer", || {
+            socket.receive().into_iter().find_map(|it| match it {
+                ServerMessage::Subscribed { result, .. } => Some(result.map(drop)),
+                ServerMessage::Closing(error) => Some(Err(error)),
+                _ => None,
+            })
+        });
+        let is_passing = |it: &Error| it.code.is_transient() && !it.message.contains("memory");
+        (!answer.as_ref().is_err_and(is_passing)).then(|| answer.map(|()| socket))
+    })
+}
+
+/// Reads until the view changes or the socket is closed, and says whether that was for its cost.
+fn is_blamed(socket: &mut Socket) -> bool {
+    find("news", || {
+        socket.receive().into_iter().find_map(|it| match it {
+            ServerMessage::Update { .. } => Some(false),
+            ServerMessage::Closing(error) => Some(error.message.contains("too costly to follow")),
+            _ => None,
+        })
+    })
+}
+
+fn open_accounts(stage: &Stage, count: u32) {
+    let rows = (1..=count).map(|id| json!({"id": id, "balance": 0}).to_string());
+    let rows = String::from_iter(rows);
+    let imported = stage.post(1, "import/account", &stage.token, rows.as_bytes());
+    imported.success().unwrap();
+}
+
+#[test]
+fn the_live_queries_of_an_address_have_a_share_of_memory_and_a_small_view_still_fits() {
+    let stage = Stage::with("bank");
+    let among = |first: u32| {
+        let ids = Vec::from_iter((0..1024).map(|it| (first * 1024 + it).to_string()));
+        format!("SELECT * FROM account WHERE id IN ({})", ids.join(","))
+    };
+    let mut held = Vec::new();
+
+    let refusal = (0..20).find_map(|guest| {
+        let socket = watch(&stage, 64, |id| among(guest * 64 + id));
+        socket.map(|it| held.push(it)).err()
+    });
+
+    assert_eq!(refusal.map(|it| it.code), Some(ErrorCode::Throttled));
+    assert!(
+        watch(&stage, 100, |id| format!(
+            "SELECT * FROM account WHERE id = {id}"
+        ))
+        .is_ok()
+    );
+    drop(held);
+    find("the memory to be given back", || {
+        watch(&stage, 64, among).ok()
+    });
+}
+
+#[test]
+fn one_batch_does_not_fill_memory_with_updates() {
+    let stage = Stage::with("bank");
+    let below = |limit: u32| format!("SELECT * FROM account WHERE id < {}", 20_000 + limit);
+    let view = |guest| watch(&stage, 1000, |id| below(guest * 1000 + id)).unwrap();
+    let mut greedy = Vec::from_iter((0..4).map(view));
+    let before = peak_megabytes(&stage, 0);
+
+    open_accounts(&stage, 10_000);
+
+    is_blamed(&mut greedy[0]);
+    let growth = peak_megabytes(&stage, 0).saturating_sub(before);
+    assert!(growth < 500, "40 million updates took {growth} MB");
+}
+
+#[test]
+fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_query() {
+    let stage = Stage::with("bank");
+    let tests = (1..20).map(|it| format!(" OR id > {it} AND balance = {it}"));
+    let tests = String::from_iter(tests);
+    let picky = format!("SELECT * FROM account WHERE id < 9999 AND (id = 1{tests})");
+    let idle = |it| {
+        format!(
+            "SELECT * FROM account WHERE id BETWEEN 1 AND {} AND balance <> 0",
+            9999 + it
+        )
+    };
+    let mut honest = watch(&stage, 1, |_| picky.clone()).unwrap();
+    let mut wasteful = watch(&stage, 1000, idle).unwrap();
+
+    open_accounts(&stage, 2000);
+
+    assert!(!is_blamed(&mut honest));
+    wasteful.send(wire::encode(&ClientMessage::Ping));
+    assert!(wasteful.last_words().code.is_transient());
+}

@@ -1,0 +1,178 @@
+//! Following one batch of changes, within a bound.
+//!
+//! A ration may run out at any test. The feeds that are then given up on are *silenced* before the next
+//! change: no row finds them again, and what had been found for them is thrown away.
+
+use std::collections::BTreeSet;
+
+use reprise_store::{Change, Tables};
+use reprise_types::protocol::delta::Operation;
+use reprise_types::{Table, TableId, probe};
+
+use super::feeds::Watched;
+use super::open::OpenFeeds;
+use super::query::OUTPUT;
+use super::step::{Event, NetSteps, Step};
+use super::{FeedChanges, FeedId, Feeds};
+use crate::plan::RowRef;
+
+impl Feeds {
+    /// Works out every feed's operations for a run of whole transactions, given the tables after
+    /// them. A row gets at most one operation in a feed; events come one by one, in order.
+    pub fn advance<'a>(
+        &mut self,
+        tables: &Tables,
+        changes: &[Change],
+        events: impl IntoIterator<Item = Event<'a>>,
+    ) -> FeedChanges {
+        self.follow(tables, Step::interleave(changes, events))
+    }
+
+    /// The steps are changes and events, in the order in which they happened.
+    pub(super) fn follow<'a>(
+        &mut self,
+        tables: &Tables,
+        steps: impl Iterator<Item = Step<'a>>,
+    ) -> FeedChanges {
+        let steps: Vec<_> = (steps.filter(|it| self.tables.contains_key(&it.table))).collect();
+        let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
+        let events = || (steps.iter()).filter_map(|it| Some((it.table, it.as_event()?)));
+        (self.open.rations).begin_batch(net.len() + events().count());
+
+        let has_derived = !self.derived.is_empty();
+        if has_derived {
+            self.rebind(tables, &steps);
+        }
+        for (id, steps) in net.by_table() {
+            self.follow_table((id, tables.schema().table(id)), steps);
+        }
+        self.follow_joins(tables, &net);
+
+        let mut listeners = Vec::new();
+        for (id, event) in events() {
+            self.silence();
+            let table = tables.schema().table(id);
+            self.tables[&id].find(table, Some(event), &mut self.open, &mut listeners);
+            self.outbox.send(Operation::Event(event), listeners.iter());
+        }
+
+        self.silence();
+        if !self.overrun.is_empty() {
+            self.purge();
+        }
+        while let Some(sizes) =
+            (self.outbox).sizes_if_over(self.ceiling.bytes, self.open.id_count())
+        {
+            self.open.blame(&sizes);
+            self.silence();
+        }
+        let mut changes = self.outbox.deal(self.open.id_count());
+        if has_derived {
+            self.pass_on(&mut changes, tables, &net);
+        }
+        self.name_overrun(&mut changes);
+        changes
+    }
+
+    fn follow_table(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>]) {
+        let (mut had, mut have, mut steps) = (Vec::new(), Vec::new(), steps.iter());
+        while steps.len() > 0 {
+            self.silence();
+            let (watched, open) = (&self.tables[&id], &mut self.open);
+            if watched.plain.is_empty() {
+                return;
+            }
+            while !open.is_interrupted()
+                && let Some(step) = steps.next()
+            {
+                watched.find(table, step.after, open, &mut have);
+                // Most updates, such as a move within a chunk, alter nothing that a filter reads.
+                if step.touches(table, watched.tested.columns()) {
+                    watched.find(table, step.before, open, &mut had);
+                    self.outbox.send_step(table, step, &had, &have);
+                } else {
+                    self.outbox.send_step(table, step, &have, &have);
+                }
+            }
+        }
+    }
+
+    /// A join keeps lists of feeds while it works, so one that is interrupted begins again.
+    fn follow_joins(&mut self, tables: &Tables, net: &NetSteps<'_>) {
+        for link in Vec::from_iter(self.joins.keys().copied()) {
+            loop {
+                self.silence();
+                let (sent, join) = (self.outbox.sent(), self.joins.get_mut(&link));
+                if join.is_none_or(|it| it.follow(tables, net, &mut self.open, &mut self.outbox)) {
+                    break;
+                }
+                self.outbox.take_back(sent);
+            }
+        }
+    }
+
+    /// Stops all work for the feeds that have just been given up on.
+    pub(super) fn silence(&mut self) {
+        if !self.open.is_interrupted() {
+            return;
+        }
+        for id in std::mem::take(&mut self.open.unsilenced) {
+            if let Some(mut feed) = self.open.lift_one(id, |it| it.is_given_up && !it.is_silent) {
+                self.stop_finding(id, &feed);
+                feed.is_silent = true;
+                self.open.insert(id, feed);
+                self.overrun.push(id);
+            }
+        }
+        // Feeds that fail one at a time are too many for each to have the outbox gone through.
+        if self.open.rations.take_purge() {
+            self.purge();
+        }
+    }
+
+    fn purge(&mut self) {
+        let open = &self.open;
+        self.outbox.keep_only(|id| open.is_wanted(id));
+        self.open.rations.keep_updates(self.outbox.sent());
+    }
+
+    /// Ends a batch. Whatever comes to a feed that was given up on has missed its changes too.
+    fn name_overrun(&mut self, changes: &mut FeedChanges) {
+        self.silence();
+        if self.overrun.is_empty() {
+            return;
+        }
+        probe::reached("query: a feed overran");
+        let given_up = std::mem::take(&mut self.overrun).into_iter();
+        let given_up = given_up.filter(|&id| self.open.find(id).is_some_and(|it| it.is_given_up));
+        let overrun = BTreeSet::from_iter(given_up.flat_map(|id| self.audience(id)));
+
+        overrun.iter().for_each(|&id| self.open.give_up_on(id));
+        self.silence();
+        self.overrun.clear();
+        overrun.iter().for_each(|&id| self.remove_derived(id));
+        changes.feeds.retain(|(id, _)| !overrun.contains(id));
+        if !probe::planted("hide-overrun") {
+            changes.overrun.extend(overrun);
+        }
+    }
+}
+
+impl Watched {
+    /// Leaves in `feeds`, sorted, the plain feeds that want `row`.
+    fn find(
+        &self,
+        table: &Table,
+        row: Option<&[u8]>,
+        open: &mut OpenFeeds,
+        feeds: &mut Vec<FeedId>,
+    ) {
+        feeds.clear();
+        if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
+            self.plain.candidates(row, |feed| feeds.push(feed));
+            feeds.sort_unstable();
+            feeds.dedup();
+            feeds.retain(|&feed| open.test(feed, OUTPUT, row));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The work that each feed has caused, and giving up on feeds as soon as there has been too much.
+//!
+//! Anchors cannot tell `id > 0 AND x < y` from a query that is really narrow, and a thousand of
+//! those would each be tried on every change. So tests that lead to no output are counted, as are
+//! the rows that a join reads in vain. Work that does lead to output has a far larger ration.
+
+use super::FeedId;
+use super::open::OpenFeeds;
+use super::watchers::Scope;
+use crate::limits::{
+    BLAMED_ONE_IN, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS, IDLE_COMPARISONS_PER_CHANGE,
+    IDLE_WINDOW_CHANGES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND, PICKS_PER_BLAMING,
+};
+
+#[derive(Default)]
+pub(super) struct Rations {
+    /// Comparisons that sent nothing to anyone, over the last `window_changes`.
+    idle: Counts,
+    window_changes: usize,
+    /// Updates, and the work of finding them, since the feeds were last forgiven.
+    updates: Counts,
+    pub(super) is_behind: bool,
+    batch: Batch,
+}
+
+#[derive(Default)]
+struct Counts {
+    by_feed: Vec<usize>,
+    total: usize,
+}
+
+#[derive(Default)]
+struct Batch {
+    changes: usize,
+    updates: usize,
+    /// How often feeds have been blamed.
+    blamings: usize,
+    is_purge_due: bool,
+}
+
+impl Counts {
+    #[inline]
+    fn add(&mut self, id: FeedId, work: usize) {
+        self.by_feed[id.place()] += work;
+        self.total += work;
+    }
+
+    fn take(&mut self, id: FeedId, most: usize) -> usize {
+        let work = most.min(self.by_feed[id.place()]);
+        self.by_feed[id.place()] -= work;
+        self.total -= work;
+        work
+    }
+
+    fn clear(&mut self) {
+        if std::mem::take(&mut self.total) > 0 {
+            self.by_feed.fill(0);
+        }
+    }
+}
+
+impl Rations {
+    pub(super) fn add_id(&mut self) {
+        self.idle.by_feed.push(0);
+        self.updates.by_feed.push(0);
+    }
+
+    pub(super) fn forget(&mut self, id: FeedId) {
+        self.idle.take(id, usize::MAX);
+        self.updates.take(id, usize::MAX);
+    }
+
+    pub(super) fn forgive(&mut self) {
+        self.idle.clear();
+        self.updates.clear();
+        self.window_changes = 0;
+    }
+
+    pub(super) fn begin_batch(&mut self, changes: usize) {
+        if self.window_changes >= IDLE_WINDOW_CHANGES {
+            self.idle.clear();
+            self.window_changes = 0;
+        }
+        self.window_changes += changes;
+        self.batch = Batch {
+            changes,
+            ..Batch::default()
+        };
+    }
+
+    /// Whether feeds have been blamed since this was last asked.
+    pub(super) fn take_purge(&mut self) -> bool {
+        std::mem::take(&mut self.batch.is_purge_due)
+    }
+
+    /// The updates that are still held for this batch, once those of the feeds given up on have gone.
+    pub(super) fn keep_updates(&mut self, updates: usize) {
+        self.batch.updates = updates;
+    }
+
+    /// Whether a ration has run out in this batch.
+    pub(super) fn has_blamed(&self) -> bool {
+        self.batch.blamings > 0
+    }
+
+    /// Moves all the idle work that one feed has been charged to another.
+    pub(super) fn pass_charge(&mut self, from: FeedId, to: FeedId) {
+        let work = self.idle.take(from, usize::MAX);
+        self.idle.add(to, work);
+    }
+
+    pub(super) fn refund(&mut self, id: FeedId, work: usize) {
+        self.idle.take(id, work);
+    }
+}
+
+impl OpenFeeds {
+    /// Counts work that was done for a feed, and sent it nothing.
+    #[inline]
+    pub(super) fn charge(&mut self, id: FeedId, work: usize) {
+        if self.get(id).is_given_up {
+            return;
+        }
+        let rations = &mut self.rations;
+        rations.idle.add(id, work);
+        let changes = rations.window_changes.max(IDLE_WINDOW_CHANGES);
+        if rations.idle.total > changes * IDLE_COMPARISONS_PER_CHANGE {
+            self.blame(&self.rations.idle.by_feed.clone());
+            self.rations.idle.clear();
+            self.rations.window_changes = self.rations.batch.changes;
+        }
+    }
+
+    /// Counts updates that a feed is sent, or work that is worth as much.
+    #[inline]
+    pub(super) fn charge_updates(&mut self, id: FeedId, updates: usize) {
+        if self.get(id).is_given_up {
+            return;
+        }
+        let rations = &mut self.rations;
+        rations.updates.add(id, updates);
+        rations.batch.updates += updates;
+        let is_the_cause = rations.is_behind && rations.updates.total > MAX_UPDATES_WHEN_BEHIND;
+        if is_the_cause || rations.batch.updates > MAX_BATCH_UPDATES {
+            self.blame(&self.rations.updates.by_feed.clone());
+            (self.rations.is_behind, self.rations.batch.updates) = (false, 0);
+        }
+    }
+
+    /// Gives up on the feeds of those who have cost most. Each time may follow a whole ration of work, so
+    /// a batch that needs it again and again asks less and less who is to blame.
+    #[cold]
+    pub(super) fn blame(&mut self, costs: &[usize]) {
+        self.rations.batch.blamings += 1;
+        self.rations.batch.is_purge_due = true;
+        let scope = match self.rations.batch.blamings {
+            ..=BLAMINGS_OF_PLAYERS => Scope::Players,
+            times if times <= BLAMINGS_OF_ADDRESSES => Scope::Addresses,
+            _ => Scope::Everyone,
+        };
+        // Otherwise one decoy, a little worse than the rest, would buy them all a new ration.
+        let mut owed = costs.iter().sum::<usize>() / BLAMED_ONE_IN;
+        for _ in 0..PICKS_PER_BLAMING {
+            for id in self.watchers.most_to_blame(&self.feeds, costs, scope) {
+                owed = owed.saturating_sub(costs[id.place()]);
+                self.give_up_on(id);
+            }
+            if owed == 0 {
+                break;
+            }
+        }
+    }
+}

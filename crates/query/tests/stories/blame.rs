@@ -1,0 +1,146 @@
+//! Some watchers cost too much, and it is they who are given up on.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
+use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
+use reprise_types::Identity;
+use serde_json::json;
+
+use crate::game::{Game, told};
+
+const LEADERBOARD: &str = "SELECT * FROM monster ORDER BY x DESC LIMIT 10";
+
+fn guest(number: u32, address: u8) -> Watcher {
+    Watcher {
+        connection: number.into(),
+        identity: Identity::guest(number.into()),
+        address: Some(IpAddr::from([192, 0, 2, address])),
+    }
+}
+
+fn watch(game: &mut Game, watcher: Watcher, sql: &str) -> FeedId {
+    let query = game.live(watcher.identity, sql);
+    game.feeds.open_for(watcher, query).unwrap()
+}
+
+/// Has `guests`, who are numbered from 1 and share an address, open `each` different queries.
+fn crowd(game: &mut Game, guests: u32, each: u32, sql: impl Fn(u32) -> String) -> Vec<FeedId> {
+    let open = |it| watch(game, guest(1 + it / each, 1), &sql(it));
+    (0..guests * each).map(open).collect()
+}
+
+fn tick(game: &mut Game, turn: u32) -> FeedChanges {
+    (0..20).for_each(|id| game.put("monster", json!([id, turn * 100 + (turn + id) % 20, 0])));
+    game.advance()
+}
+
+#[test]
+fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them() {
+    for (guests, each, honest_address) in [(6, 1000, 1), (3000, 2, 2)] {
+        let mut game = Game::new();
+        let honest = watch(&mut game, guest(0, honest_address), LEADERBOARD);
+        assert_eq!(watch(&mut game, guest(1, 1), LEADERBOARD), honest);
+        let idle = |n| {
+            format!(
+                "SELECT * FROM monster WHERE id = {} AND x < y AND y <> {n}",
+                n % 20
+            )
+        };
+        let wasteful = crowd(&mut game, guests, each, idle);
+
+        let overrun = (1..1000).find_map(|turn| {
+            Some(tick(&mut game, turn).overrun().to_vec()).filter(|it| !it.is_empty())
+        });
+        assert_eq!(overrun, Some(wasteful));
+        assert!(tick(&mut game, 1000).get(honest).is_some());
+    }
+}
+
+/// Each would take minutes, if the batch were followed to its end first.
+#[test]
+fn costly_queries_are_given_up_on_within_the_batch_whatever_comes_of_them() {
+    for view in [
+        "SELECT * FROM avatar WHERE entity < ? AND NOT (#)",
+        "SELECT * FROM avatar WHERE entity < ? AND #",
+        "SELECT * FROM monster WHERE id IN (SELECT entity FROM avatar WHERE entity < ? AND NOT (#))",
+        "SELECT l.* FROM location l JOIN avatar a ON a.entity = l.entity WHERE a.entity < ? AND #",
+    ] {
+        let mut game = Game::with_crowd(8);
+        let join =
+            "SELECT l.* FROM location l JOIN avatar a ON a.entity = l.entity WHERE a.entity = 7";
+        let honest = [join, "SELECT * FROM avatar WHERE entity = 7"];
+        let honest = honest.map(|sql| watch(&mut game, guest(0, 1), sql));
+        let patterns = Vec::from_iter((0..14).map(|it| format!("name NOT LIKE '%{it}_z'")));
+        let view = view.replace('#', &patterns.join(" AND "));
+        let costly = crowd(&mut game, 1, 1000, |n| {
+            view.replace('?', &(100 + n).to_string())
+        });
+        game.put("monster", json!([0, 0, 0]));
+        assert_eq!(game.advance().overrun(), []);
+
+        (0..100).for_each(|entity| game.put("avatar", json!([entity, "a".repeat(200_000)])));
+        game.put("location", json!([7, 0, 9, 9]));
+        let changes = game.advance();
+
+        assert_eq!(changes.overrun(), costly, "{view}");
+        assert_eq!(honest.map(|it| told(&changes, it).len()), [1, 1]);
+    }
+}
+
+#[test]
+fn updates_are_rationed_only_while_changes_are_waiting() {
+    let mut game = Game::new();
+    let honest = watch(&mut game, guest(0, 1), "SELECT * FROM monster");
+    let greedy = crowd(&mut game, 10, 1000, |n| {
+        format!("SELECT * FROM monster WHERE id < {}", 20 + n)
+    });
+
+    for turn in 0..=(MAX_UPDATES_WHEN_BEHIND / greedy.len() / 20) as u32 {
+        assert_eq!(tick(&mut game, turn).overrun(), []);
+    }
+    game.feeds.set_behind(true);
+    let changes = tick(&mut game, 1000);
+    assert_eq!(changes.overrun(), greedy);
+    assert_eq!(told(&changes, honest).len(), 20);
+
+    game.feeds.set_behind(true);
+    assert_eq!(tick(&mut game, 1001).overrun(), []);
+}
+
+/// Ten megabytes, for everyone.
+#[derive(Clone, Default)]
+struct Scarce(Arc<AtomicUsize>);
+
+struct Taken(Scarce, usize);
+
+impl Memory for Scarce {
+    fn take(&self, _: Watcher, bytes: usize, _: bool) -> Option<Lease> {
+        let taken = Box::new(Taken(self.clone(), bytes));
+        (self.0.fetch_add(bytes, Relaxed) + bytes <= 10 << 20).then_some(taken)
+    }
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        (self.0).0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+#[test]
+fn what_subqueries_find_takes_memory_too_and_all_of_it_is_given_back() {
+    let (mut game, memory) = (Game::with_crowd(1), Scarce::default());
+    game.feeds = Feeds::default().with_memory(memory.clone());
+    let named = "name = (SELECT name FROM avatar WHERE entity = 0)";
+    let sql = |n| format!("SELECT * FROM avatar WHERE entity = {n} AND {named}");
+    let feeds = crowd(&mut game, 1, 100, sql);
+
+    game.put("avatar", json!([0, "a".repeat(250_000)]));
+    let kept = feeds.len() - game.advance().overrun().len();
+    assert!((1..=20).contains(&kept), "{kept}");
+
+    feeds.into_iter().for_each(|it| game.feeds.close_for(1, it));
+    assert!(game.feeds.is_empty() && memory.0.load(Relaxed) == 0);
+}
