@@ -62,12 +62,16 @@ pub struct Ran {
     pub waiting_since: Moment,
     /// The size of the world's rows.
     pub world_bytes: usize,
+    /// See [`Tables::undone_bytes`].
+    pub undone_bytes: usize,
 }
 
 /// From a gateway or a job.
 pub enum ToViews {
     /// Opens feeds and reads their first rows.
     Watch(Watch),
+    /// From the view actor itself: it may go on with the `Watch`es that it has put off.
+    NextLap,
     /// A job has read the first rows for a `Watch`.
     Loaded {
         ticket: Ticket,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Incarnation, Now, Process, Purpose, Reach, ReplicatorEvent, State, Ticket, ToExecutor,
+    Incarnation, Now, Party, Process, Purpose, Reach, ReplicatorEvent, State, Ticket, ToExecutor,
     ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_disk::{Entry, File, Folder};
@@ -90,6 +90,18 @@ fn an_executor_stops_for_a_view_actor_that_is_behind_and_goes_on_in_order() {
         heard[heard.len() - 2..],
         [Heard::ChangesAndReply(last), Heard::Rows(last)]
     );
+}
+
+#[test]
+fn a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting() {
+    let mut rig = Rig::watching(10_000);
+    (0..100).for_each(|_| rig.watch(1000));
+    let changes = Heard::ChangesAndReply(rig.create_world());
+
+    let heard = rig.catch_up();
+
+    assert_eq!(heard.len(), 101);
+    assert_eq!(heard.iter().position(|it| *it == changes), Some(1));
 }
 
 /// No primary makes such an entry any more, but an old log may hold one.
@@ -211,16 +223,21 @@ impl Rig {
         self.call(calls::found(vec![(founder, Default::default())]));
         self.catch_up();
 
+        self.watch(1);
+        assert_eq!(self.catch_up(), [Heard::Watching]);
+    }
+
+    fn watch(&mut self, queries: usize) {
         let (edition, catalog) = self.catalog.clone().unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
             ticket: ticket(),
             edition,
             viewer: Identity::OWNER,
-            queries: [catalog.live(EVERY_WORLD, Identity::OWNER).unwrap()].into(),
+            party: Party::One(Identity::OWNER),
+            queries: vec![catalog.live(EVERY_WORLD, Identity::OWNER).unwrap(); queries].into(),
             resume_from: None,
             purpose: Purpose::FirstView,
         })));
-        assert_eq!(self.catch_up(), [Heard::Watching]);
     }
 
     /// Returns the executor's position afterwards.

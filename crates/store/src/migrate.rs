@@ -204,6 +204,7 @@ impl Migration {
             schema: self.plan.new.clone(),
             lineage: old.lineage.clone(),
             generation: old.generation,
+            undone_bytes: old.undone_bytes,
         }
     }
 }

@@ -79,6 +79,7 @@ impl Assembly {
             schema: self.schema,
             lineage: Arc::default(),
             generation: Generation::RESTORED,
+            undone_bytes: 0,
         })
     }
 }

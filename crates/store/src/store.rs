@@ -54,6 +54,7 @@ impl Store {
             schema,
             lineage: Arc::default(),
             generation: Generation::RESTORED,
+            undone_bytes: 0,
         })
     }
 
@@ -206,6 +207,7 @@ impl Store {
         for change in self.changes.drain(..).rev() {
             let stored = &mut self.tables.tables[usize::from(change.table.0)];
             let (before, after) = (change.before.as_deref(), change.after.as_deref());
+            self.tables.undone_bytes += stored.leaf_bytes(&change.key, before.or(after));
             stored.swap_row(&change.key, before, |_| true, now, scratch);
             if !probe::planted("skip-index-undo") {
                 stored.reindex(&change.key, (after, before), now, scratch);
@@ -341,6 +343,7 @@ impl Store {
             before => {
                 // Writing first and taking it back saves every write that succeeds a second descent.
                 if let Err(error) = stored.check_indexes(before, row, scratch) {
+                    self.tables.undone_bytes += stored.leaf_bytes(&key, before.or(Some(row)));
                     stored.swap_row(&key, before, |_| true, now, scratch);
                     return Err(error);
                 }

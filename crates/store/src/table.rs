@@ -7,6 +7,7 @@ use reprise_types::{Digest, IndexId, Malformed, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::Row;
+use crate::limits::LEAF_BYTES;
 use crate::plan::Plan;
 use crate::tree::{Aids, Edit, Generation, Path, Tree};
 
@@ -222,6 +223,12 @@ impl StoredTable {
             entry.map_or(Edit::Remove, Edit::Put)
         });
         before
+    }
+
+    /// About the size of the leaves that a write of this row touches, and of the row.
+    pub(crate) fn leaf_bytes(&self, key: &[u8], row: Option<&[u8]>) -> usize {
+        let indexes = self.trees.len() - 1;
+        self.trees[0].leaf_bytes(key) + indexes * LEAF_BYTES + row.map_or(0, <[u8]>::len)
     }
 
     /// Brings the other indexes into line with a row's change, leaving alone those that it does

@@ -22,9 +22,16 @@ pub struct Tables {
     pub(crate) tables: Vec<StoredTable>,
     pub(crate) lineage: Lineage,
     pub(crate) generation: Generation,
+    pub(crate) undone_bytes: usize,
 }
 
 impl Tables {
+    /// Rises by about the size of the leaves that each write has touched and then been taken back. A frozen
+    /// view no longer shares those, though no change tells of them.
+    pub fn undone_bytes(&self) -> usize {
+        self.undone_bytes
+    }
+
     /// What the tables are.
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema

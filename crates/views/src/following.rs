@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use reprise_actor::{
     Advance, Done, Edition, Effect, Published, Quotas, Ran, Reader, ReplicatorEvent, Switch,
-    ToExecutor, ToGateway, ToReplicator, ToViews,
+    ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
 };
 use reprise_query::{LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
@@ -13,6 +13,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position};
 
 use super::Place;
+use super::laps::Laps;
 use super::rows::Rows;
 use super::watches::Watches;
 
@@ -26,6 +27,7 @@ pub(super) struct Following {
     rows: Rows,
     /// Requests that wait for a table to be mirrored. A connection has one at a time.
     waiting: VecDeque<ToViews>,
+    laps: Laps,
     quotas: Quotas,
 }
 
@@ -48,6 +50,7 @@ impl Following {
             first_edition: edition,
             rows: Rows::default(),
             waiting: VecDeque::new(),
+            laps: Laps::default(),
             quotas: published.quotas.clone(),
         }
     }
@@ -61,6 +64,7 @@ impl Following {
     ) {
         (self.edition, self.position) = (published.edition, published.position);
         self.waiting.clear();
+        self.laps.clear();
         let switch = Arc::new(Switch {
             edition: self.edition,
             position: self.position,
@@ -146,27 +150,39 @@ impl Following {
     }
 
     pub(super) fn on_request(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
-        match &request {
+        match request {
             ToViews::Release {
                 ticket,
                 edition,
-                feeds,
+                ref feeds,
                 ..
             } => {
-                if *edition >= self.first_edition {
-                    self.watches.release(*ticket, feeds);
+                if edition >= self.first_edition {
+                    self.watches.release(ticket, feeds);
                 }
                 return;
             }
             ToViews::Watch(watch) if watch.edition == self.edition => {
-                (self.rows).want(watch.queries.iter().flat_map(LiveQuery::tables));
+                if let Some(watch) = self.laps.admit(watch) {
+                    self.on_watch(watch, now, effects);
+                }
+                return;
+            }
+            ToViews::NextLap => {
+                let due = self.laps.begin(self.waiting.is_empty()).into_iter();
+                return due.for_each(|watch| self.on_watch(watch, now, effects));
             }
             ToViews::Loaded { edition, .. } | ToViews::Resumed { edition, .. }
-                if *edition == self.edition => {}
+                if edition == self.edition => {}
             // Their gateways have since been told of a new schema, and know what became of these.
             _ => return,
         }
         self.serve(request, now, effects);
+    }
+
+    fn on_watch(&mut self, watch: Watch, now: Moment, effects: &mut Vec<Effect>) {
+        (self.rows).want(watch.queries.iter().flat_map(LiveQuery::tables));
+        self.serve(ToViews::Watch(watch), now, effects);
     }
 
     fn serve(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
@@ -194,7 +210,7 @@ impl Following {
                 let finish = |(ticket, missed)| watches.on_resumed(ticket, missed, &reader);
                 effects.extend(views.into_iter().map(finish));
             }
-            ToViews::Release { .. } => unreachable!("it reads no table"),
+            ToViews::Release { .. } | ToViews::NextLap => unreachable!("it reads no table"),
         }
     }
 
@@ -203,6 +219,11 @@ impl Following {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
             let reader = Reader::new(world, tables, self.position, self.edition, tuning);
             self.watches.resume(&reader, effects);
+        }
+        // A round in which every view had to be loaded has no job, whose end would begin the next.
+        let is_round_due = self.watches.has_due_resumes() && self.rows.tables().is_some();
+        if self.waiting.is_empty() && self.laps.call_next(is_round_due) {
+            effects.push(self.place.tell_self(ToViews::NextLap));
         }
         if self.watches.feeds().is_empty() && !self.has_waiting_views() {
             if self.rows.is_written() {

@@ -8,8 +8,10 @@
 //! and 9), however far behind the view actor is.
 
 mod following;
+mod laps;
 mod limits;
 mod memory;
+mod refusals;
 mod resumes;
 mod rows;
 mod unindexed;
@@ -213,7 +215,7 @@ impl Place {
         Effect::Executor(self.world, ExecutorEvent::Local(message))
     }
 
-    /// For a job's result.
+    /// For a job's result, or to come behind the mail that is waiting.
     fn tell_self(&self, message: ToViews) -> Effect {
         Effect::Views(self.world, self.id, ViewEvent::Local(message))
     }

@@ -18,6 +18,12 @@ pub(crate) const MODEST_FEED_ROOM_BYTES: usize = 1 << 30;
 pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
 /// One party's comparisons in live queries that have to be tried on every change.
 pub(crate) const MAX_READER_UNINDEXED: usize = reprise_query::limits::MAX_UNINDEXED_COMPARISONS / 4;
+/// The changes of view that are taken before other mail is read, in rows' worth of work...
+pub(crate) const LAP_ROWS: usize = 8000;
+/// ...where none counts as less than this, since it has rows to read too.
+pub(crate) const LEAST_VIEW_ROWS: usize = 250;
+/// When to ask again for a view that the rows do not allow for now.
+pub(crate) const UNLOADABLE_VIEW_WAIT: Duration = Duration::from_secs(2);
 /// The changes that may pile up for one change of view while its rows are read.
 pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 
@@ -35,3 +41,5 @@ pub(crate) const MAX_WAITING_RESUMES: usize = 1 << 15;
 /// The views that are resumed from one frozen state, and by one job.
 pub(crate) const RESUMES_PER_ROUND: usize = 256;
 pub(crate) const RESUMES_PER_JOB: usize = 8;
+/// A large view counts as one more in its round for each this many rows that opening it is worth.
+pub(crate) const ROWS_PER_RESUME: usize = 1000;

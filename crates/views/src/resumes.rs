@@ -57,6 +57,10 @@ impl Resumes {
         !self.waiting.is_empty()
     }
 
+    pub(super) fn is_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
     /// The next to join a round that has `size` so far, once the last round is over.
     pub(super) fn take_due(&mut self, size: usize) -> Option<(Position, Watch, Permit)> {
         let has_room = self.running.is_empty() && size < RESUMES_PER_ROUND;

@@ -1,7 +1,8 @@
 //! The rows that a view actor reads: a mirror of the tables that its gateways watch.
 //!
 //! The mirror starts as a frozen view from the executor and then follows the changes, so the world's
-//! thread copies a leaf once, and not after every batch. Those copies are the mirror's memory. When
+//! thread copies a leaf once, and not after every batch. Those copies are the mirror's memory, as are
+//! those that the world makes for writes that it then takes back. When
 //! they come to too much it starts again from a new frozen view, and with no watcher it is dropped.
 //! Either way its copies are first compared with the executor's rows, since nothing else checks them.
 
@@ -64,7 +65,9 @@ impl Rows {
             false => MAX_MIRROR_BYTES.min(ran.world_bytes / MIRROR_ONE_IN),
         };
         let allowance = share + feeds * tuning.mirror_bytes_per_feed;
-        let is_due = (self.mirror.as_ref()).is_some_and(|it| it.own_bytes() > allowance);
+        let undone = |it: &Mirror| ran.undone_bytes.saturating_sub(it.tables().undone_bytes());
+        let is_due =
+            (self.mirror.as_ref()).is_some_and(|it| it.own_bytes() + undone(it) > allowance);
         if is_due {
             self.spared_until = ran.waiting_since + MIRROR_RESTART_GAP;
         }
@@ -99,5 +102,77 @@ impl Rows {
     pub(super) fn clear(&mut self, effects: &mut Vec<Effect>) {
         self.wanted.clear();
         effects.extend(self.mirror.take().map(Effect::discard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use reprise_store::Store;
+    use reprise_types::{Field, Index, Position, Schema, Table, TableKind, Type, Visibility};
+
+    use super::*;
+
+    const TABLE: TableId = TableId(0);
+    const ROWS: u64 = 100_000;
+
+    fn row(id: u64, name: u64) -> Vec<u8> {
+        [id, name].map(u64::to_be_bytes).concat()
+    }
+
+    fn full_store() -> Store {
+        let unique = |column: u16| Index {
+            name: format!("by_{column}"),
+            columns: vec![column],
+            unique: true,
+        };
+        let tables = vec![Table {
+            name: "player".into(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: ["id", "name"].map(|it| Field::new(it, Type::U64)).into(),
+            indexes: vec![unique(0), unique(1)],
+            auto_increment: None,
+        }];
+        let reducers = Vec::new();
+        let mut store = Store::new(Arc::new(Schema { tables, reducers }));
+        (0..ROWS).for_each(|id| _ = store.insert(TABLE, &row(2 * id, id)).unwrap());
+        store.commit(&mut Vec::new());
+        store
+    }
+
+    fn is_due(rows: &mut Rows, store: &Store) -> bool {
+        let ran = Ran {
+            changes: Arc::default(),
+            notices: Vec::new(),
+            position: Position(1),
+            waiting_since: rows.spared_until,
+            world_bytes: store.tables().logical_bytes() as usize,
+            undone_bytes: store.tables().undone_bytes(),
+        };
+        rows.is_due_to_restart(&ran, 1, &Tuning::default())
+    }
+
+    #[test]
+    fn writes_that_are_taken_back_count_towards_starting_a_mirror_again() {
+        let (mut store, mut rows) = (full_store(), Rows::default());
+        rows.want([TABLE].into_iter());
+        let fail: fn(&mut Store, u64) = |store, id| {
+            store.update(TABLE, &row(2 * id, ROWS)).unwrap();
+            store.rollback();
+        };
+        let clash: fn(&mut Store, u64) = |store, id| {
+            store.insert(TABLE, &row(2 * id + 1, 0)).unwrap_err();
+        };
+
+        for write in [fail, clash] {
+            rows.restart(store.freeze(), &mut Vec::new());
+            write(&mut store, 0);
+            assert!(!is_due(&mut rows, &store));
+
+            (0..ROWS).step_by(100).for_each(|id| write(&mut store, id));
+            assert!(is_due(&mut rows, &store));
+        }
     }
 }

@@ -6,12 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_actor::limits::ROWS_PER_QUERY;
 use reprise_actor::{
     Done, Effect, GatewayId, Missed, Party, Permit, Reader, Ticket, ToViews, Watch, Watching,
     is_too_costly,
 };
-use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
 use reprise_query::{
     Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
 };
@@ -20,11 +18,14 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableKind};
 
 use super::Place;
+use super::laps::opening_cost;
 use super::memory::party_of;
+use super::refusals::Restoring;
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES,
+    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
+    MAX_LOAD_BACKLOG_BYTES, ROWS_PER_RESUME,
 };
 
 pub(super) struct Watches {
@@ -103,6 +104,11 @@ impl Watches {
         self.resumes.has_waiting()
     }
 
+    /// Whether a round could begin.
+    pub(super) fn has_due_resumes(&self) -> bool {
+        self.resumes.has_waiting() && !self.resumes.is_running()
+    }
+
     pub(super) fn remember(&mut self, changes: &ChangeLog) {
         self.history.record_all(changes);
     }
@@ -144,9 +150,7 @@ impl Watches {
         permit: Permit,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let cost =
-            |query: &LiveQuery| ROWS_PER_QUERY + query.intricacy() / INTRICACY_PER_ROW_CHARGE;
-        permit.charge(watch.queries.iter().map(cost).sum());
+        permit.charge(opening_cost(&watch));
         match watch.resume_from {
             Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
             _ => return Some(self.load(watch, permit, reader)),
@@ -156,8 +160,9 @@ impl Watches {
 
     /// Begins a round of resumes, if one is due.
     pub(super) fn resume(&mut self, reader: &Reader<'_>, effects: &mut Vec<Effect>) {
-        let mut round = Vec::new();
-        while let Some((from, watch, permit)) = self.resumes.take_due(round.len()) {
+        let (mut round, mut size) = (Vec::new(), 0);
+        while let Some((from, watch, permit)) = self.resumes.take_due(size) {
+            size += 1 + opening_cost(&watch) / ROWS_PER_RESUME;
             let Some(past) = self.history.since(from) else {
                 effects.push(self.load(watch, permit, reader));
                 continue;
@@ -205,7 +210,7 @@ impl Watches {
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
-        let opened = self.open(&watch);
+        let (opened, restoring) = (self.open(&watch), Restoring::of(&watch));
         let Watch {
             ticket,
             viewer,
@@ -219,6 +224,7 @@ impl Watches {
 
         let rows = load(&queries, reader.tables, reader.inline, &permit);
         if !rows.as_ref().is_err_and(is_too_costly) {
+            let rows = rows.map_err(|it| restoring.refusal(it));
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
         let (place, edition) = (self.place.clone(), reader.edition);
@@ -232,7 +238,7 @@ impl Watches {
             place.tell_self(ToViews::Loaded {
                 ticket,
                 edition,
-                rows,
+                rows: rows.map_err(|it| restoring.refusal(it)),
             })
         });
         match job {

@@ -72,6 +72,7 @@ impl Running {
                 position: self.world.position(),
                 waiting_since,
                 world_bytes: self.world.tables().logical_bytes() as usize,
+                undone_bytes: self.world.tables().undone_bytes(),
             };
             effects.push(self.tell_view_actor(actor, FromExecutor::Ran(ran)));
         }

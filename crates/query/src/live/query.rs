@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use reprise_store::Tables;
 use reprise_types::protocol::delta::Operation;
-use reprise_types::{Bytes, Error, IndexId, Schema, Table, TableId, TableKind};
+use reprise_types::{Bytes, Error, ErrorCode, IndexId, Schema, Table, TableId, TableKind};
 
 use super::anchor::{Anchors, Detail};
 use super::form::Form;
 use crate::limits::MAX_JOIN_BATCH_ROWS;
 use crate::plan::{
-    Access, Column, Datum, Filter, Hidden, Resolver, RowRef, Scope, Selection, Source, Top, lookup,
-    unknown_qualifier,
+    Access, Column, Datum, FINDS_TOO_MUCH, Filter, Hidden, Resolver, RowRef, Scope, Selection,
+    Source, Top, lookup, unknown_qualifier,
 };
 use crate::sql::{Item, Select, Term};
 use crate::{Budget, bad_query};
@@ -166,6 +166,12 @@ impl LiveQuery {
                 Ok(form.project(self.schema.table(self.table()), &rows).into())
             }
         }
+    }
+
+    /// Whether a load failed for what a single row can do and undo: a sum that does not fit, or a
+    /// subquery that finds too much.
+    pub fn is_spoilt_by_rows(error: &Error) -> bool {
+        error.code == ErrorCode::BadQuery || error.message.starts_with(FINDS_TOO_MUCH)
     }
 
     pub(super) fn is_plain(&self) -> bool {

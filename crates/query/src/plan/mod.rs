@@ -31,7 +31,7 @@ pub(crate) use filter::Filter;
 pub(crate) use order::{SortKey, Top, check_order};
 pub(crate) use pattern::Pattern;
 pub(crate) use region::Region;
-pub(crate) use resolver::{Dependency, Resolver, Undo};
+pub(crate) use resolver::{Dependency, FINDS_TOO_MUCH, Resolver, Undo};
 pub(crate) use scope::{Scope, Source, unknown_qualifier};
 pub(crate) use selection::Selection;
 pub(crate) use subquery::{Subject, Subquery};

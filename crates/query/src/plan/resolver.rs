@@ -13,6 +13,9 @@ use crate::limits::{
     BYTES_PER_ROW_CHARGE, MAX_FOUND_VALUES, TEXT_BYTES_PER_ROW_CHARGE, VALUES_PER_ROW_CHARGE,
 };
 
+pub(crate) const FINDS_TOO_MUCH: &str =
+    "a subquery, in the query or in a visibility rule, finds more than";
+
 /// The changes that have been made since some moment.
 pub(crate) trait Undo<'a> {
     /// Turns the rows that a resolved selection has now into those that it had.
@@ -115,10 +118,8 @@ impl<'a> Resolver<'a> {
             values: ValueSet::list(values),
         });
         if found.values.spans().len() > MAX_FOUND_VALUES {
-            return Err(ErrorCode::QueryTooCostly.because(format!(
-                "a subquery, in the query or in a visibility rule, finds more than \
-                 {MAX_FOUND_VALUES} values"
-            )));
+            return Err(ErrorCode::QueryTooCostly
+                .because(format!("{FINDS_TOO_MUCH} {MAX_FOUND_VALUES} values")));
         }
         budget.spend_rows(found.values.spans().len() / VALUES_PER_ROW_CHARGE)?;
         budget.spend_rows(found.values.text_bytes() / BYTES_PER_ROW_CHARGE)?;

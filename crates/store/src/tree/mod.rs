@@ -70,7 +70,14 @@ impl Tree {
         (leaf.len() > 0).then(|| self.layout.key(leaf.entry(0)))
     }
 
-    /// The size of the leaf that `key` belongs in, unless that has been written in this generation.
+    /// The size of the leaf that `key` belongs in.
+    pub(crate) fn leaf_bytes(&self, key: &[u8]) -> usize {
+        let probe = Probe::new(key);
+        let leaf = self.root.descend(|branch| branch.route(probe));
+        leaf::size(leaf.len(), leaf.entry_bytes())
+    }
+
+    /// The same, unless that has been written in this generation.
     #[inline]
     pub(crate) fn unwritten_bytes(&self, key: &[u8], now: Generation) -> usize {
         let probe = Probe::new(key);

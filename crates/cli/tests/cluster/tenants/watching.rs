@@ -1,14 +1,39 @@
 //! What one guest's live queries cannot do to a node, or to those who watch beside them.
 
-use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use reprise_client::Event;
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, VERSION};
 use reprise_types::{Error, ErrorCode, QueryId, RequestId, wire};
 use serde_json::json;
 
-use super::peak_megabytes;
-use crate::rig::{Socket, Stage, find};
+use super::{guest, peak_megabytes};
+use crate::rig::{Player, Socket, Stage, find, wait_until};
 
-/// A new guest asks for a view, and is told whether they have it.
-fn watch(stage: &Stage, count: u32, sql: impl Fn(u32) -> String) -> Result<Socket, Error> {
+/// A guest opens another session.
+fn welcomed(stage: &Stage, token: &str) -> Socket {
+    static NONCES: AtomicU64 = AtomicU64::new(1);
+    find("a welcome", || {
+        let mut socket = Socket::open(stage, 0);
+        socket.send(wire::encode(&ClientMessage::Hello {
+            version: VERSION,
+            token: Some(token.to_owned()),
+            claim: Claim::Open {
+                nonce: NONCES.fetch_add(1, Relaxed).into(),
+            },
+            attachment: 1,
+        }));
+        matches!(socket.receive()[..], [ServerMessage::Welcome(_)]).then_some(socket)
+    })
+}
+
+/// A guest asks for a view on a new socket, and is told whether they have it.
+fn watch(
+    (stage, token): (&Stage, &str),
+    count: u32,
+    sql: impl Fn(u32) -> String,
+) -> Result<Socket, Error> {
     let subscribe = wire::encode(&ClientMessage::Subscribe(Subscribe {
         request: RequestId(1),
         add: (0..count).map(|id| (QueryId(id), sql(id))).collect(),
@@ -16,7 +41,7 @@ fn watch(stage: &Stage, count: u32, sql: impl Fn(u32) -> String) -> Result<Socke
         resume_from: None,
     }));
     find("a lasting answer", || {
-        let mut socket = Socket::welcomed(stage, 0);
+        let mut socket = welcomed(stage, token);
         socket.send(subscribe.clone());
         let answer = find("an answer", || {
             socket.receive().into_iter().find_map(|it| match it {
@@ -49,29 +74,30 @@ fn open_accounts(stage: &Stage, count: u32) {
 }
 
 #[test]
-fn the_live_queries_of_an_address_have_a_share_of_memory_and_a_small_view_still_fits() {
+fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fits() {
     let stage = Stage::with("bank");
     let among = |first: u32| {
         let ids = Vec::from_iter((0..1024).map(|it| (first * 1024 + it).to_string()));
         format!("SELECT * FROM account WHERE id IN ({})", ids.join(","))
     };
-    let mut held = Vec::new();
+    let (token, mut held) = (guest(&stage), Vec::new());
+    let player = (&stage, &token[..]);
 
-    let refusal = (0..20).find_map(|guest| {
-        let socket = watch(&stage, 64, |id| among(guest * 64 + id));
+    let refusal = (0..20).find_map(|view| {
+        let socket = watch(player, 64, |id| among(view * 64 + id));
         socket.map(|it| held.push(it)).err()
     });
 
     assert_eq!(refusal.map(|it| it.code), Some(ErrorCode::Throttled));
     assert!(
-        watch(&stage, 100, |id| format!(
+        watch(player, 100, |id| format!(
             "SELECT * FROM account WHERE id = {id}"
         ))
         .is_ok()
     );
     drop(held);
     find("the memory to be given back", || {
-        watch(&stage, 64, among).ok()
+        watch(player, 64, among).ok()
     });
 }
 
@@ -79,7 +105,8 @@ fn the_live_queries_of_an_address_have_a_share_of_memory_and_a_small_view_still_
 fn one_batch_does_not_fill_memory_with_updates() {
     let stage = Stage::with("bank");
     let below = |limit: u32| format!("SELECT * FROM account WHERE id < {}", 20_000 + limit);
-    let view = |guest| watch(&stage, 1000, |id| below(guest * 1000 + id)).unwrap();
+    let view =
+        |view: u32| watch((&stage, &guest(&stage)), 1000, |id| below(view * 1000 + id)).unwrap();
     let mut greedy = Vec::from_iter((0..4).map(view));
     let before = peak_megabytes(&stage, 0);
 
@@ -102,12 +129,55 @@ fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_quer
             9999 + it
         )
     };
-    let mut honest = watch(&stage, 1, |_| picky.clone()).unwrap();
-    let mut wasteful = watch(&stage, 1000, idle).unwrap();
+    let mut honest = watch((&stage, &guest(&stage)), 1, |_| picky.clone()).unwrap();
+    let mut wasteful = watch((&stage, &guest(&stage)), 1000, idle).unwrap();
 
     open_accounts(&stage, 2000);
 
     assert!(!is_blamed(&mut honest));
     wasteful.send(wire::encode(&ClientMessage::Ping));
     assert!(wasteful.last_words().code.is_transient());
+}
+
+#[test]
+fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
+    let stage = Stage::with("bank");
+    let set = |id: u32, balance: i64| {
+        let row = json!({"id": id, "balance": balance}).to_string();
+        (stage.post(0, "import/account", &stage.token, row.as_bytes()))
+            .success()
+            .unwrap();
+    };
+    stage.run("open", json!({"first": 1, "count": 1025, "balance": 1}));
+    set(1025, 0);
+    let watcher = Player::bound_to(&stage, 0);
+    let refusals = || {
+        stage.copy(0, "bank")["refused"]["throttled"]
+            .as_u64()
+            .unwrap_or(0)
+    };
+
+    for (round, (spoilt, balance)) in (2..).zip([
+        ("SELECT SUM(balance) FROM account", i64::MAX),
+        (
+            "SELECT id FROM account WHERE id IN (SELECT id FROM account WHERE balance > 0)",
+            1,
+        ),
+    ]) {
+        watcher.watch(&["SELECT * FROM account WHERE id = 1", spoilt]);
+        let is_lost = || (watcher.events().iter()).any(|it| matches!(it, Event::ViewLost(_)));
+        set(1025, balance);
+        // It is barred for a while, and then refused for the row over and over.
+        let before = refusals();
+        wait_until("the view to be asked for again", || {
+            refusals() >= before + 4 || is_lost()
+        });
+        assert!(!is_lost(), "{spoilt}");
+
+        set(1025, 0);
+        set(1, round);
+        wait_until("the view to come back", || {
+            watcher.sees::<(u32, i64)>("account") == [(1, round)]
+        });
+    }
 }

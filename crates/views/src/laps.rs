@@ -1,0 +1,86 @@
+//! Taking changes of view a few at a time, so that they cannot keep the world's changes waiting.
+//!
+//! One may take a tenth of a second, and any number of guests may ask at once. So once a lap's work is
+//! done the rest wait here, and the view actor sends itself word to go on. That comes behind its other mail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_actor::Watch;
+use reprise_actor::limits::ROWS_PER_QUERY;
+use reprise_query::LiveQuery;
+use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
+
+use crate::limits::{LAP_ROWS, LEAST_VIEW_ROWS};
+
+#[derive(Default)]
+pub(super) struct Laps {
+    /// In the order in which they came. A connection has one at a time.
+    waiting: BTreeMap<u64, Watch>,
+    by_weight: BTreeSet<(usize, u64)>,
+    arrivals: u64,
+    /// Of those that have been let in since this lap began.
+    weight: usize,
+    is_next_called: bool,
+}
+
+/// What opening a view's feeds is worth, in rows.
+pub(super) fn opening_cost(watch: &Watch) -> usize {
+    let cost = |query: &LiveQuery| ROWS_PER_QUERY + query.intricacy() / INTRICACY_PER_ROW_CHARGE;
+    watch.queries.iter().map(cost).sum()
+}
+
+fn weight(watch: &Watch) -> usize {
+    opening_cost(watch).max(LEAST_VIEW_ROWS)
+}
+
+impl Laps {
+    /// Gives it back, if there is time for it in this lap.
+    pub(super) fn admit(&mut self, watch: Watch) -> Option<Watch> {
+        if self.weight < LAP_ROWS && self.waiting.is_empty() {
+            self.weight += weight(&watch);
+            return Some(watch);
+        }
+        self.arrivals += 1;
+        self.by_weight.insert((weight(&watch), self.arrivals));
+        self.waiting.insert(self.arrivals, watch);
+        None
+    }
+
+    /// Says whether word of the next lap should be sent, which it should be only once.
+    pub(super) fn call_next(&mut self, has_other_work: bool) -> bool {
+        let is_due = has_other_work || self.weight >= LAP_ROWS || !self.waiting.is_empty();
+        is_due && !std::mem::replace(&mut self.is_next_called, true)
+    }
+
+    /// Those of the next lap: the lightest that fit in it, and whichever has waited longest. There are
+    /// none until the last lap's have been served, which may take a table that is not yet there.
+    pub(super) fn begin(&mut self, is_last_over: bool) -> Vec<Watch> {
+        let mut due = Vec::new();
+        self.is_next_called = false;
+        if !is_last_over {
+            return due;
+        }
+        self.weight = 0;
+        while let Some(&(weight, arrival)) = self.by_weight.first()
+            && self.weight + weight <= LAP_ROWS
+        {
+            due.push(self.take(arrival));
+        }
+        let oldest = self.waiting.keys().next().copied();
+        due.extend(oldest.map(|arrival| self.take(arrival)));
+        due
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.waiting.clear();
+        self.by_weight.clear();
+    }
+
+    fn take(&mut self, arrival: u64) -> Watch {
+        let watch = self.waiting.remove(&arrival).expect("it is waiting");
+        let weight = weight(&watch);
+        self.by_weight.remove(&(weight, arrival));
+        self.weight += weight;
+        watch
+    }
+}

@@ -1,0 +1,14 @@
+# S15. Guests stopped a world with live queries that did lead to updates
+
+**How it showed.** With 200 sockets on each node, each with 1,000 queries that matched all ten rows, a player went 16 s without a call. Many guests could also keep a view actor behind by changing their views.
+
+**The cause.** Only work that led to nothing was rationed. And changes of view were taken in the order of the mail, so the world's changes waited behind all of them.
+
+**The fix.** Updates are counted for each watcher. If changes have waited over `peer_timeout`, and there have been 8 million updates in that second, the costliest watchers are closed, as in
+[Q10](bug-Q10-innocent-watchers-were-blamed.md). Both must hold, so neither a slow machine nor a crowd that is being served closes anyone. Changes of view are taken in laps (`views/src/laps.rs`): the lightest and the
+oldest, and then the rest of the mail. A round of resumes counts large views for more.
+
+**The test.** `updates_are_rationed_only_while_changes_are_waiting` in `blame.rs`, and `a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting` in `node/tests/views.rs`.
+
+**What it cost.** In a rush, a change of view may wait behind changes that came after it. An honest crowd that is too much for its view actor is closed for five seconds, where it was sent to other nodes.
+Guests who come straight back can still slow a world: the player's longest wait was 2.5 s.
