@@ -91,6 +91,12 @@ pub(crate) const REBINDING_CHARGE: usize = 32;
 pub(crate) const REBINDING_CHARGE_PER_VALUE: usize = 4;
 /// ...and each anchor of that plain one, if no one had it yet.
 pub(crate) const ANCHOR_CHARGE: usize = 8;
+/// Feeds that are bound afresh together are charged in updates, if there are this many of them.
+pub(crate) const LEAST_KIN: usize = 8;
+/// What following another in that counts as.
+pub(crate) const KIN_UPDATE_CHARGE: usize = 16;
+/// The largest query that is kept for finding out which they are.
+pub(crate) const MAX_KINSHIP_BYTES: usize = 2 << 10;
 /// Updates that one batch may yield, counting one for each feed that gets it...
 pub const MAX_BATCH_UPDATES: usize = 16 << 20;
 /// ...and that a second may, while changes wait too long to be followed.

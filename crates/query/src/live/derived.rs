@@ -16,24 +16,25 @@ use reprise_types::{Error, IndexId, probe};
 use rustc_hash::FxHashMap;
 
 use super::form::{Form, Tallies};
+use super::kin::{Kinship, Leaders};
 use super::query::OUTPUT;
 use super::replay::Replay;
 use super::segment::Time;
 use super::step::{NetSteps, Step};
-use super::triggers::{TriggerId, Triggers};
+use super::triggers::{Fired, TriggerId, Triggers};
 use super::{FeedChanges, FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
     ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_BATCH_UPDATES,
-    MAX_DERIVED_BATCH_ROWS, OWN_BATCH_ROWS, OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE,
-    REBINDING_CHARGE_PER_VALUE, TOTAL_CHARGE,
+    MAX_DERIVED_BATCH_ROWS, MAX_KINSHIP_BYTES, OWN_BATCH_ROWS, OWN_BATCH_ROWS_WHEN_OVERDRAWN,
+    REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE, TOTAL_CHARGE,
 };
 use crate::plan::{Dependency, RowRef};
 
 pub(super) struct Derived {
-    bound: BTreeMap<FeedId, Binding>,
+    pub(super) bound: BTreeMap<FeedId, Binding>,
     unbound: BTreeSet<FeedId>,
-    triggers: Triggers,
+    pub(super) triggers: Triggers,
     /// The running totals of those that have some, from the first batch that touched their rows.
     tallies: BTreeMap<FeedId, Tallies>,
     /// Those whose operations in this batch are not those of their plain feeds.
@@ -44,8 +45,9 @@ pub(super) struct Derived {
     rows_read: usize,
 }
 
-struct Binding {
-    plain: FeedId,
+pub(super) struct Binding {
+    pub(super) plain: FeedId,
+    pub(super) kinship: Option<Kinship>,
     triggers: Vec<TriggerId>,
 }
 
@@ -101,7 +103,7 @@ impl Feeds {
         self.derived.shared_rows = self.ceiling.rows;
         self.derived.rows_read = 0;
         let mut stale = self.fire(tables, steps);
-        if stale.is_empty() && self.derived.unbound.is_empty() {
+        if stale.0.is_empty() && self.derived.unbound.is_empty() {
             return;
         }
 
@@ -119,7 +121,7 @@ impl Feeds {
         }
     }
 
-    fn fire(&mut self, tables: &Tables, steps: &[Step<'_>]) -> BTreeSet<FeedId> {
+    fn fire(&mut self, tables: &Tables, steps: &[Step<'_>]) -> Fired {
         loop {
             self.silence();
             let stale = (self.derived.triggers).fire(tables.schema(), steps, &mut self.open);
@@ -129,17 +131,24 @@ impl Feeds {
         }
     }
 
-    fn refresh(&mut self, stale: BTreeSet<FeedId>, replay: &mut Replay<'_>, tables: &Tables) {
+    fn refresh(&mut self, (stale, fired): Fired, replay: &mut Replay<'_>, tables: &Tables) {
         // By the plain feeds that they go from and to. The old ones are held until the end, so that
         // no id is used twice.
         let mut moves = BTreeMap::<[FeedId; 2], Vec<FeedId>>::new();
-        let mut held = Vec::new();
+        let (mut held, mut leaders) = (Vec::new(), Leaders::default());
         for id in stale {
             let (query, old) = (self.query(id), self.derived.bound[&id].plain);
             self.open.get_mut(old).holders += 1;
             held.push((old, id));
 
-            match self.bind_as_of(id, Time::NOW, replay, tables) {
+            let new = self.follow_kin(id, &fired, &mut leaders).or_else(|| {
+                let before = self.open.rations.idle_work(id);
+                let new = self.bind_as_of(id, Time::NOW, replay, tables)?;
+                let work = self.open.rations.idle_work(id).saturating_sub(before);
+                self.lead(id, work, &mut leaders);
+                Some(new)
+            });
+            match new {
                 Some(_) if query.is_on_events() => {
                     self.derived.replayed.insert(id);
                     self.work_for(&[id], |feeds, budget| {
@@ -150,6 +159,7 @@ impl Feeds {
                 _ => {}
             }
         }
+        self.share_out(leaders);
         for (ends, mut ids) in moves {
             probe::reached("query: a feed comes to another plain query");
             let [old, new] = ends.map(|id| self.query(id));
@@ -179,8 +189,11 @@ impl Feeds {
     ) -> Option<FeedId> {
         self.silence();
         let query = self.query(id);
-        let (plain, dependencies) =
-            self.work_for(&[id], |_, budget| replay.resolve(&query, time, budget))?;
+        let (inner, (plain, dependencies)) = self.work_for(&[id], |_, budget| {
+            let inner = replay.resolve_inner(&query, time, budget)?;
+            let rest = replay.resolve(inner.as_ref().map_or(&query, |it| &it.0), time, budget)?;
+            Ok((inner, rest))
+        })?;
 
         // The new is taken before the old is let go, since they are mostly the same.
         let Some(plain) = self.hold(plain, id) else {
@@ -193,13 +206,42 @@ impl Feeds {
         let size: usize = query.sides().map(|side| side.filter.size()).sum();
         let charge = REBINDING_CHARGE + size * REBINDING_CHARGE_PER_VALUE + anchors * ANCHOR_CHARGE;
 
+        let common = self.add_triggers(id, dependencies, tables);
+        let (inner, own) = inner.unzip();
+        let own = self.add_triggers(id, own.unwrap_or_default(), tables);
+        let triggers = [&own[..], &common].concat();
+        let bytes = |it: &LiveQuery| it.sides().map(|side| side.filter.bytes()).sum::<usize>();
+        let inner = inner.filter(|it| bytes(it) <= MAX_KINSHIP_BYTES);
+        self.set_binding(
+            id,
+            plain,
+            triggers,
+            inner.map(|query| Kinship { query, own, common }),
+        );
+        self.open.charge(id, charge);
+        Some(plain)
+    }
+
+    /// Gives up on the feed if there is no memory for them all.
+    fn add_triggers(&mut self, id: FeedId, on: Vec<Dependency>, tables: &Tables) -> Vec<TriggerId> {
+        let wanted = on.len();
         let lease = |bytes| self.open.watchers.lease_for(self.open.get(id), bytes);
         let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema(), lease);
-        let wanted = dependencies.len();
-        let mut triggers: Vec<_> = dependencies.into_iter().map_while(add).collect();
+        let triggers: Vec<_> = on.into_iter().map_while(add).collect();
         if triggers.len() < wanted {
             self.open.give_up_on(id);
         }
+        triggers
+    }
+
+    /// The feed has taken the plain one and the triggers already, and now lets go of its old ones.
+    pub(super) fn set_binding(
+        &mut self,
+        id: FeedId,
+        plain: FeedId,
+        mut triggers: Vec<TriggerId>,
+        kinship: Option<Kinship>,
+    ) {
         triggers.sort_unstable();
         triggers.dedup();
         if let Some(mut old) = self.derived.bound.remove(&id) {
@@ -208,9 +250,14 @@ impl Feeds {
         }
         self.open.get_mut(plain).followers.insert(id);
         self.derived.unbound.remove(&id);
-        self.derived.bound.insert(id, Binding { plain, triggers });
-        self.open.charge(id, charge);
-        Some(plain)
+        self.derived.bound.insert(
+            id,
+            Binding {
+                plain,
+                triggers,
+                kinship,
+            },
+        );
     }
 
     fn unbind(&mut self, id: FeedId) {
@@ -221,7 +268,13 @@ impl Feeds {
         }
     }
 
-    fn let_go(&mut self, id: FeedId, Binding { plain, triggers }: Binding) {
+    fn let_go(
+        &mut self,
+        id: FeedId,
+        Binding {
+            plain, triggers, ..
+        }: Binding,
+    ) {
         for trigger in triggers {
             self.derived.triggers.remove(id, trigger);
         }

@@ -19,6 +19,7 @@ mod feeds;
 mod form;
 mod history;
 mod join;
+mod kin;
 mod matcher;
 mod merge;
 mod open;

@@ -211,7 +211,7 @@ impl LiveQuery {
         of_example(true).max(of_example(false))
     }
 
-    fn with_sides<E>(
+    pub(super) fn with_sides<E>(
         &self,
         mut replace: impl FnMut(&Selection) -> Result<Selection, E>,
     ) -> Result<Self, E> {

@@ -109,6 +109,10 @@ impl Rations {
         self.idle.add(to, work);
     }
 
+    pub(super) fn idle_work(&self, id: FeedId) -> usize {
+        self.idle.by_feed[id.place()]
+    }
+
     pub(super) fn refund(&mut self, id: FeedId, work: usize) {
         self.idle.take(id, work);
     }

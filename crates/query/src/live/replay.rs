@@ -55,6 +55,23 @@ impl<'a> Replay<'a> {
         Ok((plain, std::mem::take(&mut resolver.dependencies)))
     }
 
+    /// The same for only the subqueries that are inside others. There is nothing if it has none.
+    pub(super) fn resolve_inner(
+        &mut self,
+        query: &LiveQuery,
+        time: Time,
+        budget: &mut Budget,
+    ) -> Result<Option<(LiveQuery, Vec<Dependency>)>, Error> {
+        let mut outer = query.sides().flat_map(|side| side.filter.subqueries());
+        if outer.all(|it| it.rows.filter.subqueries().is_empty()) {
+            return Ok(None);
+        }
+        let resolver = self.resolver(time);
+        resolver.dependencies.clear();
+        let query = query.with_sides(|side| resolver.inner(side, budget))?;
+        Ok(Some((query, std::mem::take(&mut resolver.dependencies))))
+    }
+
     /// Takes `feeds` from the rows that one plain query had to those that another has now. Without
     /// a join, it reads only the rows that changed and those that one has and the other has not.
     pub(super) fn send_rows(

@@ -31,6 +31,9 @@ pub(super) struct Triggers {
     tables: BTreeMap<TableId, (Matcher, ColumnCounts)>,
 }
 
+/// The feeds that some triggers have put out of date, and those triggers.
+pub(super) type Fired = (BTreeSet<FeedId>, BTreeSet<TriggerId>);
+
 struct Trigger {
     dependency: Dependency,
     anchors: Option<Anchors>,
@@ -57,9 +60,14 @@ impl Triggers {
         lease: impl FnOnce(usize) -> Option<Lease>,
     ) -> Option<TriggerId> {
         let id = (self.ids.get(&on).copied()).or_else(|| self.insert(on, schema, lease))?;
+        self.share(feed, id);
+        Some(id)
+    }
+
+    /// Gives a feed a trigger that another has.
+    pub(super) fn share(&mut self, feed: FeedId, id: TriggerId) {
         let trigger = self.triggers[id.0.place()].as_mut();
         trigger.expect("it is set").feeds.insert(feed);
-        Some(id)
     }
 
     fn insert(
@@ -117,12 +125,7 @@ impl Triggers {
 
     /// The feeds whose triggers these steps set off. One feed of each pays for its being tried.
     /// It stops short if it is interrupted.
-    pub(super) fn fire(
-        &self,
-        schema: &Schema,
-        steps: &[Step<'_>],
-        open: &mut OpenFeeds,
-    ) -> BTreeSet<FeedId> {
+    pub(super) fn fire(&self, schema: &Schema, steps: &[Step<'_>], open: &mut OpenFeeds) -> Fired {
         let (mut fired, mut feeds) = (BTreeSet::new(), BTreeSet::new());
         for step in steps {
             if open.is_interrupted() {
@@ -147,12 +150,12 @@ impl Triggers {
                     let whole = || work_on(row, filter.comparisons().max(1), filter.patterns());
                     let work = (!is_passed).then(|| work_if_hidden(filter, row)).flatten();
                     open.charge(payer, work.unwrap_or_else(whole));
-                    if is_passed && step.touches(table, *columns) && fired.insert(id) {
+                    if is_passed && step.touches(table, *columns) && fired.insert(TriggerId(id)) {
                         feeds.extend(&trigger.feeds);
                     }
                 });
             }
         }
-        feeds
+        (feeds, fired)
     }
 }

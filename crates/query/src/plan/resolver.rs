@@ -81,6 +81,27 @@ impl<'a> Resolver<'a> {
         })
     }
 
+    /// Resolves only the subqueries that are inside others.
+    pub(crate) fn inner(
+        &mut self,
+        selection: &Selection,
+        budget: &mut Budget,
+    ) -> Result<Selection, Error> {
+        let filter = selection.filter.replace(&mut |test| match test {
+            Filter::Subquery(outer) => {
+                let mut outer = Subquery::clone(outer);
+                outer.rows.filter = self.filter(&outer.rows.filter, budget)?;
+                Ok::<_, Error>(Filter::Subquery(outer.into()))
+            }
+            _ => Ok(test.clone()),
+        })?;
+        let top = selection.top.clone();
+        Ok(Selection {
+            top,
+            ..selection.with_filter(filter)
+        })
+    }
+
     /// The rows of a resolved selection.
     pub(crate) fn rows(
         &self,

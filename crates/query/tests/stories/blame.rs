@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
 use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
-use reprise_types::Identity;
+use reprise_types::{Identity, Type, Visibility};
 use serde_json::json;
 
-use crate::game::{Game, told};
+use crate::game::{Game, schema, table, told};
 
 const LEADERBOARD: &str = "SELECT * FROM monster ORDER BY x DESC LIMIT 10";
 
@@ -143,4 +143,38 @@ fn what_subqueries_find_takes_memory_too_and_all_of_it_is_given_back() {
 
     feeds.into_iter().for_each(|it| game.feeds.close_for(1, it));
     assert!(game.feeds.is_empty() && memory.0.load(Relaxed) == 0);
+}
+
+#[test]
+fn a_restless_member_of_a_large_group_has_no_one_given_up_on() {
+    let rule = "owner IN (SELECT them.player FROM member me JOIN member them \
+                ON them.party = me.party WHERE me.player = :caller)";
+    let (mut schema, columns) = (schema(), [("id", Type::U64), ("owner", Type::Identity)]);
+    let rule = Visibility::Rule(rule.to_owned());
+    (schema.tables).push(table("purse", rule, &columns, &[&[0], &[1]]));
+    let mut game = Game::with_schema(schema);
+    let name = |number| guest(number, 1).identity.to_string();
+    (0..=1000).for_each(|it| game.put("member", json!([name(it), 1])));
+    game.put("purse", json!([7, name(0)]));
+    game.commit();
+    let mut members = Vec::new();
+    for it in 1..=1000 {
+        members.push(watch(&mut game, guest(it, 1), "SELECT * FROM purse"));
+        game.feeds.forgive();
+        assert_eq!(game.advance().overrun(), []);
+    }
+
+    for round in 0..300 {
+        game.put("member", json!([name(0), 2 - round % 2]));
+        let (changes, news) = (game.advance(), ["remove 7", "put 7"][round % 2]);
+        assert_eq!(changes.overrun(), []);
+        assert!(members.iter().all(|&it| told(&changes, it) == [news]));
+    }
+
+    game.put("member", json!([name(0), 2]));
+    game.put("member", json!([name(500), 2]));
+    assert!(
+        told(&game.advance(), members[499]).is_empty(),
+        "they left together"
+    );
 }

@@ -120,7 +120,7 @@ fn one_batch_does_not_fill_memory_with_updates() {
 #[test]
 fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_query() {
     let stage = Stage::with("bank");
-    let tests = (1..20).map(|it| format!(" OR id > {it} AND balance = {it}"));
+    let tests = (1..20).map(|it| format!(" OR id > {it} AND balance <> 0"));
     let tests = String::from_iter(tests);
     let picky = format!("SELECT * FROM account WHERE id < 9999 AND (id = 1{tests})");
     let idle = |it| {
