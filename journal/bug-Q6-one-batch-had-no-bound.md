@@ -1,6 +1,7 @@
 # Q6. One batch of changes had no bound on its time or its memory
 
 **How it showed.** One guest's view and a call that moved 3,000 rows stopped a world for 20 s. With 64 connections of simple ranges, the same call killed a node.
+The bounds on a view's plans have since refused the first, so it was run again spread over 32 connections.
 
 **The cause.** Work was counted as it was done, but acted on only after the batch. Work that led to an update was not counted at all, and each update took 24 bytes until the batch ended.
 

@@ -11,4 +11,4 @@ oldest, and then the rest of the mail. A round of resumes counts large views for
 **The test.** `updates_are_rationed_only_while_changes_are_waiting` in `blame.rs`, and `a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting` in `node/tests/views.rs`.
 
 **What it cost.** In a rush, a change of view may wait behind changes that came after it. An honest crowd that is too much for its view actor is closed for five seconds, where it was sent to other nodes.
-Guests who come straight back can still slow a world: the player's longest wait was 2.5 s.
+Guests who come straight back can still slow a world: the player's longest wait was 2.5 s, and 4.2 s on a machine that was overloaded fourfold.

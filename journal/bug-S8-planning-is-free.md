@@ -6,7 +6,7 @@
 **The cause.** A gateway planned a whole frame at once, and for nothing. A view actor charged 20 rows for a query whose indexes took 10 ms to find.
 
 **The fix.** A gateway plans only so much in a turn (`gateway/src/planning.rs`), and whoever has least left goes first. That refuses no one, so it cannot hurt a crowd behind one
-address. Finding indexes is charged to the reader beforehand, by comparisons times values, and a view has a bound on that. The charge is an identity's, so many guests can
+address. Finding indexes is charged to the reader beforehand, by comparisons times values, and a view has a bound on that. The charge is an identity's, so many guests could
 still keep a view actor behind (S15).
 
 **The test.** `a_long_change_of_view_is_planned_in_turns_that_leave_time_for_others` and `a_view_is_bounded_by_the_size_of_its_plans_and_a_full_ordinary_one_fits` in `tenants/guests.rs`.

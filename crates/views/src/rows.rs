@@ -2,8 +2,8 @@
 //!
 //! The mirror starts as a frozen view from the executor and then follows the changes, so the world's
 //! thread copies a leaf once, and not after every batch. Those copies are the mirror's memory, as are
-//! those that the world makes for writes that it then takes back. When
-//! they come to too much it starts again from a new frozen view, and with no watcher it is dropped.
+//! those that the world makes for writes that it then takes back. When they come to too much it starts
+//! again from a new frozen view, and with no watcher it is dropped.
 //! Either way its copies are first compared with the executor's rows, since nothing else checks them.
 
 use std::collections::BTreeSet;

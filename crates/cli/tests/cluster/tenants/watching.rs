@@ -20,7 +20,7 @@ fn welcomed(stage: &Stage, token: &str) -> Socket {
             version: VERSION,
             token: Some(token.to_owned()),
             claim: Claim::Open {
-                nonce: NONCES.fetch_add(1, Relaxed).into(),
+                nonce: NONCES.fetch_add(1, Relaxed),
             },
             attachment: 1,
         }));
