@@ -96,6 +96,18 @@ fn an_executor_stops_for_a_view_actor_that_is_behind_and_goes_on_in_order() {
     );
 }
 
+#[test]
+fn a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting() {
+    let mut rig = Rig::watching(10_000);
+    (0..100).for_each(|_| rig.watch(1000));
+    let changes = Heard::ChangesAndReply(rig.create_world());
+
+    let heard = rig.catch_up();
+
+    assert_eq!(heard.len(), 101);
+    assert_eq!(heard.iter().position(|it| *it == changes), Some(1));
+}
+
 /// No primary makes such an entry any more, but an old log may hold one.
 #[test]
 fn an_executor_hands_a_large_entry_over_in_parts_and_stops_within_it() {
@@ -215,6 +227,11 @@ impl Rig {
         self.call(calls::found(vec![(founder, Default::default())]));
         self.catch_up();
 
+        self.watch(1);
+        assert_eq!(self.catch_up(), [Heard::Watching]);
+    }
+
+    fn watch(&mut self, queries: usize) {
         let (edition, catalog) = self.catalog.clone().unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
             ticket: ticket(),
@@ -222,11 +239,10 @@ impl Rig {
             viewer: Identity::OWNER,
             party: Party::One(Identity::OWNER),
             recipient: AWAITED.recipient(),
-            queries: [catalog.live(EVERY_WORLD, Identity::OWNER).unwrap()].into(),
+            queries: vec![catalog.live(EVERY_WORLD, Identity::OWNER).unwrap(); queries].into(),
             resume_from: None,
             purpose: Purpose::FirstView,
         })));
-        assert_eq!(self.catch_up(), [Heard::Watching]);
     }
 
     /// Returns the executor's position afterwards.

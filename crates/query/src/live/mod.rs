@@ -9,7 +9,9 @@
 //! query that it comes to for the time being.
 
 mod anchor;
+mod batch;
 mod boxes;
+mod buckets;
 mod carry;
 mod change_log;
 mod derived;
@@ -17,16 +19,20 @@ mod feeds;
 mod form;
 mod history;
 mod join;
+mod kin;
 mod matcher;
 mod merge;
 mod open;
 mod outbox;
 mod past;
 mod query;
+mod rations;
 mod replay;
 mod segment;
 mod step;
 mod triggers;
+mod watchers;
+mod ways;
 
 pub use carry::Passage;
 pub use change_log::ChangeLog;
@@ -38,3 +44,4 @@ pub use outbox::FeedChanges;
 pub use past::Past;
 pub use query::LiveQuery;
 pub use step::Event;
+pub use watchers::{Lease, Memory, Watcher};

@@ -55,6 +55,23 @@ impl<'a> Replay<'a> {
         Ok((plain, std::mem::take(&mut resolver.dependencies)))
     }
 
+    /// The same for only the subqueries that are inside others. There is nothing if it has none.
+    pub(super) fn resolve_inner(
+        &mut self,
+        query: &LiveQuery,
+        time: Time,
+        budget: &mut Budget,
+    ) -> Result<Option<(LiveQuery, Vec<Dependency>)>, Error> {
+        let mut outer = query.sides().flat_map(|side| side.filter.subqueries());
+        if outer.all(|it| it.rows.filter.subqueries().is_empty()) {
+            return Ok(None);
+        }
+        let resolver = self.resolver(time);
+        resolver.dependencies.clear();
+        let query = query.with_sides(|side| resolver.inner(side, budget))?;
+        Ok(Some((query, std::mem::take(&mut resolver.dependencies))))
+    }
+
     /// Takes `feeds` from the rows that one plain query had to those that another has now. Without
     /// a join, it reads only the rows that changed and those that one has and the other has not.
     pub(super) fn send_rows(
@@ -68,6 +85,8 @@ impl<'a> Replay<'a> {
         let new = self.without_join(new, Time::NOW, budget)?;
         let table = self.tables.schema().table(new.table);
         let net = (self.since(self.past.from)).net_steps(&[&old, &new], budget)?;
+        // Each update is at least a byte.
+        budget.spend_bytes(net.len() * feeds.len())?;
 
         let mut holders = |selection: &Selection, row: Option<&[u8]>| match row {
             Some(row) if selection.filter.admits(RowRef::new(table, row), budget)? => Ok(feeds),
@@ -84,6 +103,7 @@ impl<'a> Replay<'a> {
         for (one, other, had, have) in [(&old, &new, feeds, &[][..]), (&new, &old, &[], feeds)] {
             let difference = one.with_filter(one.filter.except(&other.filter, table));
             let rows = difference.read(self.tables, budget)?;
+            budget.spend_bytes(rows.len() * feeds.len())?;
             for row in rows.iter().filter(|row| !changed.contains(row.bytes)) {
                 key.clear();
                 table.write_key(&mut key, IndexId::PRIMARY, row.bytes);

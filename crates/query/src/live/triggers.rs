@@ -14,6 +14,8 @@ use super::anchor::{Anchors, Detail};
 use super::matcher::Matcher;
 use super::open::{OpenFeeds, work_if_hidden, work_on};
 use super::step::Step;
+use super::watchers::Lease;
+use crate::limits::FEED_BYTES;
 use crate::plan::{ColumnCounts, Dependency, RowRef};
 
 /// Triggers are numbered as feeds are, apart from them, so that a [`Matcher`] can hold them.
@@ -29,10 +31,14 @@ pub(super) struct Triggers {
     tables: BTreeMap<TableId, (Matcher, ColumnCounts)>,
 }
 
+/// The feeds that some triggers have put out of date, and those triggers.
+pub(super) type Fired = (BTreeSet<FeedId>, BTreeSet<TriggerId>);
+
 struct Trigger {
     dependency: Dependency,
     anchors: Option<Anchors>,
     feeds: BTreeSet<FeedId>,
+    _lease: Lease,
 }
 
 impl Triggers {
@@ -45,18 +51,31 @@ impl Triggers {
         }
     }
 
-    pub(super) fn add(&mut self, feed: FeedId, on: Dependency, schema: &Schema) -> TriggerId {
-        let id = (self.ids.get(&on).copied()).unwrap_or_else(|| self.insert(on, schema));
-        let trigger = self.triggers[id.0.place()].as_mut();
-        trigger.expect("it is set").feeds.insert(feed);
-        id
+    /// It fails if the trigger is new, and `lease` has no memory for it.
+    pub(super) fn add(
+        &mut self,
+        feed: FeedId,
+        on: Dependency,
+        schema: &Schema,
+        lease: impl FnOnce(usize) -> Option<Lease>,
+    ) -> Option<TriggerId> {
+        let id = (self.ids.get(&on).copied()).or_else(|| self.insert(on, schema, lease))?;
+        self.share(feed, id);
+        Some(id)
     }
 
-    fn insert(&mut self, dependency: Dependency, schema: &Schema) -> TriggerId {
-        let id = self.free.pop().unwrap_or_else(|| {
-            self.triggers.push(None);
-            TriggerId(FeedId(self.triggers.len() as u32 - 1))
-        });
+    /// Gives a feed a trigger that another has.
+    pub(super) fn share(&mut self, feed: FeedId, id: TriggerId) {
+        let trigger = self.triggers[id.0.place()].as_mut();
+        trigger.expect("it is set").feeds.insert(feed);
+    }
+
+    fn insert(
+        &mut self,
+        dependency: Dependency,
+        schema: &Schema,
+        lease: impl FnOnce(usize) -> Option<Lease>,
+    ) -> Option<TriggerId> {
         let (rows, hasher) = (&dependency.rows, self.ids.hasher());
         let (matcher, columns) = (self.tables.entry(rows.table))
             .or_insert_with(|| (Matcher::new(hasher.clone()), ColumnCounts::default()));
@@ -64,6 +83,13 @@ impl Triggers {
         let anchors = |detail| Anchors::of(&rows.filter, 0, schema.table(rows.table), detail);
         let combined = anchors(Detail::Combined).filter(|it| matcher.has_room_for(it));
         let anchors = combined.or_else(|| anchors(Detail::Single));
+        let lease =
+            lease(FEED_BYTES + rows.filter.bytes() + anchors.as_ref().map_or(0, Anchors::bytes))?;
+
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.triggers.push(None);
+            TriggerId(FeedId(self.triggers.len() as u32 - 1))
+        });
         matcher.insert(id.0, anchors.as_ref());
         columns.add(dependency.columns);
 
@@ -72,8 +98,9 @@ impl Triggers {
             dependency,
             anchors,
             feeds: BTreeSet::new(),
+            _lease: lease,
         });
-        id
+        Some(id)
     }
 
     pub(super) fn remove(&mut self, feed: FeedId, id: TriggerId) {
@@ -97,14 +124,13 @@ impl Triggers {
     }
 
     /// The feeds whose triggers these steps set off. One feed of each pays for its being tried.
-    pub(super) fn fire(
-        &self,
-        schema: &Schema,
-        steps: &[Step<'_>],
-        open: &mut OpenFeeds,
-    ) -> BTreeSet<FeedId> {
+    /// It stops short if it is interrupted.
+    pub(super) fn fire(&self, schema: &Schema, steps: &[Step<'_>], open: &mut OpenFeeds) -> Fired {
         let (mut fired, mut feeds) = (BTreeSet::new(), BTreeSet::new());
         for step in steps {
+            if open.is_interrupted() {
+                break;
+            }
             let table = schema.table(step.table);
             let watched = self.tables.get(&step.table);
             let Some((matcher, _)) = watched.filter(|it| step.touches(table, it.1.columns()))
@@ -117,16 +143,19 @@ impl Triggers {
                     let trigger = self.triggers[id.place()].as_ref().expect("it is set");
                     let Dependency { rows, columns } = &trigger.dependency;
                     let payer = *trigger.feeds.first().expect("a trigger has a feed");
+                    if open.is_interrupted() {
+                        return;
+                    }
                     let (filter, is_passed) = (&rows.filter, rows.filter.accepts(row));
                     let whole = || work_on(row, filter.comparisons().max(1), filter.patterns());
                     let work = (!is_passed).then(|| work_if_hidden(filter, row)).flatten();
                     open.charge(payer, work.unwrap_or_else(whole));
-                    if is_passed && step.touches(table, *columns) && fired.insert(id) {
+                    if is_passed && step.touches(table, *columns) && fired.insert(TriggerId(id)) {
                         feeds.extend(&trigger.feeds);
                     }
                 });
             }
         }
-        feeds
+        (feeds, fired)
     }
 }

@@ -9,7 +9,12 @@ use rustc_hash::FxHashMap;
 use super::subquery::Found;
 use super::{ColumnSet, Datum, Filter, RowRef, Selection, Subquery, Top, ValueSet};
 use crate::Budget;
-use crate::limits::{MAX_FOUND_VALUES, VALUES_PER_ROW_CHARGE};
+use crate::limits::{
+    BYTES_PER_ROW_CHARGE, MAX_FOUND_VALUES, TEXT_BYTES_PER_ROW_CHARGE, VALUES_PER_ROW_CHARGE,
+};
+
+pub(crate) const FINDS_TOO_MUCH: &str =
+    "a subquery, in the query or in a visibility rule, finds more than";
 
 /// The changes that have been made since some moment.
 pub(crate) trait Undo<'a> {
@@ -76,6 +81,27 @@ impl<'a> Resolver<'a> {
         })
     }
 
+    /// Resolves only the subqueries that are inside others.
+    pub(crate) fn inner(
+        &mut self,
+        selection: &Selection,
+        budget: &mut Budget,
+    ) -> Result<Selection, Error> {
+        let filter = selection.filter.replace(&mut |test| match test {
+            Filter::Subquery(outer) => {
+                let mut outer = Subquery::clone(outer);
+                outer.rows.filter = self.filter(&outer.rows.filter, budget)?;
+                Ok::<_, Error>(Filter::Subquery(outer.into()))
+            }
+            _ => Ok(test.clone()),
+        })?;
+        let top = selection.top.clone();
+        Ok(Selection {
+            top,
+            ..selection.with_filter(filter)
+        })
+    }
+
     /// The rows of a resolved selection.
     pub(crate) fn rows(
         &self,
@@ -103,20 +129,21 @@ impl<'a> Resolver<'a> {
         let ty = &self.tables.schema().table(table).columns[usize::from(column)].ty;
         let Reading { rows, found, .. } =
             self.read(&subquery.rows, ColumnSet::default().with(column), budget)?;
-        let found = found.entry(column).or_insert_with(|| {
-            let values = rows.iter().map(|row| row.datum(column));
-            Found {
-                has_null: values.clone().any(|value| value == Datum::Null),
-                values: ValueSet::list(values),
-            }
+        let values = rows.iter().map(|row| row.datum(column));
+        if !found.contains_key(&column) {
+            let text_bytes: usize = values.clone().map(|value| value.text_bytes()).sum();
+            budget.spend_rows(text_bytes / TEXT_BYTES_PER_ROW_CHARGE)?;
+        }
+        let found = found.entry(column).or_insert_with(|| Found {
+            has_null: values.clone().any(|value| value == Datum::Null),
+            values: ValueSet::list(values),
         });
         if found.values.spans().len() > MAX_FOUND_VALUES {
-            return Err(ErrorCode::QueryTooCostly.because(format!(
-                "a subquery, in the query or in a visibility rule, finds more than \
-                 {MAX_FOUND_VALUES} values"
-            )));
+            return Err(ErrorCode::QueryTooCostly
+                .because(format!("{FINDS_TOO_MUCH} {MAX_FOUND_VALUES} values")));
         }
         budget.spend_rows(found.values.spans().len() / VALUES_PER_ROW_CHARGE)?;
+        budget.spend_rows(found.values.text_bytes() / BYTES_PER_ROW_CHARGE)?;
         Ok(subquery.given(found, ty))
     }
 
