@@ -13,8 +13,14 @@ That was not enough. The compiler also computes a pure value again in each branc
 that does not set them. Modules of 5 KB stopped a world in either way. No count can foresee a compiler, so `native_frames.rs` now reads each frame's real
 size from the stack check that begins its machine code, and an offered module is refused if any is over its weight. The bundled modules come to a third at most.
 
-**Left.** Only x86-64 code is read, and a module that is already in a log is not refused, since a frame's real size may decide no outcome.
+A module that is already in a log cannot be refused, since a frame's real size may decide no outcome, and only x86-64 code is read. So a call that runs
+out of the native stack is undone and run again on one of 256 MiB (`deep.rs`), until our own count stops it. That holds on every processor and under every
+revision, and changes no outcome: such a call had none.
+
+**Left.** A module whose frames come to over 340 times their weight would still stop its world's copies, which then say why. The node and its other worlds live.
+We know of no such module that compiles within the bounds, but have no proof that there is none.
 
 **Tests.** `cluster/tenants/modules.rs`; `sandbox/tests/sandbox/runaways.rs`, on the least stack that a thread may have; the conversion in `world/tests/scenarios/bulk.rs`.
 
 **Cost.** The frames of the bundled modules weigh 17% more in all, and the heaviest 31%, so they recurse less deeply. A function with joins has one more load as it begins.
+A second attempt links the module again, and holds the stack that it uses until it ends. The sandbox depends on `stacker`.

@@ -11,7 +11,7 @@ use reprise_types::{
 use crate::host::Host;
 use crate::limits::{MAX_IDLE_BUFFER_BYTES, PAGE_BYTES};
 use crate::machine::Machine;
-use crate::{HostFault, Module, price, verdict};
+use crate::{HostFault, Module, deep, price, verdict};
 
 /// Everything but the tables that a call's outcome may depend on.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +95,8 @@ impl Instance {
         })
     }
 
-    /// Runs a reducer on a store that has the module's schema. The caller commits or rolls back.
+    /// Runs a reducer on a store that has the module's schema, and no open transaction. The caller
+    /// commits or rolls back.
     ///
     /// The thread must have [`THREAD_STACK_BYTES`](crate::THREAD_STACK_BYTES) of stack free.
     #[inline(always)]
@@ -105,10 +106,38 @@ impl Instance {
         context: CallContext<'_>,
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
-        let mut machine = match self.machine.take() {
+        let machine = match self.machine.take() {
             Some(machine) => machine,
             None => Box::new(self.module.take_machine()?),
         };
+        match self.attempt(machine, store, context, emitted) {
+            Err(fault) if deep::is_exhausted(&fault) => self.attempt_again(store, context, emitted),
+            finished => finished,
+        }
+    }
+
+    #[cold]
+    fn attempt_again(
+        &mut self,
+        store: &mut Box<Store>,
+        context: CallContext<'_>,
+        emitted: &mut Emitted,
+    ) -> Result<Finished, HostFault> {
+        store.rollback();
+        let machine = Box::new(self.module.deep_machine()?);
+        let finished = deep::on_deep_stack(|| self.attempt(machine, store, context, emitted));
+        self.machine = None;
+        finished
+    }
+
+    #[inline(always)]
+    fn attempt(
+        &mut self,
+        mut machine: Box<Machine>,
+        store: &mut Box<Store>,
+        context: CallContext<'_>,
+        emitted: &mut Emitted,
+    ) -> Result<Finished, HostFault> {
         let reducer = self.module.schema().reducer(context.reducer);
         let budget = i64::from(context.budget_us) * price::MICROSECOND;
 

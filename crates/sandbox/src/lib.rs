@@ -7,6 +7,7 @@
 //! calls, the machine, or the version of the compiler underneath. Whatever could differ between
 //! machines is a [`HostFault`] instead. `docs/METERING.md` states the rules.
 
+mod deep;
 mod error;
 mod host;
 mod image;

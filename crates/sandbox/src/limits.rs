@@ -53,6 +53,8 @@ pub const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 /// counted, so there is room for one more.
 pub(crate) const NATIVE_STACK_BYTES: usize =
     (MAX_STACK_BYTES + MAX_FRAME_BYTES) as usize + (64 << 10);
+/// The same for a second attempt at a call that did reach it. Only what is used takes memory.
+pub(crate) const DEEP_STACK_BYTES: usize = 256 << 20;
 /// Compiled modules that are kept although no world is using them, and their memory in all.
 pub(crate) const MAX_UNUSED_MODULES: usize = 128;
 pub(crate) const MAX_UNUSED_MODULE_BYTES: usize = 128 << 20;

@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::image::Image;
 use crate::limits::MAX_SPARE_INSTANCES;
 use crate::machine::Machine;
-use crate::{HostFault, LoadError};
+use crate::{HostFault, LoadError, deep};
 
 /// A published module, shared by all the worlds that run it.
 pub struct Module {
@@ -20,6 +20,7 @@ pub struct Module {
     schema_hash: [u8; 32],
     heritage: Vec<Heritage>,
     linked: InstancePre<Host>,
+    deep_linker: Arc<Linker<Host>>,
     image: Image,
     fits_the_stack: bool,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
@@ -58,6 +59,7 @@ const MEMORY_PER_SCHEMA_BYTE: usize = 32;
 impl Module {
     pub(crate) fn build(
         linker: &Linker<Host>,
+        deep_linker: Arc<Linker<Host>>,
         compiled: &Compiled,
         hash: [u8; 32],
     ) -> Result<Self, LoadError> {
@@ -78,6 +80,7 @@ impl Module {
             schema: Arc::new(schema),
             heritage,
             linked,
+            deep_linker,
             image,
             fits_the_stack,
             spares: Mutex::default(),
@@ -147,6 +150,13 @@ impl Module {
             return Ok(machine);
         }
         let mut machine = Machine::new(&self.linked)?;
+        machine.adopt(&self.image)?;
+        Ok(machine)
+    }
+
+    /// The same, but it may be run only [on a deep stack](deep::on_deep_stack), and is never a spare.
+    pub(crate) fn deep_machine(&self) -> Result<Machine, HostFault> {
+        let mut machine = Machine::new(&deep::relink(self.linked.module(), &self.deep_linker)?)?;
         machine.adopt(&self.image)?;
         Ok(machine)
     }

@@ -6,7 +6,9 @@ use wasmtime::{Config, Engine, Linker};
 
 use crate::error::require;
 use crate::host::{self, Host};
-use crate::limits::{MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
+use crate::limits::{
+    DEEP_STACK_BYTES, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES,
+};
 use crate::module::Compiled;
 use crate::rewrite::{Rewritten, rewrite};
 use crate::{HostFault, LoadError, METERING_VERSION, Module, native_frames};
@@ -44,6 +46,8 @@ pub unsafe trait Compiler: Send + Sync {
 pub struct Runtime {
     /// Its code looks for a [tick](Self::tick) in every loop. No budget bounds a call's real time.
     linker: Linker<Host>,
+    /// For [second attempts](crate::deep).
+    deep_linker: Arc<Linker<Host>>,
     /// Without one, it compiles in this process, and with no bound but the module's own limits.
     compiler: Option<Arc<dyn Compiler>>,
     /// The most recently wanted last.
@@ -74,7 +78,8 @@ impl Runtime {
         compiler: Option<Arc<dyn Compiler>>,
     ) -> Result<Arc<Self>, HostFault> {
         Ok(Arc::new(Self {
-            linker: linker(compilation)?,
+            linker: linker(compilation, NATIVE_STACK_BYTES)?,
+            deep_linker: Arc::new(linker(compilation, DEEP_STACK_BYTES)?),
             compiler,
             slots: Mutex::default(),
         }))
@@ -105,7 +110,7 @@ impl Runtime {
     /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.
     pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
         let compiled = compile_for(&self.linker, wasm)?;
-        Module::build(&self.linker, &compiled, [0; 32])?;
+        self.prepare(&compiled, [0; 32])?;
         let mut code = compiled.code.serialize().map_err(HostFault::from)?;
         code.push(compiled.has_true_weights.into());
         Ok(code)
@@ -114,6 +119,7 @@ impl Runtime {
     /// Has running calls look at their [`Interrupt`](crate::Interrupt).
     pub fn tick(&self) {
         self.linker.engine().increment_epoch();
+        self.deep_linker.engine().increment_epoch();
     }
 
     fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
@@ -134,7 +140,7 @@ impl Runtime {
 
     fn build(&self, wasm: &[u8], source: Source, hash: [u8; 32]) -> Result<Module, LoadError> {
         let Some(compiler) = &self.compiler else {
-            return Module::build(&self.linker, &compile_for(&self.linker, wasm)?, hash);
+            return self.prepare(&compile_for(&self.linker, wasm)?, hash);
         };
         let (linker, mut code) = (&self.linker, compiler.compile(wasm, source)?);
         let has_true_weights = code.pop() == Some(1);
@@ -144,7 +150,11 @@ impl Runtime {
             code: loaded.map_err(HostFault::from)?,
             has_true_weights,
         };
-        Module::build(linker, &compiled, hash)
+        self.prepare(&compiled, hash)
+    }
+
+    fn prepare(&self, compiled: &Compiled, hash: [u8; 32]) -> Result<Module, LoadError> {
+        Module::build(&self.linker, self.deep_linker.clone(), compiled, hash)
     }
 
     fn slot(&self, hash: [u8; 32]) -> Arc<Slot> {
@@ -166,13 +176,15 @@ impl Runtime {
     }
 }
 
-fn linker(compilation: Compilation) -> wasmtime::Result<Linker<Host>> {
+fn linker(compilation: Compilation, stack_bytes: usize) -> wasmtime::Result<Linker<Host>> {
     let mut config = Config::new();
     config
         .parallel_compilation(compilation == Compilation::Parallel)
         .cranelift_nan_canonicalization(true)
         .epoch_interruption(true)
-        .max_wasm_stack(NATIVE_STACK_BYTES)
+        .max_wasm_stack(stack_bytes)
+        // Nothing is asynchronous, but the engine insists that this be no less.
+        .async_stack_size(stack_bytes)
         // A module's data is small, and copying it is cheaper than mapping and faulting it.
         .memory_init_cow(false)
         // Nothing reads native backtraces, and a failing call should not pay for one.

@@ -6,9 +6,9 @@ use std::fmt;
 use reprise_types::{Failure, FailureKind};
 use wasmtime::Trap;
 
-use crate::HostFault;
 use crate::limits::{MAX_MEMORY_PAGES, PAGE_BYTES};
 use crate::panel::{GROWTH_FAILED, GROWTH_OVER_LIMIT, Gauges};
+use crate::{HostFault, deep};
 
 /// Carries a failure from a host call out through the module's frames.
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +32,7 @@ pub(crate) fn explain(error: wasmtime::Error, gauges: Gauges) -> Result<Failure,
         Some(
             Trap::IntegerDivisionByZero | Trap::IntegerOverflow | Trap::BadConversionToInteger,
         ) => "divided by zero, or overflowed a division or a conversion",
-        // That includes the native stack running out, which our own count should have prevented.
+        Some(Trap::StackOverflow) => return Err(deep::exhausted()),
         _ => return Err(error.into()),
     };
     Ok(misuse(what))

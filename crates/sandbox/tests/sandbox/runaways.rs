@@ -228,22 +228,30 @@ fn a_module_whose_frames_come_out_larger_than_they_weigh_is_not_admitted_but_sti
     }
 }
 
-/// What is left of X5.
+/// Its first attempt overflows the native stack, after a write that the second must not find.
 #[test]
-#[cfg(target_arch = "x86_64")]
-#[should_panic = "the native stack ran out"]
 fn such_a_module_that_is_already_in_a_log_is_stopped_by_our_count() {
-    let call = format!("(call $f {} (i32.const 0))", "(f64.const 0)".repeat(20));
-    let wasm = module(&repeating_function(PURE, BRANCH, 0), &call);
-    let mut game = Game::running(&load(&wasm).unwrap());
-    let context = CallContext {
-        budget_us: 10_000,
-        ..CONTEXT
+    let row = quoted(&item(0, 1, "loot"));
+    let items = repeating_function(PURE, BRANCH, 0) + &format!("(data (i32.const 1000) {row})");
+    let body = format!(
+        "(if (call $insert (i32.const 0) (i32.const 1000) (i32.const 8) (i32.const 1100))
+            (then unreachable))
+         (call $f {} (i32.const 0))",
+        "(f64.const 0)".repeat(20)
+    );
+    let mut game = Game::running(&load(&module(&items, &body)).unwrap());
+    let call = move |revision| {
+        let context = CallContext {
+            budget_us: 10_000,
+            revision,
+            ..CONTEXT
+        };
+        game.call(context).result.unwrap_err().kind
     };
 
     let thread = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
-    let faults = thread.spawn(move || game.faults(context)).unwrap().join();
-    assert!(!faults.unwrap(), "the native stack ran out");
+    let kinds = thread.spawn(|| [Revision::FIRST, Revision::NEWEST].map(call));
+    assert_eq!(kinds.unwrap().join().unwrap(), [TooDeep; 2]);
 }
 
 #[test]
