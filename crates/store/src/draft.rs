@@ -15,6 +15,8 @@ pub(crate) struct Draft {
     building: Vec<IndexId>,
     primary_key: Vec<u8>,
     scratch: Scratch,
+    /// Whether rows are now checked and counted, but only their keys are kept.
+    pub(crate) is_hollow: bool,
 }
 
 impl Draft {
@@ -25,6 +27,7 @@ impl Draft {
             building: descent.unbuilt().collect(),
             primary_key: Vec::new(),
             scratch: Scratch::default(),
+            is_hollow: false,
         }
     }
 
@@ -65,7 +68,7 @@ impl Draft {
         for &index in &self.building {
             plan.tree_key(key, index, &located)?;
             let value = match index {
-                IndexId::PRIMARY => row,
+                IndexId::PRIMARY if !self.is_hollow => row,
                 _ => &self.primary_key,
             };
             let tree = &mut self.table.trees[usize::from(index.0)];
@@ -98,6 +101,7 @@ impl Draft {
 
     /// Takes the other trees from the old table.
     pub(crate) fn finish(self, descent: &Descent, old: &Tables) -> StoredTable {
+        assert!(!self.is_hollow, "a hollow migration must be filled first");
         let (mut table, before) = (self.table, old.table(self.from));
         // A snapshot knows an index by its table's name.
         let is_renamed = table.plan.definition.name != before.plan.definition.name;

@@ -4,6 +4,9 @@
 //! tables, and writes behind it are repeated on the drafts. So the drafts always hold exactly what
 //! the rows behind the cursor convert to: they follow from the tables and the cursor, and a snapshot
 //! need not hold them.
+//!
+//! Rows may become far larger than they were. Beyond its room, a draft becomes hollow: it gives the same
+//! sizes, hashes and errors, but keeps no more rows, and must be made again before it can be used.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -32,6 +35,8 @@ pub struct Migration {
     frontier: Frontier,
     /// By new table, how many of the converted rows have another primary key than they had.
     rekeyed: BTreeMap<TableId, u64>,
+    /// The size of the converted rows beyond which it keeps no more of them.
+    room_bytes: u64,
 }
 
 impl Migration {
@@ -45,6 +50,7 @@ impl Migration {
             drafts: unbuilt.map(draft).collect(),
             frontier: Frontier::default(),
             rekeyed: BTreeMap::new(),
+            room_bytes: u64::MAX,
             plan,
         }
     }
@@ -59,6 +65,24 @@ impl Migration {
         self.convert_until(Some(&frontier), u64::MAX, tables, functions)?;
         self.frontier = frontier;
         Ok(())
+    }
+
+    /// Bounds the memory that converted rows take from now on. It changes no result.
+    pub fn set_room(&mut self, bytes: u64) {
+        self.room_bytes = bytes;
+    }
+
+    /// Converts again, all at once, if it has ever passed [its room](Self::set_room).
+    pub fn fill<E: From<String>>(
+        &mut self,
+        tables: &Tables,
+        functions: &mut Functions<'_, E>,
+    ) -> Result<(), E> {
+        if !self.drafts.values().any(|draft| draft.is_hollow) {
+            return Ok(());
+        }
+        let Self { frontier, .. } = std::mem::replace(self, Self::new(self.plan.clone()));
+        self.catch_up(frontier, tables, functions)
     }
 
     /// What it is carrying out.
@@ -117,6 +141,7 @@ impl Migration {
         functions: &mut Functions<'_, E>,
     ) -> Result<bool, E> {
         let (mut work_us, mut converted) = (0, Vec::new());
+        let mut bytes = self.logical_bytes(tables);
         for (&id, draft) in self.drafts.range_mut(self.frontier.0..) {
             if id != self.frontier.0 {
                 self.frontier = (id, Vec::new());
@@ -130,6 +155,8 @@ impl Migration {
                     return Ok(false);
                 }
                 let function_us = convert(&self.plan, id, row, &mut converted, functions)?;
+                bytes += converted.len() as u64;
+                draft.is_hollow |= bytes > self.room_bytes;
                 draft.add(&converted, tables)?;
                 *self.rekeyed.entry(id).or_default() += is_rekeyed(&self.plan, id, row, &converted);
                 let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
@@ -173,8 +200,9 @@ impl Migration {
             }
             for after in net.values().filter_map(|(_, after)| after.as_ref()) {
                 convert(&self.plan, id, after, &mut converted, functions)?;
-                draft.add(&converted, tables)?;
                 bytes += converted.len() as u64;
+                draft.is_hollow |= bytes > self.room_bytes;
+                draft.add(&converted, tables)?;
                 if bytes > most_bytes {
                     let problem = "the converted rows would pass the world's quota; delete some, \
                                    or raise it with `reprise quota`";
@@ -187,7 +215,8 @@ impl Migration {
         Ok(())
     }
 
-    /// The new tables, once every row is converted. They share what they can with the old ones.
+    /// The new tables, once every row is converted and it has been [filled](Self::fill). They share what
+    /// they can with the old ones.
     pub fn finish(mut self, old: &Tables) -> Tables {
         let definitions = (0..).map(TableId).zip(&self.plan.new.tables);
         let tables = definitions

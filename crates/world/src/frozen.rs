@@ -129,8 +129,11 @@ impl World {
         let revision = known(header.revision).map_err(RestoreError::Host)?;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
-        let game =
-            game.and_then(|mut it| it.restore_upgrades(header.upgrades, revision).map(|()| it));
+        let game = game.and_then(|mut game| {
+            game.limits = header.limits;
+            game.restore_upgrades(header.upgrades, revision)?;
+            Ok(game)
+        });
         let mut world = Self {
             clock: Clock::at(header.position, header.time, revision),
             game: game.map_err(|error| match error {
@@ -142,7 +145,6 @@ impl World {
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
             is_carrying: header.additions.is_carrying,
         };
-        world.game.limits = header.limits;
         world.clock.era = header.additions.era;
         world.clock.session_offset = header.additions.session_offset;
         match world.hashes() == header.hashes {

@@ -6,6 +6,7 @@ use reprise_types::*;
 use reprise_world::limits::MAX_PART_BYTES;
 use reprise_world::{Output, World, import_columns};
 
+use crate::memory::growth_mb;
 use crate::stage::*;
 
 const BEFORE: Revision = Revision::BOXES_AND_SUBQUERIES;
@@ -229,14 +230,26 @@ fn an_upgrade_of_an_earlier_revision_fails_only_at_its_next_step() {
     assert!(stage.finish().unwrap_err().contains("quota"));
 }
 
-/// What is left of S2.
 #[test]
-#[should_panic = "100 MB of converted rows"]
 fn an_upgrade_of_an_earlier_revision_does_not_keep_rows_far_beyond_its_quota() {
     let mut stage = converting(BEFORE, 50_000, None);
-    value(stage.ask(invoke("fill_early", ())));
-    let is_given_up = stage.world.candidate().is_none();
-    assert!(is_given_up, "it holds 100 MB of converted rows");
+    let mut roomy = converting(BEFORE, 50_000, None);
+    let lift = || Input::DefaultQuota(1 << 30);
+
+    let (_, taken_mb) = growth_mb(|| value(stage.ask(invoke("fill_early", ()))));
+    let (twin, twins_mb) = growth_mb(|| World::restore(runtime(), stage.world.freeze()));
+    assert!(taken_mb.max(twins_mb) < 50, "{taken_mb} and {twins_mb} MB");
+
+    // If the quota is raised before the next step, all ends as if every row had been kept.
+    roomy.apply([lift()]);
+    value(roomy.ask(invoke("fill_early", ())));
+    assert_eq!(roomy.finish(), Ok(()));
+    for mut stage in [stage, Stage::over(twin.unwrap())] {
+        stage.apply([lift()]);
+        assert_eq!(stage.finish(), Ok(()));
+        let [rows, expected] = [&stage, &roomy].map(|it| it.world.tables().rows(TableId(0)));
+        assert!(rows.eq(expected));
+    }
 }
 
 #[test]

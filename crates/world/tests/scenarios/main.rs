@@ -7,6 +7,7 @@ mod directory;
 mod history;
 mod importing;
 mod keyed;
+mod memory;
 mod mischief;
 mod payroll;
 mod placement;

@@ -63,7 +63,9 @@ impl Conversion {
         &mut self,
         frontier: Frontier,
         tables: &Tables,
+        quota: Option<u64>,
     ) -> Result<(), LoadError> {
+        self.migration.set_room(room(tables, quota));
         (self.converter).lend(|functions| self.migration.catch_up(frontier, tables, functions))
     }
 
@@ -73,10 +75,11 @@ impl Conversion {
         if changes.is_empty() {
             return Ok(());
         }
+        // Under earlier revisions the upgrade must go on, even when its rows cannot be kept.
+        self.migration.set_room(room(tables, quota));
         let (mut most_bytes, mut left_us) = (u64::MAX, u64::MAX);
         if self.converter.revision >= Revision::CORRECTIONS {
-            let room = quota.unwrap_or(u64::MAX).max(tables.logical_bytes());
-            most_bytes = room.saturating_add(FOLLOW_SLACK_BYTES);
+            most_bytes = room(tables, quota);
             left_us = FOLLOW_US + FOLLOW_US_PER_CHANGE * changes.len() as u64;
         }
 
@@ -89,11 +92,10 @@ impl Conversion {
         })
     }
 
-    pub(super) fn finish(self, old: &Tables) -> (Box<Live>, Store) {
-        (
-            self.converter.live,
-            Store::holding(self.migration.finish(old)),
-        )
+    pub(super) fn finish(mut self, old: &Tables) -> Result<(Box<Live>, Store), LoadError> {
+        (self.converter).lend(|functions| self.migration.fill(old, functions))?;
+        let store = Store::holding(self.migration.finish(old));
+        Ok((self.converter.live, store))
     }
 }
 
@@ -127,6 +129,12 @@ impl Converter {
             }
         })
     }
+}
+
+/// The most that the converted rows may come to between two steps.
+fn room(tables: &Tables, quota: Option<u64>) -> u64 {
+    let room = quota.unwrap_or(u64::MAX).max(tables.logical_bytes());
+    room.saturating_add(FOLLOW_SLACK_BYTES)
 }
 
 /// The revision that migration functions run under, in a world that is at `revision`.

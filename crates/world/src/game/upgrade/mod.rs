@@ -270,7 +270,7 @@ impl Game {
         out: &mut Output,
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
-        let (live, store) = conversion.finish(self.tables());
+        let (live, store) = conversion.finish(self.tables())?;
         let is_only_new_terms = clock.revision >= Revision::CORRECTIONS
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
@@ -343,7 +343,8 @@ impl Game {
         if let Some(frontier) = frontier {
             probe::reached("world: restored in the middle of a conversion");
             let conversion = pending.candidate.convert(self, revision)?;
-            (pending.conversion.insert(conversion)).catch_up(frontier, self.tables())?;
+            let (tables, quota) = (self.tables(), self.limits.quota_bytes());
+            (pending.conversion.insert(conversion)).catch_up(frontier, tables, quota)?;
         }
         self.upgrades.pending = Some(pending);
         Ok(())
