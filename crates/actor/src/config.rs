@@ -120,7 +120,7 @@ pub struct Tuning {
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
     pub client_backlog_bytes: usize,
-    /// The most that a world's rows may come to, packed, unless it has a quota of its own. The
+    /// The most that a world's rows and indexes may come to, unless it has a quota of its own. The
     /// primary logs it, so every copy uses the same.
     pub quota_bytes: u64,
     /// How long a call may wait for its turn before it is refused.

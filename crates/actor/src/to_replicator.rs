@@ -101,7 +101,7 @@ pub struct Progress {
     /// The upgrade that is under way.
     pub upgrade: Option<(Arc<Standing>, Candidate)>,
     pub effort: Effort,
-    /// The tables' logical size.
+    /// How much of its quota the world has used.
     pub bytes: u64,
     pub checks: CheckProgress,
     /// What the directory said when a majority last had its hashes.

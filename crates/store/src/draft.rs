@@ -35,6 +35,15 @@ impl Draft {
         self.table.totals
     }
 
+    /// What the trees that it is making weigh beyond the rows. It is too low once it is hollow.
+    pub(crate) fn index_bytes(&self) -> u64 {
+        let weights = self.table.trees.iter().map(|tree| tree.weight);
+        match self.building.contains(&IndexId::PRIMARY) {
+            true => weights.sum::<u64>().saturating_sub(self.table.totals.bytes),
+            false => weights.sum(),
+        }
+    }
+
     pub(crate) fn tree_count(&self) -> usize {
         self.building.len()
     }

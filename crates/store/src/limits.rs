@@ -1,9 +1,11 @@
-//! The sizes of tree nodes, which trade speed against memory and never decide an outcome; and one
-//! price, which does.
+//! The sizes of tree nodes, which trade speed against memory and never decide an outcome; and two
+//! prices, which do.
 
 /// Converting a row costs a nominal microsecond for each tree that it goes into, and one more for
 /// this many bytes. It decides where a slice of a migration ends.
 pub(crate) const CONVERTED_BYTES_PER_US: usize = 256;
+/// What an entry weighs beside its own bytes, for its place in a leaf. It counts towards a quota.
+pub(crate) const ENTRY_WEIGHT: usize = 4;
 
 /// The most that a leaf of several entries allocates. A larger entry has a leaf to itself.
 pub(crate) const LEAF_BYTES: usize = 8192;

@@ -67,7 +67,8 @@ impl Migration {
         Ok(())
     }
 
-    /// Bounds the memory that converted rows take from now on. It changes no result.
+    /// Bounds the memory that converted rows take from now on. It changes no result but
+    /// [`Self::index_bytes`].
     pub fn set_room(&mut self, bytes: u64) {
         self.room_bytes = bytes;
     }
@@ -115,6 +116,19 @@ impl Migration {
             None => tables.table_bytes(descent.from),
         };
         self.plan.descents().map(bytes).sum()
+    }
+
+    /// The same for [`Tables::index_bytes`].
+    pub fn index_bytes(&self, tables: &Tables) -> u64 {
+        let kept = self.plan.descents().flat_map(|(_, descent)| {
+            let old = tables.table(descent.from);
+            descent.indexes.iter().flatten().map(|&index| match index {
+                IndexId::PRIMARY => old.trees[0].weight - old.totals.bytes,
+                _ => old.trees[usize::from(index.0)].weight,
+            })
+        });
+        kept.chain(self.drafts.values().map(Draft::index_bytes))
+            .sum()
     }
 
     /// The hash of the converted rows.
@@ -169,7 +183,7 @@ impl Migration {
     }
 
     /// Repeats on the drafts what whole transactions did behind the frontier. A row may become far
-    /// larger than it was, so this fails as soon as [the new rows](Self::logical_bytes) pass `most_bytes`.
+    /// larger than it was, so this fails as soon as the new rows and their indexes pass `most_bytes`.
     pub fn follow<E: From<String>>(
         &mut self,
         changes: &[Change],
@@ -177,7 +191,7 @@ impl Migration {
         most_bytes: u64,
         functions: &mut Functions<'_, E>,
     ) -> Result<(), E> {
-        let mut bytes = self.logical_bytes(tables);
+        let (mut bytes, mut index_bytes) = (self.logical_bytes(tables), self.index_bytes(tables));
         let (frontier, mut converted) = ((self.frontier.0, &self.frontier.1[..]), Vec::new());
         for (&id, draft) in self.drafts.range_mut(..=frontier.0) {
             let mut net = BTreeMap::new();
@@ -190,6 +204,7 @@ impl Migration {
                 net.retain(|_, (_, after)| after.is_some());
             }
 
+            index_bytes -= draft.index_bytes();
             // All go before any comes back, since two rows may have swapped a unique value.
             for before in net.values().filter_map(|(before, _)| before.as_ref()) {
                 convert(&self.plan, id, before, &mut converted, functions)?;
@@ -203,7 +218,7 @@ impl Migration {
                 bytes += converted.len() as u64;
                 draft.is_hollow |= bytes > self.room_bytes;
                 draft.add(&converted, tables)?;
-                if bytes > most_bytes {
+                if bytes + index_bytes + draft.index_bytes() > most_bytes {
                     let problem = "the converted rows would pass the world's quota; delete some, \
                                    or raise it with `reprise quota`";
                     return Err(problem.to_owned().into());
@@ -211,6 +226,7 @@ impl Migration {
                 *self.rekeyed.entry(id).or_default() +=
                     is_rekeyed(&self.plan, id, after, &converted);
             }
+            index_bytes += draft.index_bytes();
         }
         Ok(())
     }

@@ -31,6 +31,8 @@ pub struct Store {
     /// What counters were before the open transaction raised them.
     old_counters: Vec<(TableId, u64)>,
     reindexings: u64,
+    /// How much the open transaction has added to [`Tables::index_bytes`].
+    index_growth: i64,
     scratch: Scratch,
     /// Room to put a primary key together, while `scratch` serves the other indexes.
     primary_key: Vec<u8>,
@@ -65,6 +67,7 @@ impl Store {
             changes: Vec::new(),
             old_counters: Vec::new(),
             reindexings: 0,
+            index_growth: 0,
             scratch: Scratch::default(),
             primary_key: Vec::new(),
             hints: Hints::default(),
@@ -167,12 +170,14 @@ impl Store {
         if stored.trees.is_empty() {
             return false;
         }
+        let index_bytes = stored.index_bytes();
         let Some(before) = stored.swap_row(primary_key, None, |_| true, now, scratch) else {
             return false;
         };
 
         self.reindexings += 1;
         stored.reindex(primary_key, (Some(&before), None), now, scratch);
+        self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
         self.changes.push(Change {
             table,
             key: primary_key.into(),
@@ -187,6 +192,12 @@ impl Store {
         &self.changes
     }
 
+    /// How much they have added to [`Tables::index_bytes`].
+    #[inline]
+    pub fn index_growth(&self) -> i64 {
+        self.index_growth
+    }
+
     /// Rises with each write that adds or removes a row, or changes its key in an index.
     #[inline]
     pub fn reindexings(&self) -> u64 {
@@ -198,10 +209,12 @@ impl Store {
     pub fn commit(&mut self, changes: &mut Vec<Change>) {
         changes.append(&mut self.changes);
         self.old_counters.clear();
+        self.index_growth = 0;
     }
 
     /// Undoes the open transaction: its rows, index entries and counters.
     pub fn rollback(&mut self) {
+        self.index_growth = 0;
         let (now, scratch) = (self.tables.generation, &mut self.scratch);
         for change in self.changes.drain(..).rev() {
             let stored = &mut self.tables.tables[usize::from(change.table.0)];
@@ -317,7 +330,9 @@ impl Store {
         stored.overwrite(path, row, now);
         if !keeps_indexes {
             self.reindexings += 1;
+            let index_bytes = stored.index_bytes();
             stored.reindex(key, (change.before.as_deref(), Some(row)), now, scratch);
+            self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
         }
         Ok(true)
     }
@@ -333,6 +348,7 @@ impl Store {
         let stored = &mut self.tables.tables[usize::from(table.0)];
         let key = Row::from(stored.plan.primary_key(row, &mut scratch.key)?);
 
+        let index_bytes = stored.index_bytes();
         let allows = |is_there| expect.check(is_there).is_ok();
         let before = stored.swap_row_anywhere(&key, Some(row), allows, now, scratch);
         expect.check(before.is_some())?;
@@ -346,6 +362,7 @@ impl Store {
                 }
                 self.reindexings += 1;
                 stored.reindex(&key, (before, Some(row)), now, scratch);
+                self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
             }
         }
         self.changes.push(Change {

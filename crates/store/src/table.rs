@@ -110,6 +110,12 @@ impl StoredTable {
         }
     }
 
+    /// What its trees weigh beyond the rows themselves.
+    #[inline]
+    pub(crate) fn index_bytes(&self) -> u64 {
+        self.trees.iter().map(|tree| tree.weight).sum::<u64>() - self.totals.bytes
+    }
+
     pub(crate) fn hash(&self) -> Digest {
         (self.totals).table_hash(&self.plan.definition.name, self.counter)
     }

@@ -62,6 +62,12 @@ impl Tables {
         self.tables.iter().map(|table| table.totals.bytes).sum()
     }
 
+    /// What storing those rows takes beyond that: their keys, and their entries in other indexes. It too
+    /// is the same on every copy.
+    pub fn index_bytes(&self) -> u64 {
+        self.tables.iter().map(StoredTable::index_bytes).sum()
+    }
+
     /// The size of one table's rows, packed.
     pub fn table_bytes(&self, table: TableId) -> u64 {
         self.table(table).totals.bytes

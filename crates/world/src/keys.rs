@@ -8,18 +8,18 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
 use reprise_types::{
-    Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Reader, Schema,
-    Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
+    Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Malformed, Reader, Revision,
+    Schema, Signature, Table, TableId, TableKind, Timestamp, Type, Visibility, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES,
-    MAX_TICK_EXPIRED_KEYS, PLAYER_RECEIPTS_ONE_IN,
+    FEW_RECEIPT_BYTES, KEYED_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_GUEST_RECEIPT_BYTES,
+    MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS, PLAYER_RECEIPTS_ONE_IN,
+    QUOTA_PER_KEYED_RECEIPT_BYTE,
 };
 
 const RECEIPTS: TableId = TableId(0);
-const BY_KEY: IndexId = IndexId(0);
 const BY_EXPIRY: IndexId = IndexId(1);
 
 /// The caller, and their key in the only column type that is wide enough.
@@ -104,7 +104,26 @@ pub(crate) struct Keys {
     /// No one watches these rows, so this is emptied after every commit.
     changes: Vec<Change>,
     /// The size of each caller's rows.
-    held: BTreeMap<Identity, u64>,
+    held: BTreeMap<Identity, Held>,
+    /// And those of all guests, and of all issued tokens.
+    held_by_guests: Held,
+    held_by_tokens: Held,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    rows: u64,
+    bytes: u64,
+}
+
+impl Held {
+    /// Before revision 5, only the rows counted.
+    fn weight(self, revision: Revision) -> u64 {
+        match revision >= Revision::CORRECTIONS {
+            true => self.bytes + self.rows * KEYED_RECEIPT_BYTES,
+            false => self.bytes,
+        }
+    }
 }
 
 impl Keys {
@@ -118,15 +137,16 @@ impl Keys {
     }
 
     fn over(store: Store) -> Self {
-        let (changes, mut held, all) = (Vec::new(), BTreeMap::new(), KeyRange::all());
-        for row in (store.tables()).scan(RECEIPTS, BY_KEY, &all, Direction::Forward) {
-            *held.entry(unpack(row)).or_default() += row.len() as u64;
-        }
-        Self {
+        let tables = store.freeze();
+        let mut keys = Self {
             store,
-            changes,
-            held,
-        }
+            changes: Vec::new(),
+            held: BTreeMap::new(),
+            held_by_guests: Held::default(),
+            held_by_tokens: Held::default(),
+        };
+        tables.rows(RECEIPTS).for_each(|row| keys.count(row, 1));
+        keys
     }
 
     pub(crate) fn checkpoint(&mut self) -> Tables {
@@ -149,20 +169,29 @@ impl Keys {
         self.tables().logical_bytes() >= MAX_KEYED_RECEIPT_BYTES
     }
 
-    /// Whether the caller may have another receipt. A player's share shrinks as the room fills, but
-    /// those who hold next to nothing have as much room again. No player can crowd out a token.
-    pub(crate) fn has_room_for(&self, caller: Identity, quota_bytes: Option<u64>) -> bool {
-        let held_by = |caller| *self.held.get(&caller).unwrap_or(&0);
-        let (held, all) = (
-            held_by(caller),
-            self.tables().logical_bytes() - held_by(Identity::OWNER),
-        );
-        let room = room(quota_bytes);
+    /// Whether the caller may have another receipt. No player can crowd out a token, and from revision
+    /// 5 no guest can crowd out an account.
+    pub(crate) fn has_room_for(
+        &self,
+        caller: Identity,
+        quota_bytes: Option<u64>,
+        revision: Revision,
+    ) -> bool {
+        let held_by = |caller| self.held.get(&caller).map_or(0, |it| it.weight(revision));
+        let (rows, bytes) = (self.tables().len(RECEIPTS), self.tables().logical_bytes());
+        let all = Held { rows, bytes }.weight(revision) - held_by(Identity::OWNER);
+        let (held, room) = (held_by(caller), room(quota_bytes, revision));
+        let is_by_kind = revision >= Revision::CORRECTIONS;
+        let [guests, tokens] =
+            [self.held_by_guests, self.held_by_tokens].map(|it| it.weight(revision));
         match caller {
             Identity::OWNER => true,
-            _ if caller.is_owner() => held < room / 2,
-            _ if held < FEW_RECEIPT_BYTES => all < room * 2,
-            _ => held < room.saturating_sub(all) / PLAYER_RECEIPTS_ONE_IN,
+            _ if caller.is_owner() => held < room / 2 && (tokens < room || !is_by_kind),
+            _ if caller.is_guest() && is_by_kind => {
+                let guests_room = (room / 2).min(MAX_GUEST_RECEIPT_BYTES);
+                is_within_share(held, all, room) && is_within_share(held, guests, guests_room)
+            }
+            _ => is_within_share(held, all, room),
         }
     }
 
@@ -243,24 +272,49 @@ impl Keys {
 
     fn commit(&mut self) {
         self.store.commit(&mut self.changes);
-        for Change { before, after, .. } in self.changes.drain(..) {
-            if let Some(row) = after.as_deref() {
-                *self.held.entry(unpack(row)).or_default() += row.len() as u64;
-            }
-            if let Some(row) = before.as_deref() {
-                let caller = unpack(row);
-                match self.held[&caller] - row.len() as u64 {
-                    0 => self.held.remove(&caller),
-                    rest => self.held.insert(caller, rest),
-                };
-            }
+        let mut changes = std::mem::take(&mut self.changes);
+        for Change { before, after, .. } in changes.drain(..) {
+            after.inspect(|row| self.count(row, 1));
+            before.inspect(|row| self.count(row, -1));
+        }
+        self.changes = changes;
+    }
+
+    /// `sign` is 1 for a row that has come, and -1 for one that has gone.
+    fn count(&mut self, row: &[u8], sign: i64) {
+        let caller: Identity = unpack(row);
+        let adjust = |held: &mut Held| {
+            held.rows = held.rows.wrapping_add_signed(sign);
+            held.bytes = held.bytes.wrapping_add_signed(sign * row.len() as i64);
+        };
+        if caller.is_guest() {
+            adjust(&mut self.held_by_guests);
+        } else if caller.administrator_number().is_some() {
+            adjust(&mut self.held_by_tokens);
+        }
+        let held = self.held.entry(caller).or_default();
+        adjust(held);
+        if held.rows == 0 {
+            self.held.remove(&caller);
         }
     }
 }
 
+/// A player's share shrinks as the room fills, but those who hold next to nothing have as much room again.
+fn is_within_share(held: u64, taken: u64, room: u64) -> bool {
+    match held < FEW_RECEIPT_BYTES {
+        true => taken < room * 2,
+        false => held < room.saturating_sub(taken) / PLAYER_RECEIPTS_ONE_IN,
+    }
+}
+
 /// The room for receipts in a world with this quota. Those who hold little may take as much again.
-pub(crate) fn room(quota_bytes: Option<u64>) -> u64 {
-    (quota_bytes.unwrap_or(u64::MAX)).clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES)
+pub(crate) fn room(quota_bytes: Option<u64>, revision: Revision) -> u64 {
+    let mut bytes = quota_bytes.unwrap_or(u64::MAX);
+    if revision >= Revision::CORRECTIONS {
+        bytes /= QUOTA_PER_KEYED_RECEIPT_BYTE;
+    }
+    bytes.clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES)
 }
 
 /// A row's leading columns.
@@ -287,7 +341,7 @@ mod tests {
             },
             0,
         );
-        while keys.has_room_for(caller, Some(0)) && count < 10_000 {
+        while keys.has_room_for(caller, Some(0), Revision::SHARED_RECEIPTS) && count < 10_000 {
             keys.keep(caller, count, Timestamp(0), &receipt);
             count += 1;
         }

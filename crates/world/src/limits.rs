@@ -21,6 +21,8 @@ pub(crate) const FOLLOW_US_PER_CHANGE: u64 = 100;
 /// when rows move from one table to another.
 pub(crate) const FOLLOW_SLACK_BYTES: u64 = 32 << 20;
 
+/// Indexes count towards the quota beyond this much, which any world may have as it has its module.
+pub const FREE_INDEX_BYTES: u64 = 1 << 20;
 /// Timers and disconnects may take a world past its quota by one part in this many.
 pub const QUOTA_LEEWAY_DIVISOR: u64 = 8;
 
@@ -31,9 +33,25 @@ pub(crate) const RESTORED_SESSION_BYTES: u64 = 1 << 10;
 pub(crate) const LEAST_RESTORED_SESSIONS: u64 = 1 << 14;
 /// The values and messages in one session's receipts. The call that crosses this is the last.
 pub const MAX_SESSION_RECEIPT_BYTES: usize = 4 << 20;
-/// The receipts of all keyed requests together may take as much as the world's quota, within these.
+/// The room for the sessions of each kind of caller, with their receipts. Once those that have no
+/// connection take twice this, no more are opened.
+pub const SESSION_ROOM_BYTES: u64 = 256 << 20;
+/// What a session weighs with no receipts, and what each weighs beside its value or its message.
+pub(crate) const SESSION_BYTES: u64 = 512;
+pub(crate) const SESSION_RECEIPT_BYTES: u64 = 128;
+/// However full the room is, a session whose receipts weigh less than this may make a call...
+pub(crate) const FEW_SESSION_RECEIPT_BYTES: u64 = 2 << 10;
+/// ...and a caller who has left less than this behind is within their share.
+pub(crate) const FEW_ABANDONED_BYTES: u64 = 256 << 10;
+/// The receipts of all keyed requests together may take a part of the world's quota, within these.
+/// Before revision 5 it was the whole.
 pub const MAX_KEYED_RECEIPT_BYTES: u64 = 2 << 30;
 pub(crate) const LEAST_KEYED_RECEIPT_BYTES: u64 = 128 << 20;
+pub(crate) const QUOTA_PER_KEYED_RECEIPT_BYTE: u64 = 16;
+/// Guests together may take half of that room, but no more than this.
+pub(crate) const MAX_GUEST_RECEIPT_BYTES: u64 = 256 << 20;
+/// What a keyed receipt weighs beside its row: mostly its entry in the index of expiries.
+pub(crate) const KEYED_RECEIPT_BYTES: u64 = 64;
 /// A player's may take one part in this many of the room that is left, or this much if that is more.
 pub(crate) const PLAYER_RECEIPTS_ONE_IN: u64 = 16;
 pub(crate) const FEW_RECEIPT_BYTES: u64 = 16 << 10;

@@ -207,7 +207,7 @@ impl World {
 
     /// How much of its quota it has used.
     pub fn room(&self) -> Room {
-        self.game.room()
+        self.game.room(self.revision())
     }
 
     /// The processes that have sessions attached, and so need a `NodeLost` if they die. With each

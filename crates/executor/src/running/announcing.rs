@@ -74,7 +74,7 @@ impl Running {
             upgrade: (self.world.candidate())
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
             effort: self.effort,
-            bytes: self.world.tables().logical_bytes(),
+            bytes: self.world.room().used_bytes,
             checks: self.checks.progress(),
             agreed_listing: self.agreed_listing.clone(),
         }));

@@ -3,7 +3,7 @@
 use super::branch::{Branch, Sibling};
 use super::layout::{Layout, Probe};
 use super::leaf::{self, Age, Item, Leaf};
-use super::{Generation, Node, Tree};
+use super::{Generation, Node, Tree, weigh};
 use crate::limits::{BRANCH_CHILDREN, LEAF_ENTRIES};
 
 /// Takes entries in rising order of their keys.
@@ -11,6 +11,7 @@ pub(crate) struct Builder {
     layout: Layout,
     age: Age,
     leaves: Vec<Sibling>,
+    weight: u64,
     /// The entries of the next leaf, and their sizes.
     pending: Vec<u8>,
     sizes: Vec<usize>,
@@ -26,6 +27,7 @@ impl Builder {
                 unmarked: written,
             },
             leaves: Vec::new(),
+            weight: 0,
             pending: Vec::new(),
             sizes: Vec::with_capacity(LEAF_ENTRIES),
         }
@@ -37,12 +39,14 @@ impl Builder {
         }
         self.pending.extend_from_slice(entry);
         self.sizes.push(entry.len());
+        self.weight += weigh(entry.len());
     }
 
     /// Takes over the entries of a builder whose keys are all higher.
     pub(crate) fn append(&mut self, mut higher: Self) {
         self.close_leaf();
         higher.close_leaf();
+        self.weight += higher.weight;
         let mut leaves = higher.leaves.into_iter();
         if let Some(first) = leaves.next() {
             self.push_leaf(first.node);
@@ -59,6 +63,7 @@ impl Builder {
         let layout = self.layout;
         level.pop().map_or(Tree::new(layout), |root| Tree {
             root: root.node,
+            weight: self.weight,
             ..Tree::new(layout)
         })
     }

@@ -47,6 +47,15 @@ impl Layout {
         }
     }
 
+    /// The size of the [entry](Self::entry) for these.
+    #[inline]
+    pub(crate) fn entry_bytes(self, key: &[u8], value: &[u8]) -> usize {
+        match self {
+            Self::Fixed { value_start, .. } => usize::from(value_start) + value.len(),
+            Self::Framed => 2 + key.len() + value.len(),
+        }
+    }
+
     /// Makes an entry, in `scratch` if it has to be put together.
     #[inline]
     pub(crate) fn entry<'a>(

@@ -27,6 +27,7 @@ pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
 pub use self::sweep::{Span, Sweep};
 pub(crate) use self::write::Edit;
+use crate::limits::ENTRY_WEIGHT;
 
 /// The span between two checkpoints of one store. It means nothing to any other store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +47,8 @@ pub(crate) struct Tree {
     pub(crate) layout: Layout,
     /// When a migration put it in place. No snapshot from before then has any of it.
     pub(crate) born: Generation,
+    /// What its entries take in their leaves. It follows from them alone, and not from its shape.
+    pub(crate) weight: u64,
     root: Node,
 }
 
@@ -60,7 +63,12 @@ impl Tree {
     pub(crate) fn new(layout: Layout) -> Self {
         let root = Node::Leaf(Leaf::new(&[], Age::default()));
         let born = Generation::RESTORED;
-        Self { layout, born, root }
+        Self {
+            layout,
+            born,
+            weight: 0,
+            root,
+        }
     }
 
     /// The lowest key, if there is any.
@@ -80,6 +88,11 @@ impl Tree {
             false => leaf::size(leaf.len(), leaf.entry_bytes()),
         }
     }
+}
+
+#[inline]
+fn weigh(entry_bytes: usize) -> u64 {
+    (entry_bytes + ENTRY_WEIGHT) as u64
 }
 
 impl Node {

@@ -9,7 +9,7 @@ use triomphe::Arc;
 use super::branch::{Branch, Sibling};
 use super::layout::{Layout, Probe};
 use super::leaf::{self, Age, Item, Leaf};
-use super::{Generation, Node, Path, Tree, spill};
+use super::{Generation, Node, Path, Tree, spill, weigh};
 use crate::limits::{BRANCH_CHILDREN, SPILLED_BYTES};
 
 /// What to do about a key.
@@ -61,7 +61,18 @@ impl Tree {
         now: Generation,
         decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
     ) {
-        let (layout, key) = (self.layout, Probe::new(key));
+        let (layout, weight) = (self.layout, &mut self.weight);
+        let decide = |found: Option<&[u8]>| {
+            let edit = decide(found);
+            let before = found.map_or(0, |value| weigh(layout.entry_bytes(key, value)));
+            match edit {
+                Edit::Keep => {}
+                Edit::Put(entry) => *weight = *weight + weigh(entry.len()) - before,
+                Edit::Remove => *weight -= before,
+            }
+            edit
+        };
+        let key = Probe::new(key);
         let write = Write { layout, key, now };
         let request = match write.descend(&mut self.root, true, decide) {
             Request::Insert(entry) => write.insert_under(&mut self.root, entry, true),

@@ -228,6 +228,15 @@ fn mirror_of(store: &Store) -> Mirror {
 
 fn check_view(view: &Tables, model: &Model) {
     check_rows(view, model);
+    let mut stored = 0;
+    for (_, _, mut sweep) in view.clone().into_sweeps() {
+        let mut weigh = |span: Span<'_>| match span {
+            Span::Written { entry, .. } => stored += entry.len() as u64 + 4,
+            Span::Unchanged { .. } => unreachable!("all of it was asked for"),
+        };
+        while sweep.advance(None, None, &mut weigh) {}
+    }
+    assert_eq!(view.logical_bytes() + view.index_bytes(), stored);
     for id in (0..model.schema.tables.len() as u16).map(TableId) {
         assert_eq!(view.counter(id), model.counter(id));
     }

@@ -78,7 +78,8 @@ impl Game {
             replaced_bytes += replaced.map_or(0, |row| row.len() as u64);
             check_replaced(replaced_bytes)?;
         }
-        (self.check_quota(None)).map_err(|failure| ErrorCode::TooLarge.because(failure.message))
+        (self.check_quota(None, revision))
+            .map_err(|failure| ErrorCode::TooLarge.because(failure.message))
     }
 
     fn delete_others(&mut self, id: TableId, table: &Table, kept: &[Bytes]) -> Result<(), Error> {

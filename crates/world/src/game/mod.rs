@@ -298,7 +298,7 @@ impl Game {
                     revision: clock.revision,
                 };
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
-                self.within_quota(reducer, finished)
+                self.within_quota(reducer, finished, clock.revision)
             }
             Rules::Directory => without_work(directory::run(
                 &mut self.store,

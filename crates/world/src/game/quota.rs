@@ -1,32 +1,37 @@
 //! How large a world may grow, so that it cannot take its neighbours' memory.
 //!
-//! Rows are counted as they are packed, and not as they lie in memory, so every copy gives the same
-//! verdict. A transaction is judged as a whole: one that frees as much as it takes always stands.
+//! Rows and the entries of indexes are counted by their sizes, and not by the nodes that hold them, so
+//! every copy gives the same verdict. A transaction is judged as a whole: one that frees as much as it takes always stands.
 //! A timer's has freed the row that it consumed.
 
 use reprise_sandbox::Finished;
+use reprise_store::Migration;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Answer, Bytes, Failure, FailureKind, Outcome, ReducerId, Trigger};
+use reprise_types::{Answer, Bytes, Failure, FailureKind, Outcome, ReducerId, Revision, Trigger};
 
 use super::Game;
 use crate::clock::Clock;
-use crate::limits::QUOTA_LEEWAY_DIVISOR;
+use crate::limits::{FREE_INDEX_BYTES, QUOTA_LEEWAY_DIVISOR};
 
 /// How much of its quota a world has used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Room {
-    /// The size of all its rows, packed.
+    /// The size of all its rows, packed, and from revision 5 that of its indexes.
     pub used_bytes: u64,
     /// It has none until it has been given a default.
     pub quota_bytes: Option<u64>,
 }
 
 impl Game {
-    pub(crate) fn room(&self) -> Room {
+    pub(crate) fn room(&self, revision: Revision) -> Room {
         Room {
-            used_bytes: self.tables().logical_bytes(),
+            used_bytes: self.used_bytes(revision),
             quota_bytes: self.limits.quota_bytes(),
         }
+    }
+
+    fn used_bytes(&self, revision: Revision) -> u64 {
+        self.tables().logical_bytes() + counted(self.tables().index_bytes(), revision)
     }
 
     pub(crate) fn set_quota(&mut self, bytes: Option<u64>, clock: &Clock) -> Answer {
@@ -37,9 +42,14 @@ impl Game {
 
     /// Turns a call's success into a failure, if the world has no room for what it did.
     #[inline]
-    pub(super) fn within_quota(&mut self, reducer: ReducerId, mut finished: Finished) -> Finished {
+    pub(super) fn within_quota(
+        &mut self,
+        reducer: ReducerId,
+        mut finished: Finished,
+        revision: Revision,
+    ) -> Finished {
         if finished.result.is_ok()
-            && let Err(failure) = self.check_quota(Some(reducer))
+            && let Err(failure) = self.check_quota(Some(reducer), revision)
         {
             self.emitted.events.clear();
             finished.result = Err(failure);
@@ -47,20 +57,38 @@ impl Game {
         finished
     }
 
-    /// Fails if the open transaction has made the world larger, and larger than its quota.
+    /// How much more of the quota is used than before the open transaction.
     #[inline]
-    pub(super) fn check_quota(&self, reducer: Option<ReducerId>) -> Result<(), Failure> {
+    pub(super) fn growth(&self, revision: Revision) -> i64 {
         let size = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as i64);
         let changes = self.store.pending().iter();
-        let growth = changes.map(|it| size(it.after.as_deref()) - size(it.before.as_deref()));
-        let freed = self.firing.as_ref().map_or(0, |it| it.freed_bytes as i64);
-        if growth.sum::<i64>() <= freed && !planted("refuse-deletes-over-quota") {
+        let rows = changes.map(|it| size(it.after.as_deref()) - size(it.before.as_deref()));
+        let indexes = match self.store.index_growth() {
+            0 => 0,
+            growth => {
+                let after = self.tables().index_bytes();
+                let before = after.wrapping_add_signed(-growth);
+                counted(after, revision) as i64 - counted(before, revision) as i64
+            }
+        };
+        rows.sum::<i64>() + indexes
+    }
+
+    /// Fails if the open transaction has made the world larger, and larger than its quota.
+    #[inline]
+    pub(super) fn check_quota(
+        &self,
+        reducer: Option<ReducerId>,
+        revision: Revision,
+    ) -> Result<(), Failure> {
+        let freed = self.firing.as_ref().map_or(0, |it| it.freed_bytes);
+        if self.growth(revision) <= freed && !planted("refuse-deletes-over-quota") {
             return Ok(());
         }
         let Some(quota) = self.limits.quota_bytes() else {
             return Ok(());
         };
-        let used = self.tables().logical_bytes();
+        let used = self.used_bytes(revision);
         match used <= quota || used - quota <= self.leeway(reducer, quota) {
             true => Ok(()),
             false => Err(over(quota)),
@@ -68,8 +96,14 @@ impl Game {
     }
 
     /// Fails if an upgrade's tables are already larger than the world, and than its quota.
-    pub(super) fn check_room_for(&self, converted_bytes: u64) -> Result<(), String> {
-        let is_passed = |quota: &u64| converted_bytes > self.tables().logical_bytes().max(*quota);
+    pub(super) fn check_room_for(
+        &self,
+        migration: &Migration,
+        revision: Revision,
+    ) -> Result<(), String> {
+        let indexes = counted(migration.index_bytes(self.tables()), revision);
+        let converted_bytes = migration.logical_bytes(self.tables()) + indexes;
+        let is_passed = |quota: &u64| converted_bytes > self.used_bytes(revision).max(*quota);
         let passed = self.limits.quota_bytes().filter(is_passed);
         passed.map_or(Ok(()), |quota| Err(over(quota).message))
     }
@@ -83,6 +117,14 @@ impl Game {
             }
             _ => 0,
         }
+    }
+}
+
+/// How much of the quota indexes of this size use.
+fn counted(index_bytes: u64, revision: Revision) -> u64 {
+    match revision >= Revision::CORRECTIONS {
+        true => index_bytes.saturating_sub(FREE_INDEX_BYTES),
+        false => 0,
     }
 }
 

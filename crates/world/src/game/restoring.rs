@@ -6,7 +6,7 @@ use std::sync::Arc;
 use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
-use reprise_types::{Bytes, Digest, Schema, TableId};
+use reprise_types::{Bytes, Digest, Revision, Schema, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
@@ -59,7 +59,12 @@ impl Game {
         Ok(())
     }
 
-    pub(crate) fn put_back(&mut self, table: TableId, rows: &[Bytes]) -> Result<(), String> {
+    pub(crate) fn put_back(
+        &mut self,
+        table: TableId,
+        rows: &[Bytes],
+        revision: Revision,
+    ) -> Result<(), String> {
         if usize::from(table.0) >= self.tables().schema().tables.len() {
             return Err(NOT_BEGUN.to_owned());
         }
@@ -67,7 +72,8 @@ impl Game {
             .iter()
             .try_for_each(|row| self.store.put_back(table, row));
         let written = written.map_err(|error| error.to_string());
-        let allowed = written.and_then(|()| self.check_quota(None).map_err(|it| it.message));
+        let allowed =
+            written.and_then(|()| self.check_quota(None, revision).map_err(|it| it.message));
         self.settle(allowed)
     }
 

@@ -34,8 +34,8 @@ pub(super) struct TimerTable {
 
 /// A timer while its reducer runs.
 pub(super) struct Firing {
-    /// The size of its row, if that was deleted.
-    pub(super) freed_bytes: usize,
+    /// How much of the quota its row used, if that was deleted.
+    pub(super) freed_bytes: i64,
     /// Its table and when it was due, if it is overdue.
     overdue: Option<(TableId, Timestamp)>,
     /// Whether its reducer has set a timer there for no later than that, which would fire next.
@@ -114,11 +114,7 @@ impl Game {
         let mut scratch = self.scratch.take();
 
         let repeats = timer.advance(table, &row, clock.time, &mut scratch);
-        let firing = Firing {
-            freed_bytes: if repeats { 0 } else { row.len() },
-            overdue: is_overdue.then_some((id, timer.due)),
-            has_relapsed: false,
-        };
+        let overdue = is_overdue.then_some((id, timer.due));
         if repeats {
             let updated = self.store.update(id, &scratch);
             updated.expect("a due time is in no key or unique index");
@@ -126,6 +122,11 @@ impl Game {
             table.write_key(&mut scratch, IndexId::PRIMARY, &row);
             self.store.delete(id, &scratch);
         }
+        let firing = Firing {
+            freed_bytes: -self.growth(clock.revision),
+            overdue,
+            has_relapsed: false,
+        };
         scratch.clear();
         scratch.shrink_to(MAX_IDLE_ROW_BYTES);
         self.scratch.set(scratch);

@@ -7,11 +7,11 @@ use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{
-    BootId, Error, ErrorCode, Failure, NodeId, Revision, SessionId, Trigger, probe,
+    BootId, Error, ErrorCode, Failure, Identity, NodeId, Revision, SessionId, Trigger, probe,
 };
 
 use crate::limits::MAX_SESSIONS;
-use crate::sessions::{Presence, Receipts, Session};
+use crate::sessions::{Holdings, Presence, Receipts, Session};
 use crate::{NoticeBody, Output, World};
 
 const CLOSED: &str = "the connection has closed";
@@ -59,6 +59,9 @@ impl World {
             let problem = format!("the world already has {MAX_SESSIONS} sessions");
             return Ok(Err(ErrorCode::Overloaded.because(problem)));
         }
+        if self.is_short_of_room(attach, Holdings::has_room_for_session) {
+            return Ok(Err(no_room()));
+        }
         if let Err(error) = self.connect(id, attach, out)? {
             return Ok(Err(error));
         }
@@ -95,6 +98,11 @@ impl World {
         if attach.attachment <= session.attachment {
             return Ok(repeated(session, attach));
         }
+        if !session.presence.is_present()
+            && self.is_short_of_room(attach, Holdings::has_room_for_return)
+        {
+            return Ok(Err(no_room()));
+        }
 
         let mut session = self.sessions.take(id);
         let admitted = match session.presence {
@@ -117,6 +125,11 @@ impl World {
         }
         self.sessions.insert(session);
         Ok(admitted.map(|()| id))
+    }
+
+    fn is_short_of_room(&self, attach: &Attach, has_room: fn(&Holdings, Identity) -> bool) -> bool {
+        self.revision() >= Revision::CORRECTIONS
+            && !has_room(self.sessions.holdings(), attach.identity)
     }
 
     /// Asks the game to let a player in.
@@ -242,4 +255,8 @@ fn repeated(session: &Session, attach: &Attach) -> Verdict {
 
 fn moved_on() -> Error {
     ErrorCode::Superseded.because("the session has moved to a newer connection")
+}
+
+fn no_room() -> Error {
+    ErrorCode::Overloaded.because("abandoned sessions take too much room, until some expire")
 }

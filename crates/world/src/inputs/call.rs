@@ -2,11 +2,11 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::Call;
-use reprise_types::{Answer, Error, ErrorCode, Identity, probe};
+use reprise_types::{Answer, Error, ErrorCode, Identity, Revision, probe};
 
 use crate::clock::Clock;
 use crate::game::Game;
-use crate::sessions::{Receipts, Trails, Turn};
+use crate::sessions::{Holdings, Receipts, Trails, Turn};
 use crate::{NoticeBody, Output, World};
 
 impl World {
@@ -19,12 +19,13 @@ impl World {
         out: &mut Output,
     ) -> Result<(), HostFault> {
         let (game, clock) = (&mut self.game, &mut self.clock);
-        let handled =
-            (self.sessions).with_receipts(call.session, |caller, presence, receipts, trails| {
+        let handled = (self.sessions).with_receipts(
+            call.session,
+            |caller, presence, receipts, trails, holdings| {
                 let answer = answer(
                     (call, refusal),
                     caller,
-                    (receipts, trails),
+                    (receipts, trails, holdings),
                     game,
                     clock,
                     out,
@@ -34,7 +35,8 @@ impl World {
                     out.tell(origin, NoticeBody::Reply { sequence, answer });
                 }
                 Ok(())
-            });
+            },
+        );
         handled.unwrap_or_else(|| {
             probe::reached("world: a call came after its player had left");
             Ok(())
@@ -46,12 +48,14 @@ impl World {
 fn answer(
     (call, refusal): (&Call, Option<&Error>),
     caller: Identity,
-    (receipts, trails): (&mut Receipts, &mut Trails),
+    (receipts, trails, holdings): (&mut Receipts, &mut Trails, &Holdings),
     game: &mut Game,
     clock: &mut Clock,
     out: &mut Output,
 ) -> Result<Option<Answer>, HostFault> {
     receipts.acknowledge(call.acknowledged);
+    let has_room =
+        clock.revision < Revision::CORRECTIONS || holdings.has_room_for_call(caller, receipts);
 
     Ok(Some(match (receipts.turn(call), &call.invocation) {
         (Turn::PassOver, _) => return Ok(None),
@@ -67,7 +71,7 @@ fn answer(
             receipts.skip(call.sequence);
             superseded()
         }
-        (Turn::Next, _) if receipts.is_full() => {
+        (Turn::Next, _) if receipts.is_full() || !has_room => {
             receipts.skip(call.sequence);
             let problem = "the session holds too many answers that it has not acknowledged";
             Answer::NeverRuns(ErrorCode::Overloaded.because(problem))

@@ -64,7 +64,9 @@ impl World {
                 .then(|| ErrorCode::Unknown.because(problem));
         }
         let problem = "the receipts of your recent HTTP calls take too much room; use a WebSocket";
-        let has_room = self.keys.has_room_for(caller, self.room().quota_bytes);
+        let has_room = self
+            .keys
+            .has_room_for(caller, self.room().quota_bytes, self.revision());
         (!has_room).then(|| {
             ErrorCode::Throttled
                 .because(problem)

@@ -89,7 +89,9 @@ impl World {
                 Err(LoadError::Invalid(problem)) => Err(problem),
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
-            Restoration::Rows { table, rows } => self.game.put_back(*table, rows),
+            Restoration::Rows { table, rows } => {
+                self.game.put_back(*table, rows, self.clock.revision)
+            }
             Restoration::Carry {
                 counters,
                 state,
@@ -126,7 +128,7 @@ impl World {
     fn carry_receipts(&mut self, receipts: &[Bytes], caller: Identity) -> Result<(), String> {
         let most_bytes = match caller {
             Identity::OWNER => u64::MAX,
-            _ => 3 * keys::room(self.room().quota_bytes),
+            _ => 3 * keys::room(self.room().quota_bytes, self.revision()),
         };
         self.is_carrying = true;
         (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes)

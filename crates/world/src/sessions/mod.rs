@@ -3,6 +3,7 @@
 //! Every call writes to its session, so sessions are plain structs and not rows. Each is behind its
 //! own `Arc`: a frozen world shares them, and the first write afterwards copies only that one.
 
+mod holdings;
 mod receipts;
 mod session;
 mod trails;
@@ -16,6 +17,7 @@ use reprise_types::{BootId, Identity, NodeId, SessionId, Timestamp};
 use rustc_hash::FxHashMap;
 use triomphe::Arc;
 
+pub(crate) use holdings::Holdings;
 pub(crate) use receipts::{Receipts, Turn};
 pub(crate) use session::{Presence, Session};
 pub(crate) use trails::Trails;
@@ -30,6 +32,7 @@ pub(crate) struct Sessions {
     by_process: BTreeMap<(NodeId, BootId), BTreeSet<SessionId>>,
     by_departure: BTreeSet<(Timestamp, SessionId)>,
     by_expiry: BTreeSet<(Timestamp, SessionId)>,
+    holdings: Holdings,
     /// The sum of the sessions' hashes.
     hash: u128,
 }
@@ -54,6 +57,10 @@ impl Sessions {
 
     pub(crate) fn hash(&self) -> u128 {
         self.hash
+    }
+
+    pub(crate) fn holdings(&self) -> &Holdings {
+        &self.holdings
     }
 
     pub(crate) fn get(&self, id: SessionId) -> Option<&Session> {
@@ -109,7 +116,9 @@ impl Sessions {
     }
 
     /// Adds a session whose id is not in use.
-    pub(crate) fn insert(&mut self, session: Session) {
+    pub(crate) fn insert(&mut self, mut session: Session) {
+        session.receipts.trim();
+        self.holdings.add(&session);
         let id = session.id;
         self.by_opening
             .insert((session.identity, session.nonce), id);
@@ -142,6 +151,7 @@ impl Sessions {
     pub(crate) fn take(&mut self, id: SessionId) -> Session {
         let Slot { session, hash, .. } = self.by_id.remove(&id).expect("the session was looked up");
         self.hash = self.hash.wrapping_sub(hash);
+        self.holdings.remove(&session);
 
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
@@ -179,16 +189,20 @@ impl Sessions {
     pub(crate) fn with_receipts<T>(
         &mut self,
         id: SessionId,
-        work: impl FnOnce(Identity, Presence, &mut Receipts, &mut Trails) -> T,
+        work: impl FnOnce(Identity, Presence, &mut Receipts, &mut Trails, &Holdings) -> T,
     ) -> Option<T> {
         let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_open())?;
         let session = Arc::make_mut(&mut slot.session);
+        let weight = session.receipts.weight();
         let result = work(
             session.identity,
             session.presence,
             &mut session.receipts,
             &mut slot.trails,
+            &self.holdings,
         );
+        let growth = session.receipts.weight().wrapping_sub(weight);
+        self.holdings.change(session, growth.cast_signed());
 
         let before = std::mem::replace(&mut slot.hash, session.hash());
         self.hash = self.hash.wrapping_sub(before).wrapping_add(slot.hash);

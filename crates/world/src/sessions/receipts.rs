@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::fingerprint::Fingerprint;
-use crate::limits::MAX_SESSION_RECEIPT_BYTES;
+use crate::limits::{MAX_SESSION_RECEIPT_BYTES, SESSION_RECEIPT_BYTES};
+
+/// A ring no larger than this is kept, however empty it is.
+const SMALL_RING: usize = 128;
 
 /// What one attempt at a call needs.
 pub(crate) enum Turn<'a> {
@@ -64,6 +67,20 @@ impl Receipts {
             // Goes back to the start of the ring, so that one call at a time uses one cache line.
             self.kept.clear();
         }
+        if self.kept.capacity() > SMALL_RING.max(8 * self.kept.len()) {
+            self.kept.shrink_to(SMALL_RING.max(2 * self.kept.len()));
+        }
+    }
+
+    /// Gives back the memory that its weight does not count.
+    pub(super) fn trim(&mut self) {
+        self.kept.shrink_to_fit();
+    }
+
+    /// About the memory that it takes, but the same on every copy.
+    #[inline]
+    pub(super) fn weight(&self) -> u64 {
+        self.kept.len() as u64 * SESSION_RECEIPT_BYTES + self.kept_bytes as u64
     }
 
     /// Starts to fetch the receipt that the next call will probably drop.

@@ -358,3 +358,63 @@ fn a_restore_brings_no_more_players_than_the_quota_has_room_for() {
     assert!(!stage.world.is_published());
     value(stage.ask(with_players(15_000)));
 }
+
+/// `fill` adds 100 rows whose keys are mostly zeros, which double in each of the table's indexes.
+fn indexed(indexes: usize) -> Bytes {
+    let mut keys = table("keys", &[Field::new("id", Type::Bytes)]);
+    keys.indexes.extend((1..indexes).map(|it| Index {
+        name: format!("again_{it}"),
+        ..index(0, false)
+    }));
+    let schema = Schema {
+        tables: vec![keys],
+        reducers: vec![reducer(
+            "fill",
+            Trigger::Anyone,
+            vec![Field::new("batch", Type::U16)],
+        )],
+    };
+    let row = Blob(vec![0; 400]).to_packed();
+    let number = "(i32.store (i32.const 40) (local.get $i))";
+    let batch = "(call $input (i32.const 1000)) (i32.store16 (i32.const 44) (i32.load16_u (i32.const 1032)))";
+    let fill = repeat(100, &format!("{batch} {number} {}", upsert(0, row.len())));
+    module(&schema, &[], &row, &[fill])
+}
+
+/// Calls `fill` until the quota refuses it, or as often as `most`, and says how often it succeeded.
+fn fill(stage: &mut Stage, most: u16) -> usize {
+    let has_room = |batch: &u16| match result(stage.ask(invoke("fill", *batch))) {
+        Err(failure) if failure.kind == FailureKind::OutOfMemory => false,
+        result => result.map(|_| true).unwrap(),
+    };
+    (0..most).take_while(has_room).count()
+}
+
+#[test]
+fn indexes_count_towards_the_quota_alike_on_every_copy() {
+    let mut stage = published(indexed(16), Revision::CORRECTIONS);
+
+    let (calls, taken_mb) = growth_mb(|| fill(&mut stage, 20));
+
+    assert!(calls > 0 && taken_mb < 20, "{calls} took {taken_mb} MB");
+    let twin = World::restore(runtime(), stage.world.freeze()).unwrap();
+    assert_eq!(twin.room(), stage.world.room());
+    assert_eq!(fill(&mut published(indexed(16), BEFORE), 20), 20);
+}
+
+#[test]
+fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
+    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    assert_eq!(fill(&mut stage, 20), 20);
+    let used_bytes = stage.world.room().used_bytes;
+
+    assert!(
+        stage
+            .upgrade(indexed(16), None)
+            .unwrap_err()
+            .contains("quota")
+    );
+    stage.apply([Input::DefaultQuota(1)]);
+    assert_eq!(stage.upgrade(indexed(1), None), Ok(()));
+    assert!(stage.world.room().used_bytes < used_bytes / 2);
+}

@@ -5,6 +5,7 @@ mod bulk;
 mod calls;
 mod directory;
 mod history;
+mod hoarding;
 mod importing;
 mod keyed;
 mod memory;

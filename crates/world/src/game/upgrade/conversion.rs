@@ -65,7 +65,7 @@ impl Conversion {
         tables: &Tables,
         quota: Option<u64>,
     ) -> Result<(), LoadError> {
-        self.migration.set_room(room(tables, quota));
+        self.bound_memory(tables, quota);
         (self.converter).lend(|functions| self.migration.catch_up(frontier, tables, functions))
     }
 
@@ -75,8 +75,7 @@ impl Conversion {
         if changes.is_empty() {
             return Ok(());
         }
-        // Under earlier revisions the upgrade must go on, even when its rows cannot be kept.
-        self.migration.set_room(room(tables, quota));
+        self.bound_memory(tables, quota);
         let (mut most_bytes, mut left_us) = (u64::MAX, u64::MAX);
         if self.converter.revision >= Revision::CORRECTIONS {
             most_bytes = room(tables, quota);
@@ -90,6 +89,14 @@ impl Conversion {
                 Ok((converted, work_us))
             })
         })
+    }
+
+    /// Under earlier revisions an upgrade must go on, even when its rows cannot be kept. Later ones give
+    /// it up instead, and count its indexes, which a hollow migration does not.
+    fn bound_memory(&mut self, tables: &Tables, quota: Option<u64>) {
+        if self.converter.revision < Revision::CORRECTIONS {
+            self.migration.set_room(room(tables, quota));
+        }
     }
 
     pub(super) fn finish(mut self, old: &Tables) -> Result<(Box<Live>, Store), LoadError> {
@@ -133,7 +140,9 @@ impl Converter {
 
 /// The most that the converted rows may come to between two steps.
 fn room(tables: &Tables, quota: Option<u64>) -> u64 {
-    let room = quota.unwrap_or(u64::MAX).max(tables.logical_bytes());
+    let room = quota
+        .unwrap_or(u64::MAX)
+        .max(tables.logical_bytes() + tables.index_bytes());
     room.saturating_add(FOLLOW_SLACK_BYTES)
 }
 

@@ -247,7 +247,7 @@ impl Game {
             none => none.insert(pending.candidate.convert(self, clock.revision)?),
         };
         let is_done = conversion.advance(budget_us, self.tables())?;
-        self.check_room_for(conversion.migration.logical_bytes(self.tables()))?;
+        self.check_room_for(&conversion.migration, clock.revision)?;
         if !is_done {
             let (done, total) = conversion.migration.progress(self.tables());
             return Ok(Stage::Converting { done, total });
