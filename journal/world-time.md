@@ -46,7 +46,7 @@ We built the third. It counts samples and not seconds, so that a frozen machine,
 frozen. A sample needs a quorum and a log that is moving, since a world whose disks have all stalled still has a primary.
 
 Its price is that samples are lost at a restart. If every primary of a world is younger than ten minutes, always, no receipt expires until the
-2 GiB limit refuses new keys. We prefer that to dropping one early. An expiry is rounded up to the second and the cutoff must not be, so the
+2 GiB limit refuses new keys. [Marks in the log](bug-K34-young-primaries.md) have since mended that. An expiry is rounded up to the second and the cutoff must not be, so the
 last receipts of an idle world need one more tick, and last twenty minutes.
 
 ## What checks it

@@ -92,6 +92,9 @@ pub struct Progress {
     /// The same for background timers, which that leaves out.
     pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
+    pub service_marks: u64,
+    /// By those marks, the world has served for a receipt's lifetime since then.
+    pub served_since: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,
     pub edition: Edition,
     /// Of the inputs since the last report.

@@ -166,7 +166,13 @@ pub enum Input {
     /// Some copy has been found wrong, and may have shown wrong rows. This changes nothing in the world,
     /// but no view from before it is built on any further.
     Doubt,
+    /// A mark of service: the world had had this many, and has served for another
+    /// [`MARKS_PER_LIFETIME`]th of a receipt's lifetime since the last. From revision 5.
+    Served(u64),
 }
+
+/// See [`Input::Served`].
+pub const MARKS_PER_LIFETIME: u32 = 20;
 
 /// What a history starts from, so that nothing of an earlier one means anything in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

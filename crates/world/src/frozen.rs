@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
 use crate::inputs::known;
 use crate::keys::Keys;
+use crate::service::Service;
 use crate::sessions::{Session, Sessions};
 use crate::{Checksums, Hashes, World};
 
@@ -55,6 +56,7 @@ struct Additions {
     era: u64,
     is_carrying: bool,
     session_offset: u64,
+    service: Service,
 }
 
 impl Header {
@@ -114,6 +116,7 @@ impl World {
                 era: self.era(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
+                service: self.service.clone(),
             },
         };
         header.checksums = Some(Checksums::of(self, &header));
@@ -143,6 +146,7 @@ impl World {
             sessions: Sessions::restore(header.sessions),
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
+            service: header.additions.service,
             is_carrying: header.additions.is_carrying,
         };
         world.clock.era = header.additions.era;

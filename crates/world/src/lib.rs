@@ -20,6 +20,7 @@ mod keys;
 pub mod limits;
 mod output;
 mod rerun;
+mod service;
 mod sessions;
 mod world;
 

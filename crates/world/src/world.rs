@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::game::Room;
 use crate::game::{Admission, Candidate, Game};
 use crate::keys::Keys;
+use crate::service::Service;
 use crate::sessions::{LOOK_AHEAD, Sessions};
 
 /// One copy of a world. Two that have applied the same batches are alike in every way.
@@ -22,6 +23,7 @@ pub struct World {
     pub(crate) game: Game,
     pub(crate) sessions: Sessions,
     pub(crate) keys: Keys,
+    pub(crate) service: Service,
     /// Whether a restore that has yet to open has brought receipts.
     pub(crate) is_carrying: bool,
 }
@@ -32,7 +34,7 @@ pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
     /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
-    /// upgrade, the revision, the era, and whether the world is paused.
+    /// upgrade, the revision, the era, the marks of service, and whether the world is paused.
     pub receipts: Digest,
 }
 
@@ -58,6 +60,7 @@ impl World {
             game,
             sessions: Sessions::default(),
             keys: Keys::new(),
+            service: Service::default(),
             is_carrying: false,
         }
     }
@@ -147,6 +150,7 @@ impl World {
     /// Both are kept current as the world changes, so this reads no row.
     pub fn hashes(&self) -> Hashes {
         let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
+        let receipts = receipts.wrapping_add(self.service.hash());
         let receipts = receipts.wrapping_add(self.game.limits.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());

@@ -127,6 +127,19 @@ fn a_receipt_does_expire_once_the_world_has_served_for_its_lifetime() {
 }
 
 #[test]
+fn a_receipt_expires_although_no_process_lives_for_its_lifetime() {
+    let mut stage = Stage::start("mischief", &["amber"], &["--receipt-lifetime-ms=3000"]);
+    let first = call_with_the_same_key(&stage);
+    wait_until("the key to run again", || {
+        stage.kill(0).unwrap();
+        stage.restart(0).unwrap();
+        stage.wait_to_serve(0);
+        std::thread::sleep(Duration::from_secs(1));
+        call_with_the_same_key(&stage) != first
+    });
+}
+
+#[test]
 fn a_restore_takes_neither_the_position_nor_the_time_back_with_the_calendars() {
     let (_folder, operator, mut stage) = with_folder("mischief");
     allow_skew(&mut stage);

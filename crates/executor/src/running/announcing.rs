@@ -67,6 +67,8 @@ impl Running {
             next_timer: self.world.next_ordinary_timer(),
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),
+            service_marks: self.world.service_marks(),
+            served_since: self.world.served_since(),
             default_quota_bytes: self.world.default_quota_bytes(),
             edition: self.edition,
             timings: std::mem::take(&mut self.timings),

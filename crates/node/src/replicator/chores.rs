@@ -129,6 +129,7 @@ impl Chores {
         if progress.default_quota_bytes != Some(quota_bytes) && turn.world != WorldId::DIRECTORY {
             inputs.push(Input::DefaultQuota(quota_bytes));
         }
+        inputs.extend(self.ticker.mark(progress));
         // The copy that was wrong may not live to say so itself.
         inputs.extend(progress.checks.is_doubt_owed.then_some(Input::Doubt));
         for &(node, boot, _) in &progress.processes {

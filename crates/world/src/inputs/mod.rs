@@ -103,6 +103,10 @@ impl World {
             Input::TickExpiring(cutoff) => self.tick(&[Trigger::Timer], cutoff, out),
             Input::BackgroundTick => self.fire_timers(&[Trigger::Background], out),
             Input::Throttled(ref throttled) => self.throttle(throttled, out),
+            Input::Served(seen) => {
+                self.service.mark(seen, self.clock.time);
+                Ok(())
+            }
             Input::Doubt => Ok(()),
             Input::DefaultQuota(bytes) => {
                 self.game.limits.default_quota_bytes = Some(bytes);

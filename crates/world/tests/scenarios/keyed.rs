@@ -96,3 +96,16 @@ fn a_callers_share_of_receipts_outlives_a_snapshot_and_comes_back_as_they_expire
     stage.wait(RECEIPT_LIFETIME + SECOND);
     assert!(!is_throttled(stage.answer(junk(2, refused))));
 }
+
+#[test]
+fn marks_of_service_outlive_a_snapshot_and_none_is_counted_twice() {
+    let mut stage = Stage::new();
+    for seen in 0..=u64::from(reprise_types::input::MARKS_PER_LIFETIME) {
+        assert_eq!(stage.world.served_since(), None);
+        stage.apply([Input::Served(seen), Input::Served(seen)]);
+        stage.now = stage.now + SECOND;
+    }
+
+    let restored = World::restore(runtime(), stage.world.freeze()).unwrap();
+    assert_eq!(restored.served_since(), Some(START));
+}

@@ -56,6 +56,11 @@ impl Ticker {
         }
     }
 
+    /// The mark of service that the primary should log, if one is due.
+    pub(super) fn mark(&self, progress: &Progress) -> Option<Input> {
+        self.ages.mark(progress)
+    }
+
     /// The tick that the primary should log, if one is due.
     pub(super) fn due(&self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
         let is_timer_due = progress.next_timer.is_some_and(|due| has_come(due, turn));
@@ -65,7 +70,7 @@ impl Ticker {
             return is_due.then_some(Input::TickExpiring(time));
         }
         (is_timer_due || self.ages.want_tick(progress))
-            .then(|| Input::TickExpiring(self.ages.cutoff()))
+            .then(|| Input::TickExpiring(self.ages.cutoff(progress)))
     }
 }
 

@@ -6,14 +6,16 @@
 //! time. A receipt that is older than a lifetime's worth of such samples may go. An outage, a pause or
 //! a step of the clock adds at most one sample, however long it is.
 //!
-//! Samples are kept in memory. A process that has just started has none, and so keeps receipts longer.
+//! Samples are kept in memory. A process that has just started has none, and might never live to have
+//! enough. So until it has, a primary logs a mark after every few, and the world adds those up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::Progress;
+use reprise_types::input::{Input, MARKS_PER_LIFETIME};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{LogIndex, Moment, Timestamp};
+use reprise_types::{LogIndex, Moment, Revision, Timestamp};
 
 const SAMPLES_PER_LIFETIME: u32 = 120;
 
@@ -26,6 +28,9 @@ pub(super) struct ReceiptAges {
     next_sample_at: Moment,
     /// How far the executor had come at the last attempt.
     executed: LogIndex,
+    /// The world's marks at the last sample, and the samples since it came to have that many.
+    marks: u64,
+    samples_since_mark: u32,
 }
 
 impl ReceiptAges {
@@ -48,23 +53,36 @@ impl ReceiptAges {
         if last.is_none_or(is_stuck) {
             return;
         }
+        if std::mem::replace(&mut self.marks, progress.service_marks) != self.marks {
+            self.samples_since_mark = 0;
+        }
+        self.samples_since_mark = self.samples_since_mark.saturating_add(1);
         self.samples.push_back(progress.time.get());
         if self.samples.len() > SAMPLES_PER_LIFETIME as usize {
             self.aged = self.samples.pop_front();
         }
     }
 
+    /// The mark that a primary should log, if one is due.
+    pub(super) fn mark(&self, progress: &Progress) -> Option<Input> {
+        let is_due = self.aged.is_none()
+            && progress.revision >= Revision::CORRECTIONS
+            && self.marks == progress.service_marks
+            && self.samples_since_mark > SAMPLES_PER_LIFETIME / MARKS_PER_LIFETIME;
+        is_due.then_some(Input::Served(self.marks))
+    }
+
     /// The latest expiry that only a receipt from before the aged sample can have.
-    pub(super) fn cutoff(&self) -> Timestamp {
+    pub(super) fn cutoff(&self, progress: &Progress) -> Timestamp {
         let cutoff = |aged| aged + RECEIPT_LIFETIME - Duration::from_micros(1);
-        self.aged.map_or(Timestamp(0), cutoff)
+        (self.aged.max(progress.served_since)).map_or(Timestamp(0), cutoff)
     }
 
     /// An expiry is rounded up, so a world's last receipts are covered only by a sample of a later time.
     /// In a world that has been idle for a whole lifetime, a tick supplies that time.
     pub(super) fn want_tick(&self, progress: &Progress) -> bool {
         let is_idle = self.aged == Some(progress.time.get());
-        (progress.next_expiry).is_some_and(|expiry| expiry <= self.cutoff() || is_idle)
+        (progress.next_expiry).is_some_and(|expiry| expiry <= self.cutoff(progress) || is_idle)
     }
 }
 
@@ -111,7 +129,7 @@ mod tests {
         }
 
         fn is_expired(&self) -> bool {
-            self.progress.next_expiry <= Some(self.ages.cutoff())
+            self.progress.next_expiry <= Some(self.ages.cutoff(&self.progress))
         }
     }
 
