@@ -6,9 +6,9 @@
 
 **Fix.** From revision 5, it is also paused if it is overdue and sets a timer in its own table for no later than it was due itself.
 
-**Test.** `an_overdue_timer_that_writes_its_own_row_back_lets_others_pass`, in the world's `payroll.rs`.
+Timers in two tables can do the same to each other, and one firing does not tell that from an honest timer which sets a sequel. So the world remembers which
+tables have set such a timer since the firing last moved on (`game/relapses.rs`), and pauses one that sets a timer in any of those. A sequel closes no circle.
+
+**Tests.** `an_overdue_timer_that_writes_its_own_row_back_lets_others_pass` and `two_overdue_timers_that_set_each_other_let_others_pass`, in the world's `payroll.rs`.
 
 **Cost.** The others still wait for the first second, until it counts as overdue.
-
-**Still open.** Timers in two tables that set each other for the same moment starve the rest as before. One firing does not tell that from an honest timer which sets a sequel in
-another table, and pausing those would hold a world that is behind to 200 of them a second. `two_overdue_timers_that_set_each_other_let_others_pass` shows it.

@@ -8,7 +8,7 @@ use reprise_types::{Bytes, Malformed, Position, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
+use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits, Relapses};
 use crate::inputs::known;
 use crate::keys::Keys;
 use crate::service::Service;
@@ -57,6 +57,7 @@ struct Additions {
     is_carrying: bool,
     session_offset: u64,
     service: Service,
+    relapses: Relapses,
 }
 
 impl Header {
@@ -117,6 +118,7 @@ impl World {
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
                 service: self.service.clone(),
+                relapses: self.game.relapses.clone(),
             },
         };
         header.checksums = Some(Checksums::of(self, &header));
@@ -149,6 +151,7 @@ impl World {
             service: header.additions.service,
             is_carrying: header.additions.is_carrying,
         };
+        world.game.relapses = header.additions.relapses;
         world.clock.era = header.additions.era;
         world.clock.session_offset = header.additions.session_offset;
         match world.hashes() == header.hashes {

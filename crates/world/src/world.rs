@@ -152,6 +152,7 @@ impl World {
         let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
         let receipts = receipts.wrapping_add(self.service.hash());
         let receipts = receipts.wrapping_add(self.game.limits.hash());
+        let receipts = receipts.wrapping_add(self.game.relapses.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);

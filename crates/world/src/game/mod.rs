@@ -6,6 +6,7 @@ mod import;
 mod limits;
 mod publish;
 mod quota;
+mod relapses;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
@@ -32,6 +33,7 @@ pub use self::admission::Admission;
 pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
+pub(crate) use self::relapses::Relapses;
 pub(crate) use self::restoring::in_steps;
 use self::signatures::Signed;
 use self::timers::{Firing, TimerTable};
@@ -55,6 +57,7 @@ pub(crate) struct Game {
     firing: Option<Firing>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
+    pub(crate) relapses: Relapses,
     pub(crate) upgrades: Upgrades,
     /// What the present input's transactions have ordered, each with a session that it spares.
     pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
@@ -126,6 +129,7 @@ impl Game {
             scratch: Cell::default(),
             firing: None,
             limits: Limits::default(),
+            relapses: Relapses::default(),
             upgrades: Upgrades::default(),
             endings: Vec::new(),
         }

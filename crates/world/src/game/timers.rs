@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use reprise_sandbox::{Finished, HostFault};
-use reprise_store::{Direction, KeyRange, Row, Store, Tables};
+use reprise_store::{Change, Direction, KeyRange, Row, Store, Tables};
 use reprise_types::{
     Data, Identity, IndexId, Reader, ReducerId, Revision, Schema, Table, TableId, TableKind,
     Timestamp, Trigger, Type, probe, row,
@@ -38,7 +38,7 @@ pub(super) struct Firing {
     pub(super) freed_bytes: i64,
     /// Its table and when it was due, if it is overdue.
     overdue: Option<(TableId, Timestamp)>,
-    /// Whether its reducer has set a timer there for no later than that, which would fire next.
+    /// Whether its reducer has [closed a circle](super::Relapses) of timers that are due no later than that.
     has_relapsed: bool,
 }
 
@@ -157,16 +157,20 @@ impl Game {
         let Some((id, due)) = firing.overdue else {
             return;
         };
-        let table = self.store.tables().schema().table(id);
-        let TableKind::Timers { due: index, .. } = table.kind else {
-            unreachable!("a timer has come from it")
+        let schema = self.store.tables().schema();
+        let sets_timer = |change: &&Change| {
+            let table = schema.table(change.table);
+            let TableKind::Timers { due: index, .. } = table.kind else {
+                return false;
+            };
+            let column = table.indexes[usize::from(index.0)].columns[0];
+            let is_due = |row: &[u8]| read::<Timestamp>(table, row, column) <= due;
+            change.after.as_deref().is_some_and(is_due)
+                && !change.before.as_deref().is_some_and(is_due)
         };
-        let column = table.indexes[usize::from(index.0)].columns[0];
-        let is_due =
-            |row: Option<&[u8]>| row.is_some_and(|it| read::<Timestamp>(table, it, column) <= due);
-        let mut writes = self.store.pending().iter().filter(|it| it.table == id);
-        firing.has_relapsed =
-            writes.any(|it| is_due(it.after.as_deref()) && !is_due(it.before.as_deref()));
+        let targets = self.store.pending().iter().filter(sets_timer);
+        let targets = targets.map(|change| change.table).collect();
+        firing.has_relapsed = self.relapses.note(id, due, &targets);
     }
 
     /// Lets other reducers' timers pass. The scheduler cannot, since a tick names no reducer.

@@ -193,9 +193,7 @@ fn an_overdue_timer_that_writes_its_own_row_back_lets_others_pass() {
     assert_eq!(rows::<(u32, u32)>(&stage, "purse")[0], (0, 20));
 }
 
-/// The known issue X10.
 #[test]
-#[should_panic(expected = "no other timer has fired")]
 fn two_overdue_timers_that_set_each_other_let_others_pass() {
     let mut stage = payroll();
     value(stage.ask(invoke("plan_census", (START, Blob(Vec::new())))));
@@ -206,6 +204,8 @@ fn two_overdue_timers_that_set_each_other_let_others_pass() {
 
     let purses = rows::<(u32, u32)>(&stage, "purse");
     assert_eq!(purses[0], (0, 20), "no other timer has fired");
+    let twin = reprise_world::World::restore(runtime(), stage.world.freeze()).unwrap();
+    assert_eq!(twin.hashes(), stage.world.hashes());
 }
 
 #[test]

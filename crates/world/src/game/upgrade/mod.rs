@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
-use super::{Game, Rules, Terms};
+use super::{Game, Relapses, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
 use crate::limits::{MAX_REFUSAL_BYTES, MAX_SLICE_US};
@@ -279,6 +279,7 @@ impl Game {
 
         probe::reached("world: a module was replaced");
         self.limits.paused_until.clear();
+        self.relapses = Relapses::default();
         out.plan = Some(plan);
         Ok(())
     }
