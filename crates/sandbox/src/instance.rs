@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use reprise_store::Store;
+use reprise_types::limits::{MAX_RESULT_BYTES, MAX_ROW_BYTES};
 use reprise_types::{
     Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision, SessionId,
-    TableId, Timestamp, abi, probe,
+    TableId, Timestamp, Trigger, abi, probe,
 };
 
 use crate::host::Host;
@@ -142,6 +143,7 @@ impl Instance {
         let budget = i64::from(context.budget_us) * price::MICROSECOND;
 
         set_input(machine.host(), &context);
+        machine.host().max_result_bytes = max_result_bytes(reducer, context.revision);
         // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
         std::mem::swap(store, &mut machine.host().store);
         let ran = machine.run_reducer(context.reducer.0.into(), budget);
@@ -193,6 +195,15 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
     host.seed = (context.seed, context.position);
     host.session = context.session;
     host.revision = context.revision;
+}
+
+/// A migration function's result is a row, and is kept in no receipt.
+#[inline(always)]
+fn max_result_bytes(reducer: &Reducer, revision: Revision) -> usize {
+    match reducer.trigger == Trigger::Migration && revision >= Revision::CORRECTIONS {
+        true => MAX_ROW_BYTES,
+        false => MAX_RESULT_BYTES,
+    }
 }
 
 #[inline(always)]

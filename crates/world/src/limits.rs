@@ -14,6 +14,8 @@ pub const TIMER_PAUSE_FACTOR: u64 = 50;
 
 /// The most work that one step of an upgrade can be told to do.
 pub const MAX_SLICE_US: u32 = 10_000;
+/// A migration function's budget grows with its row.
+pub(crate) const FUNCTION_US_PER_KIB: u32 = 64;
 /// An upgrade fails if its functions take more than this to convert what one input has changed...
 pub(crate) const FOLLOW_US: u64 = 1_000_000;
 pub(crate) const FOLLOW_US_PER_CHANGE: u64 = 100;

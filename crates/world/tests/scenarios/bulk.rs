@@ -418,3 +418,36 @@ fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
     assert_eq!(stage.upgrade(indexed(1), None), Ok(()));
     assert!(stage.world.room().used_bytes < used_bytes / 2);
 }
+
+#[test]
+fn a_migration_function_has_the_room_and_the_time_for_the_largest_row() {
+    let old = [Field::new("id", Type::U8), Field::new("map", Type::Bytes)];
+    let new = [&old[..], &[Field::new("level", Type::U8)]].concat();
+    let row = (1_u8, Blob(vec![0; 1_000_000])).to_packed();
+    let schema = |columns: &[Field], reducer| Schema {
+        tables: vec![table("save", columns)],
+        reducers: vec![reducer],
+    };
+    let save = schema(&old, reducer("save", Trigger::Anyone, vec![]));
+    let first = module(&save, &[], &row[..8], &[upsert(0, row.len())]);
+    let parameters = vec![Field::new("save", Type::Struct(old.into()))];
+    let convert = Reducer {
+        returns: Type::Struct(new.clone()),
+        budget_us: None,
+        ..reducer("convert", Trigger::Migration, parameters)
+    };
+    let body = format!(
+        "{} (call $input (i32.const 0)) (call $finish (i32.const 0) (i32.const 32) (i32.const {}))",
+        repeat(10_000_000, ""),
+        row.len() + 1
+    );
+    let second = module(&schema(&new, convert), &[], &[], &[body]);
+
+    let upgrade = |revision| {
+        let mut stage = published(first.clone(), revision);
+        value(stage.ask(invoke("save", ())));
+        stage.upgrade(second.clone(), None)
+    };
+    assert_eq!(upgrade(Revision::CORRECTIONS), Ok(()));
+    assert!(upgrade(BEFORE).is_err());
+}

@@ -9,7 +9,7 @@ use reprise_types::{Bytes, Identity, Position, Revision, Timestamp};
 
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
-use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE};
+use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE, FUNCTION_US_PER_KIB};
 
 pub(super) struct Conversion {
     converter: Converter,
@@ -112,6 +112,10 @@ impl Converter {
     fn lend<T>(&mut self, borrow: impl FnOnce(&mut Functions<'_, LoadError>) -> T) -> T {
         let schema = self.void.tables().schema().clone();
         borrow(&mut |reducer, arguments| {
+            let size_us = match self.revision >= Revision::CORRECTIONS {
+                true => (arguments.len() >> 10) as u32 * FUNCTION_US_PER_KIB,
+                false => 0,
+            };
             let context = CallContext {
                 reducer,
                 arguments,
@@ -120,7 +124,7 @@ impl Converter {
                 time: Timestamp(0),
                 position: Position(0),
                 seed: [0; 16],
-                budget_us: self.live.budget_us(schema.reducer(reducer)),
+                budget_us: self.live.budget_us(schema.reducer(reducer)) + size_us,
                 revision: self.revision,
             };
             let instance = &mut self.live.instance;
