@@ -33,7 +33,7 @@ struct Player {
     is_restless: bool,
     token: Option<String>,
     claim: Claim,
-    attachment: u32,
+    attachment: u64,
     view: RawView,
     calls: BTreeMap<Sequence, Call>,
     last_call: Sequence,

@@ -50,7 +50,7 @@ pub(super) struct Player {
     pub world: WorldId,
     pub identity: Identity,
     pub session: SessionId,
-    pub attachment: u32,
+    pub attachment: u64,
     pub welcomed_at: Moment,
     pub may_call: bool,
     pub calls: Calls,

@@ -79,7 +79,7 @@ impl Gateway {
         slot: usize,
         token: Option<String>,
         claim: Claim,
-        attachment: u32,
+        attachment: u64,
     ) -> Result<(), Error> {
         let ticket = self.connections[slot].ticket;
         let origin = self.origin(ticket);

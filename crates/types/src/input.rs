@@ -117,7 +117,7 @@ pub enum Input {
         /// Whose.
         session: SessionId,
         /// Which; if the session has moved on, nothing happens.
-        attachment: u32,
+        attachment: u64,
         /// Whether the client said goodbye, so that there is no need to wait for it.
         for_good: bool,
     },
@@ -425,7 +425,7 @@ pub struct Attach {
     /// Which session.
     pub claim: Claim,
     /// Counts the client's attempts to connect, so that a late one cannot displace a newer.
-    pub attachment: u32,
+    pub attachment: u64,
 }
 
 /// Which session a client wants.

@@ -113,7 +113,7 @@ pub enum NoticeBody {
         /// Which session.
         session: SessionId,
         /// Which of the client's attempts it was.
-        attachment: u32,
+        attachment: u64,
         /// Where the world stood afterwards.
         position: Position,
     },

@@ -202,7 +202,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-fn hello(socket: u8, claim: Claim, attachment: u32) -> Step {
+fn hello(socket: u8, claim: Claim, attachment: u64) -> Step {
     let (version, token) = (VERSION, Some(ADMIN_TOKEN.into()));
     Step::Say(
         socket,

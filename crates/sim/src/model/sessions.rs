@@ -13,7 +13,7 @@ use super::{Fate, Model, Source, Told};
 pub(super) struct Session {
     identity: Identity,
     nonce: u64,
-    attachment: u32,
+    attachment: u64,
     connection: Option<Origin>,
     /// Whether the game has seen the player arrive, and not yet leave.
     is_present: bool,
@@ -185,7 +185,7 @@ impl Model {
         Ok(id)
     }
 
-    pub(super) fn detach(&mut self, id: SessionId, attachment: u32, for_good: bool) {
+    pub(super) fn detach(&mut self, id: SessionId, attachment: u64, for_good: bool) {
         if (self.sessions.get(&id)).is_some_and(|it| it.attachment == attachment) {
             self.disconnect(id);
             if for_good {

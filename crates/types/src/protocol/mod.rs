@@ -35,7 +35,7 @@ pub enum ClientMessage {
         /// Which session.
         claim: Claim,
         /// Higher at each attempt to connect.
-        attachment: u32,
+        attachment: u64,
     },
     /// Runs a reducer. A new connection first repeats the unsettled calls, in order.
     Call {

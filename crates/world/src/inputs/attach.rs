@@ -152,7 +152,7 @@ impl World {
     pub(super) fn detach(
         &mut self,
         id: SessionId,
-        attachment: u32,
+        attachment: u64,
         for_good: bool,
         out: &mut Output,
     ) -> Result<(), HostFault> {

@@ -167,7 +167,7 @@ impl World {
                 id,
                 identity,
                 nonce: id.0,
-                attachment: u32::MAX,
+                attachment: u32::MAX.into(),
                 presence: Presence::Ended {
                     at: self.clock.time,
                 },

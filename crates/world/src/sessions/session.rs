@@ -14,7 +14,7 @@ pub(crate) struct Session {
     /// The number that it was opened with.
     pub(crate) nonce: u64,
     /// The highest attempt to connect so far.
-    pub(crate) attachment: u32,
+    pub(crate) attachment: u64,
     pub(crate) presence: Presence,
     pub(crate) receipts: Receipts,
 }
@@ -66,7 +66,7 @@ impl Session {
         };
         let print = (Fingerprint::new().word(self.id.0).wide(self.identity.0))
             .word(self.nonce)
-            .word(u64::from(self.attachment) << 8 | stage);
+            .word(self.attachment.rotate_left(8) ^ stage);
         let print = words.into_iter().fold(print, Fingerprint::word);
         self.receipts.describe(print).finish()
     }

@@ -23,7 +23,7 @@ fn claim(
     stage: &mut Stage,
     identity: Identity,
     claim: Claim,
-    attachment: u32,
+    attachment: u64,
 ) -> Option<SessionId> {
     let origin = connection(1);
     let attach = Attach {

@@ -180,7 +180,7 @@ pub(crate) fn attach(player: u8, claim: Claim, attachment: u32) -> Input {
         origin: connection(attachment),
         identity: Identity(player.into()),
         claim,
-        attachment,
+        attachment: attachment.into(),
     }))
 }
 
@@ -195,7 +195,7 @@ pub(crate) fn resume(player: u8, session: SessionId, attachment: u32) -> Input {
 pub(crate) fn detach(session: SessionId, attachment: u32, for_good: bool) -> Input {
     Input::Detach {
         session,
-        attachment,
+        attachment: attachment.into(),
         for_good,
     }
 }

@@ -127,7 +127,7 @@ impl Core {
             version: VERSION,
             token: self.config.token.clone(),
             claim: self.claim,
-            attachment: link.id.0,
+            attachment: link.id.0.into(),
         };
         self.outbox.send(link.id, &hello);
     }

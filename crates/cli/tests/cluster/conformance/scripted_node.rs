@@ -29,7 +29,7 @@ pub(super) struct ScriptedNode {
     listener: TcpListener,
     socket: Option<WebSocket<TcpStream>>,
     unread: VecDeque<ClientMessage>,
-    attachment: u32,
+    attachment: u64,
     /// What it welcomes the player with.
     pub(super) schema: Arc<Schema>,
     /// The player's queries, in the order that it first asked for them.

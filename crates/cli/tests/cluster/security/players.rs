@@ -158,7 +158,7 @@ fn no_player_can_take_over_anothers_session_or_receipts() {
             version: VERSION,
             token: None,
             claim: Claim::Resume(SessionId(session)),
-            attachment: u32::MAX,
+            attachment: u64::MAX,
         }));
         Some(socket.last_words().code).filter(|code| !code.is_transient())
     };
@@ -207,4 +207,21 @@ fn no_player_can_reach_the_directory_or_run_the_cluster() {
     ] {
         assert_eq!(status(request, body), 403, "{request}");
     }
+}
+
+#[test]
+fn a_hellos_attachment_may_be_the_time_in_milliseconds() {
+    let stage = Stage::with("mischief");
+    let hello = ClientMessage::Hello {
+        version: VERSION,
+        token: None,
+        claim: Claim::Open { nonce: 1 },
+        attachment: 1_800_000_000_000,
+    };
+
+    find("a welcome", || {
+        let mut socket = Socket::open(&stage, 0);
+        socket.send(wire::encode(&hello));
+        matches!(socket.receive()[..], [ServerMessage::Welcome(_)]).then_some(())
+    });
 }
