@@ -36,6 +36,8 @@ pub enum FromExecutor {
     Forward(GatewayId, ToGateway),
     /// To be answered at once, so that the executor knows that everything before has been handled.
     Ping,
+    /// An audit begins. It is all that a world which has fallen quiet has to age its history by.
+    Audited { world_bytes: usize },
     /// The state has been given up.
     Retired,
 }

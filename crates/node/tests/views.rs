@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Incarnation, Now, Process, Purpose, Reach, ReplicatorEvent, State, Ticket, ToExecutor,
+    Incarnation, Now, Pending, Process, Purpose, Reach, ReplicatorEvent, State, Ticket, ToExecutor,
     ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_disk::{Entry, File, Folder};
@@ -95,23 +95,11 @@ fn an_executor_stops_for_a_view_actor_that_is_behind_and_goes_on_in_order() {
 /// No primary makes such an entry any more, but an old log may hold one.
 #[test]
 fn an_executor_hands_a_large_entry_over_in_parts_and_stops_within_it() {
-    let mut rig = Rig::of(WorldId(7), 1000);
-    rig.restore(World::new(rig.process.runtime.clone()));
-    rig.log([Action::Publish {
-        module: reprise_builder::bundled_module("mischief").unwrap().into(),
-        metering: METERING_VERSION,
-        ceiling_us: None,
-        destroy: Vec::new(),
-    }]);
-    rig.catch_up();
+    let mut rig = Rig::with_mischief();
     let position = |rig: &Rig| rig.executor.world().unwrap().position();
     let last = Position(position(&rig).0 + 1000);
 
-    let shout = Action::Invoke(Invocation {
-        reducer: "shout".into(),
-        arguments: "x".repeat(50_000).to_packed().into(),
-    });
-    rig.log(vec![shout; 1000]);
+    rig.log(vec![shout(); 1000]);
     rig.ask(ToExecutor::Sync(ticket()));
 
     assert!(
@@ -131,9 +119,35 @@ fn an_executor_hands_a_large_entry_over_in_parts_and_stops_within_it() {
     assert_eq!(rig.executed, LogIndex(2));
 }
 
+#[test]
+fn a_world_that_has_fallen_quiet_forgets_its_history_as_it_is_audited() {
+    for (audits, expected) in [(0, Heard::Resumed), (2, Heard::Watching)] {
+        let mut rig = Rig::with_mischief();
+        let from = rig.executor.world().unwrap().position();
+        rig.log(vec![shout(); 50]);
+        rig.catch_up();
+
+        for _ in 0..audits {
+            rig.now.steady = rig.now.steady + Duration::from_secs(300);
+            rig.ask(ToExecutor::Lend(Pending::new(WorldId(7)).1));
+            rig.catch_up();
+        }
+
+        assert_eq!(rig.watch("SELECT * FROM note", Some(from)), [expected]);
+    }
+}
+
+fn shout() -> Action {
+    Action::Invoke(Invocation {
+        reducer: "shout".into(),
+        arguments: "x".repeat(50_000).to_packed().into(),
+    })
+}
+
 #[derive(Debug, PartialEq)]
 enum Heard {
     Watching,
+    Resumed,
     ChangesAndReply(Position),
     Reply(Position),
     Rows(Position),
@@ -161,6 +175,19 @@ impl Rig {
     fn watching(inline_rows: usize) -> Self {
         let mut rig = Self::of(WORLD, inline_rows);
         rig.begin_state();
+        rig
+    }
+
+    fn with_mischief() -> Self {
+        let mut rig = Self::of(WorldId(7), 1000);
+        rig.restore(World::new(rig.process.runtime.clone()));
+        rig.log([Action::Publish {
+            module: reprise_builder::bundled_module("mischief").unwrap().into(),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+            destroy: Vec::new(),
+        }]);
+        rig.catch_up();
         rig
     }
 
@@ -210,17 +237,20 @@ impl Rig {
         };
         self.call(calls::found(vec![(founder, Default::default())]));
         self.catch_up();
+        assert_eq!(self.watch(EVERY_WORLD, None), [Heard::Watching]);
+    }
 
+    fn watch(&mut self, query: &str, resume_from: Option<Position>) -> Vec<Heard> {
         let (edition, catalog) = self.catalog.clone().unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
             ticket: ticket(),
             edition,
             viewer: Identity::OWNER,
-            queries: [catalog.live(EVERY_WORLD, Identity::OWNER).unwrap()].into(),
-            resume_from: None,
+            queries: [catalog.live(query, Identity::OWNER).unwrap()].into(),
+            resume_from,
             purpose: Purpose::FirstView,
         })));
-        assert_eq!(self.catch_up(), [Heard::Watching]);
+        self.catch_up()
     }
 
     /// Returns the executor's position afterwards.
@@ -321,6 +351,7 @@ impl Rig {
             ToGateway::Advanced(it) if !it.notices.is_empty() => {
                 Heard::ChangesAndReply(it.position)
             }
+            ToGateway::Done(_, Done::Watching(Ok(it))) if it.resumed => Heard::Resumed,
             ToGateway::Done(_, Done::Watching(Ok(_))) => Heard::Watching,
             ToGateway::Done(_, Done::Queried(rows)) => Heard::Rows(rows.unwrap().position),
             ToGateway::Done(_, Done::Synced) => Heard::Synced,

@@ -99,5 +99,7 @@ pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
 pub(crate) const MIN_SEGMENT_CHANGES: usize = 256;
 /// A segment holds about this fraction of a history's bytes at most.
 pub(crate) const SEGMENTS_PER_HISTORY: usize = 16;
+/// It goes by what the history holds now, but may always have this many.
+pub(crate) const LEAST_SEGMENT_BYTES: usize = 16 << 10;
 /// Indexes on a segment. A query that needs another reads all of it.
 pub(crate) const MAX_SEGMENT_INDEXES: usize = 8;

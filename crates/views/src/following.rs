@@ -76,6 +76,10 @@ impl Following {
         effects.extend(place.gateways().map(tell));
     }
 
+    pub(super) fn age(&mut self, world_bytes: usize, now: Moment) {
+        self.watches.age(world_bytes, self.position, now);
+    }
+
     pub(super) fn on_ran(&mut self, mut ran: Ran, effects: &mut Vec<Effect>) {
         self.position = ran.position;
         let tables = self.rows.follow(&ran.changes, || {

@@ -155,8 +155,14 @@ impl ViewActor {
                 following.on_tables(tables, now, effects)
             }
             (FromExecutor::Doubt, Some(following)) => following.on_doubt(effects),
+            (FromExecutor::Audited { world_bytes }, Some(following)) => {
+                following.age(world_bytes, now)
+            }
             // There are no views without a module.
-            (FromExecutor::Tables(_) | FromExecutor::Doubt, None) => {}
+            (
+                FromExecutor::Tables(_) | FromExecutor::Doubt | FromExecutor::Audited { .. },
+                None,
+            ) => {}
             (FromExecutor::Forward(gateway, news), _) => effects.push(place.tell(gateway, news)),
             (FromExecutor::Ping, _) => {
                 effects.push(place.tell_executor(ToExecutor::Pong(self.incarnation)))

@@ -22,6 +22,8 @@ pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
 /// ...of the changes that are older than this, which is longer than a failover.
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
+/// How often that is seen to, while the world changes.
+pub(crate) const AGEING_INTERVAL: Duration = Duration::from_millis(500);
 /// A resume may read this many times what a query may on an actor's own thread, since a player in
 /// a crowd misses thousands of changes in a second.
 pub(crate) const RESUME_ROWS_FACTOR: usize = 25;

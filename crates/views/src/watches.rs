@@ -3,8 +3,8 @@
 //! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use reprise_actor::limits::ROWS_PER_QUERY;
 use reprise_actor::{
@@ -20,7 +20,7 @@ use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableKi
 use super::Place;
 use super::resumes::{Resume, Resumes};
 use crate::limits::{
-    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
+    AGEING_INTERVAL, FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
     MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED,
 };
 
@@ -28,8 +28,8 @@ pub(super) struct Watches {
     place: Place,
     feeds: Feeds,
     history: History,
-    /// A position, and when the changes up to it will no longer be fresh.
-    ageing: (Position, Moment),
+    /// Where the world stood each time that the history was aged, the oldest first.
+    ageing: VecDeque<(Position, Moment)>,
     /// When the feeds are next forgiven the work that they have caused for nothing.
     forgive_at: Moment,
     /// How many feeds each gateway holds.
@@ -58,7 +58,7 @@ impl Watches {
         let mut watches = Self {
             feeds: Feeds::new(seed, config.tuning.advance_bytes),
             history: History::new(MAX_HISTORY_BYTES),
-            ageing: (position, Moment(0)),
+            ageing: VecDeque::new(),
             forgive_at: Moment(0),
             held: vec![0; config.gateways.into()],
             unindexed: BTreeMap::new(),
@@ -107,11 +107,12 @@ impl Watches {
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
     pub(super) fn age(&mut self, world_bytes: usize, position: Position, now: Moment) {
-        let (through, stale_at) = self.ageing;
-        if now >= stale_at {
+        if (self.ageing.back()).is_none_or(|&(_, at)| now >= at + AGEING_INTERVAL) {
+            let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
+            let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
-            (self.history).shrink(LEAST_HISTORY_BYTES.max(world_bytes) / sharers, through);
-            self.ageing = (position, now + FRESH_HISTORY);
+            (self.history).age(LEAST_HISTORY_BYTES.max(world_bytes) / sharers, through);
+            self.ageing.push_back((position, now));
         }
         if now >= self.forgive_at {
             self.feeds.forgive();

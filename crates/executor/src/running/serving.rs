@@ -20,7 +20,11 @@ impl Running {
         let position = self.world.position();
         let effect = match request {
             ToExecutor::Freeze(proof, promise) => self.freeze(proof, promise, effects),
-            ToExecutor::Lend(promise) => Some(self.lend(promise, effects)),
+            ToExecutor::Lend(promise) => {
+                let world_bytes = self.world.tables().logical_bytes() as usize;
+                self.tell_view_actors(effects, || FromExecutor::Audited { world_bytes });
+                Some(self.lend(promise, effects))
+            }
             ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced)),
             ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {

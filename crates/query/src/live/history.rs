@@ -9,7 +9,9 @@ use triomphe::Arc;
 use super::past::Past;
 use super::segment::{Segment, Time};
 use super::step::{Event, Step};
-use crate::limits::{MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY};
+use crate::limits::{
+    LEAST_SEGMENT_BYTES, MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY,
+};
 
 /// What has happened to one world since some position, under one schema.
 pub struct History {
@@ -79,6 +81,19 @@ impl History {
         self.shrink(self.max_bytes, to);
     }
 
+    /// [Shrinks](Self::shrink), and ends each segment that is large beside `bytes`. Only whole ones are
+    /// forgotten, so one that went on filling would keep its old changes for as long as it got new ones.
+    pub fn age(&mut self, bytes: usize, through: Position) {
+        for segments in self.tables.values_mut() {
+            let open = segments.back_mut().and_then(Arc::get_mut);
+            if let Some(open) = open.filter(|it| it.size() >= bytes / SEGMENTS_PER_HISTORY) {
+                open.close();
+            }
+        }
+        self.count_bytes();
+        self.shrink(bytes, through);
+    }
+
     /// Forgets its oldest changes until it holds no more than `bytes`, but none after `through`.
     pub fn shrink(&mut self, bytes: usize, through: Position) {
         while let Some((position, table)) = self.oldest_segment()
@@ -121,7 +136,11 @@ impl History {
 
     fn push(&mut self, time: Time, step: &Step<'_>) {
         // A segment's offsets are 32 bits wide.
-        let segment_bytes = (self.max_bytes / SEGMENTS_PER_HISTORY).min(1 << 30);
+        let most_bytes = (self.max_bytes / SEGMENTS_PER_HISTORY).min(1 << 30);
+        // Large allocations are costly to keep, so a small history is made of small segments.
+        let segment_bytes = (self.bytes / SEGMENTS_PER_HISTORY)
+            .max(LEAST_SEGMENT_BYTES)
+            .min(most_bytes);
         let segments = self.tables.entry(step.table).or_default();
         // One that is being read is copied only while it is small.
         let is_closed = |last: &Arc<Segment>| {

@@ -16,6 +16,7 @@ use crate::plan::RowRef;
 pub(super) struct Segment {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
+    is_closed: bool,
     /// Whichever thread first needs one builds it.
     indexes: [OnceLock<Index>; MAX_SEGMENT_INDEXES],
 }
@@ -124,7 +125,14 @@ impl Segment {
     }
 
     pub(super) fn is_full(&self, max_bytes: usize) -> bool {
-        self.entries.len() >= MAX_SEGMENT_CHANGES || self.bytes.len() >= max_bytes
+        self.is_closed || self.entries.len() >= MAX_SEGMENT_CHANGES || self.bytes.len() >= max_bytes
+    }
+
+    /// Makes it full, and gives back its spare room.
+    pub(super) fn close(&mut self) {
+        self.is_closed = true;
+        self.entries.shrink_to_fit();
+        self.bytes.shrink_to_fit();
     }
 
     /// The memory that it holds.

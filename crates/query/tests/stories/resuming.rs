@@ -109,6 +109,22 @@ fn shrinking_spares_the_changes_after_a_position() {
 }
 
 #[test]
+fn ageing_leaves_only_the_fresh_changes_however_large_a_history_may_be() {
+    let (mut game, mut history) = (Game::with_crowd(1000), History::new(32 << 20));
+    walk(&mut game, &mut history, 0..1000);
+    history.age(10_000, Position(0));
+    let fresh = history.bytes();
+
+    for first in (1000..10_000).step_by(1000) {
+        walk(&mut game, &mut history, first..first + 1000);
+        history.age(10_000, Position(10 * first));
+
+        assert!(history.bytes() <= fresh, "{} of {fresh}", history.bytes());
+        assert!(history.since(Position(10 * first)).is_some());
+    }
+}
+
+#[test]
 fn a_resume_pays_for_its_own_changes_and_not_for_everyone_elses() {
     let (mut game, mut history) = (Game::with_crowd(1000), History::new(64 << 20));
     walk(&mut game, &mut history, 0..5000);

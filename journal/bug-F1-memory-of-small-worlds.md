@@ -1,0 +1,18 @@
+# F1. Small worlds took 10 to 30 times the memory that the documents said to allow
+
+**How it showed.** 120 worlds of 2 MB, with no player, took each node to 3.1 GB in 40 s, and it was still growing. The documents allowed 288 MB.
+
+**Cause.** The history for resuming views is forgotten in whole segments, and each table filled one of 2 MiB before any of it could go. It was aged only
+every 3 s, and only when the world changed, so one that fell quiet kept up to 32 MiB for ever. And the table for sizing left out all that is not rows.
+
+**Fix.** A segment is sized by what the history holds, and ageing closes any that is large beside the world's limit. That is done twice a second, and at
+each audit. The same worlds now take 1.8 GB, and stay there.
+
+The rest is no leak, and cannot come under 1.2 times the rows. A heap profile has 7 MB for each such world: 2 of rows, 3 of the last seconds' changes, which are
+promised to views that resume, and 2 of buffers and log. The allocator keeps the rest for its threads, and that grows little with the number of worlds.
+[The table](../docs/OPERATIONS.md) now has those, and 1.3 for a large world's rows, where 1.26 was measured.
+
+**Tests.** `ageing_leaves_only_the_fresh_changes_however_large_a_history_may_be`, in `query/tests/stories/resuming.rs`, and
+`a_world_that_has_fallen_quiet_forgets_its_history_as_it_is_audited`, in `node/tests/views.rs`.
+
+**Cost.** A view in a small world that has been away for over 3 s is reloaded where it might have been resumed. Placement still goes by `used_bytes` and the number of copies.
