@@ -128,13 +128,13 @@ fn a_receipt_does_expire_once_the_world_has_served_for_its_lifetime() {
 
 #[test]
 fn a_receipt_expires_although_no_process_lives_for_its_lifetime() {
-    let mut stage = Stage::start("mischief", &["amber"], &["--receipt-lifetime-ms=3000"]);
+    let mut stage = Stage::start("mischief", &["amber"], &["--receipt-lifetime-ms=10000"]);
     let first = call_with_the_same_key(&stage);
     wait_until("the key to run again", || {
         stage.kill(0).unwrap();
         stage.restart(0).unwrap();
         stage.wait_to_serve(0);
-        std::thread::sleep(Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(3));
         call_with_the_same_key(&stage) != first
     });
 }
