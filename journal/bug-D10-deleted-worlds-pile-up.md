@@ -13,5 +13,7 @@ after a restart.
 
 **Cost.** After a restart, the files of a copy that was being dropped are removed only once the directory is within reach.
 
-**Still open.** The same 8,000 worlds now leave 16 KB each just after a restart, where it was 41. How much of that is for ever, and how much is the
-directory's log and receipts, has not been measured.
+**Still open.** The same 8,000 worlds now leave 12 KB each just after a restart, where it was 41. A heap profile of 2,000 accounts for 7 KB of that.
+3 KB is the directory's history for views, which goes within two audits, and 2 KB is its log and its receipts, which are trimmed and expire.
+1.6 KB is for ever: the log's summary of the world (`Contents::worlds`), and the replicator's copy of that (`dropped`), which keep its epoch and its vote.
+To forget those takes a new record in the log, and an argument that no directory which has gone back can list the world again. That has not been tried.
