@@ -131,9 +131,9 @@ fn a_receipt_expires_although_no_process_lives_for_its_lifetime() {
     let mut stage = Stage::start("mischief", &["amber"], &["--receipt-lifetime-ms=10000"]);
     let first = call_with_the_same_key(&stage);
     wait_until("the key to run again", || {
-        stage.kill(0).unwrap();
-        stage.restart(0).unwrap();
-        stage.wait_to_serve(0);
+        stage.kill_together(&NODES);
+        stage.restart_all(&NODES);
+        NODES.iter().for_each(|&node| stage.wait_to_serve(node));
         std::thread::sleep(Duration::from_secs(3));
         call_with_the_same_key(&stage) != first
     });
