@@ -100,6 +100,9 @@ pub struct Progress {
     /// The same for background timers, which that leaves out.
     pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
+    pub service_marks: u64,
+    /// By those marks, the world has served for a receipt's lifetime since then.
+    pub served_since: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,
     pub cap_bytes: Option<u64>,
     pub edition: Edition,
@@ -110,7 +113,7 @@ pub struct Progress {
     /// The upgrade that is under way.
     pub upgrade: Option<(Arc<Standing>, Candidate)>,
     pub effort: Effort,
-    /// The tables' logical size.
+    /// How much of its quota the world has used.
     pub bytes: u64,
     /// Whether it has rules, and so is neither empty nor half restored.
     pub is_published: bool,

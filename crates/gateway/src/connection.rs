@@ -56,7 +56,7 @@ pub(super) struct Player {
     pub party: Party,
     pub unsent: Unsent,
     pub session: SessionId,
-    pub attachment: u32,
+    pub attachment: u64,
     pub welcomed_at: Moment,
     pub may_call: bool,
     pub calls: Calls,

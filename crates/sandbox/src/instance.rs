@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use reprise_store::Store;
+use reprise_types::limits::{MAX_RESULT_BYTES, MAX_ROW_BYTES};
 use reprise_types::{
     Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision, SessionId,
-    TableId, Timestamp, abi, probe,
+    TableId, Timestamp, Trigger, abi, probe,
 };
 
 use crate::host::Host;
 use crate::limits::{MAX_IDLE_BUFFER_BYTES, PAGE_BYTES};
 use crate::machine::Machine;
-use crate::{HostFault, Module, price, verdict};
+use crate::{HostFault, Module, deep, price, verdict};
 
 /// Everything but the tables that a call's outcome may depend on.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +96,8 @@ impl Instance {
         })
     }
 
-    /// Runs a reducer on a store that has the module's schema. The caller commits or rolls back.
+    /// Runs a reducer on a store that has the module's schema, and no open transaction. The caller
+    /// commits or rolls back.
     ///
     /// The thread must have [`THREAD_STACK_BYTES`](crate::THREAD_STACK_BYTES) of stack free.
     #[inline(always)]
@@ -105,14 +107,43 @@ impl Instance {
         context: CallContext<'_>,
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
-        let mut machine = match self.machine.take() {
+        let machine = match self.machine.take() {
             Some(machine) => machine,
             None => Box::new(self.module.take_machine()?),
         };
+        match self.attempt(machine, store, context, emitted) {
+            Err(fault) if deep::is_exhausted(&fault) => self.attempt_again(store, context, emitted),
+            finished => finished,
+        }
+    }
+
+    #[cold]
+    fn attempt_again(
+        &mut self,
+        store: &mut Box<Store>,
+        context: CallContext<'_>,
+        emitted: &mut Emitted,
+    ) -> Result<Finished, HostFault> {
+        store.rollback();
+        let machine = Box::new(self.module.deep_machine()?);
+        let finished = deep::on_deep_stack(|| self.attempt(machine, store, context, emitted));
+        self.machine = None;
+        finished
+    }
+
+    #[inline(always)]
+    fn attempt(
+        &mut self,
+        mut machine: Box<Machine>,
+        store: &mut Box<Store>,
+        context: CallContext<'_>,
+        emitted: &mut Emitted,
+    ) -> Result<Finished, HostFault> {
         let reducer = self.module.schema().reducer(context.reducer);
         let budget = i64::from(context.budget_us) * price::MICROSECOND;
 
         set_input(machine.host(), &context);
+        machine.host().max_result_bytes = max_result_bytes(reducer, context.revision);
         // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
         std::mem::swap(store, &mut machine.host().store);
         let ran = machine.run_reducer(context.reducer.0.into(), budget);
@@ -164,6 +195,15 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
     host.seed = (context.seed, context.position);
     host.session = context.session;
     host.revision = context.revision;
+}
+
+/// A migration function's result is a row, and is kept in no receipt.
+#[inline(always)]
+fn max_result_bytes(reducer: &Reducer, revision: Revision) -> usize {
+    match reducer.trigger == Trigger::Migration && revision >= Revision::CORRECTIONS {
+        true => MAX_ROW_BYTES,
+        false => MAX_RESULT_BYTES,
+    }
 }
 
 #[inline(always)]

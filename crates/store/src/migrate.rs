@@ -4,6 +4,9 @@
 //! tables, and writes behind it are repeated on the drafts. So the drafts always hold exactly what
 //! the rows behind the cursor convert to: they follow from the tables and the cursor, and a snapshot
 //! need not hold them.
+//!
+//! Rows may become far larger than they were. Beyond its room, a draft becomes hollow: it gives the same
+//! sizes, hashes and errors, but keeps no more rows, and must be made again before it can be used.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -32,6 +35,8 @@ pub struct Migration {
     frontier: Frontier,
     /// By new table, how many of the converted rows have another primary key than they had.
     rekeyed: BTreeMap<TableId, u64>,
+    /// The size of the converted rows beyond which it keeps no more of them.
+    room_bytes: u64,
 }
 
 impl Migration {
@@ -45,6 +50,7 @@ impl Migration {
             drafts: unbuilt.map(draft).collect(),
             frontier: Frontier::default(),
             rekeyed: BTreeMap::new(),
+            room_bytes: u64::MAX,
             plan,
         }
     }
@@ -59,6 +65,25 @@ impl Migration {
         self.convert_until(Some(&frontier), u64::MAX, tables, functions)?;
         self.frontier = frontier;
         Ok(())
+    }
+
+    /// Bounds the memory that converted rows take from now on. It changes no result but
+    /// [`Self::index_bytes`].
+    pub fn set_room(&mut self, bytes: u64) {
+        self.room_bytes = bytes;
+    }
+
+    /// Converts again, all at once, if it has ever passed [its room](Self::set_room).
+    pub fn fill<E: From<String>>(
+        &mut self,
+        tables: &Tables,
+        functions: &mut Functions<'_, E>,
+    ) -> Result<(), E> {
+        if !self.drafts.values().any(|draft| draft.is_hollow) {
+            return Ok(());
+        }
+        let Self { frontier, .. } = std::mem::replace(self, Self::new(self.plan.clone()));
+        self.catch_up(frontier, tables, functions)
     }
 
     /// What it is carrying out.
@@ -93,6 +118,19 @@ impl Migration {
         self.plan.descents().map(bytes).sum()
     }
 
+    /// The same for [`Tables::index_bytes`].
+    pub fn index_bytes(&self, tables: &Tables) -> u64 {
+        let kept = self.plan.descents().flat_map(|(_, descent)| {
+            let old = tables.table(descent.from);
+            descent.indexes.iter().flatten().map(|&index| match index {
+                IndexId::PRIMARY => old.trees[0].weight - old.totals.bytes,
+                _ => old.trees[usize::from(index.0)].weight,
+            })
+        });
+        kept.chain(self.drafts.values().map(Draft::index_bytes))
+            .sum()
+    }
+
     /// The hash of the converted rows.
     pub fn hash(&self) -> u128 {
         let hashes = self.drafts.values().map(|draft| draft.totals().hashes);
@@ -117,6 +155,7 @@ impl Migration {
         functions: &mut Functions<'_, E>,
     ) -> Result<bool, E> {
         let (mut work_us, mut converted) = (0, Vec::new());
+        let mut bytes = self.logical_bytes(tables);
         for (&id, draft) in self.drafts.range_mut(self.frontier.0..) {
             if id != self.frontier.0 {
                 self.frontier = (id, Vec::new());
@@ -130,6 +169,8 @@ impl Migration {
                     return Ok(false);
                 }
                 let function_us = convert(&self.plan, id, row, &mut converted, functions)?;
+                bytes += converted.len() as u64;
+                draft.is_hollow |= bytes > self.room_bytes;
                 draft.add(&converted, tables)?;
                 *self.rekeyed.entry(id).or_default() += is_rekeyed(&self.plan, id, row, &converted);
                 let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
@@ -142,7 +183,7 @@ impl Migration {
     }
 
     /// Repeats on the drafts what whole transactions did behind the frontier. A row may become far
-    /// larger than it was, so this fails as soon as [the new rows](Self::logical_bytes) pass `most_bytes`.
+    /// larger than it was, so this fails as soon as the new rows and their indexes pass `most_bytes`.
     pub fn follow<E: From<String>>(
         &mut self,
         changes: &[Change],
@@ -150,7 +191,7 @@ impl Migration {
         most_bytes: u64,
         functions: &mut Functions<'_, E>,
     ) -> Result<(), E> {
-        let mut bytes = self.logical_bytes(tables);
+        let (mut bytes, mut index_bytes) = (self.logical_bytes(tables), self.index_bytes(tables));
         let (frontier, mut converted) = ((self.frontier.0, &self.frontier.1[..]), Vec::new());
         for (&id, draft) in self.drafts.range_mut(..=frontier.0) {
             let mut net = BTreeMap::new();
@@ -163,6 +204,7 @@ impl Migration {
                 net.retain(|_, (_, after)| after.is_some());
             }
 
+            index_bytes -= draft.index_bytes();
             // All go before any comes back, since two rows may have swapped a unique value.
             for before in net.values().filter_map(|(before, _)| before.as_ref()) {
                 convert(&self.plan, id, before, &mut converted, functions)?;
@@ -173,9 +215,10 @@ impl Migration {
             }
             for after in net.values().filter_map(|(_, after)| after.as_ref()) {
                 convert(&self.plan, id, after, &mut converted, functions)?;
-                draft.add(&converted, tables)?;
                 bytes += converted.len() as u64;
-                if bytes > most_bytes {
+                draft.is_hollow |= bytes > self.room_bytes;
+                draft.add(&converted, tables)?;
+                if bytes + index_bytes + draft.index_bytes() > most_bytes {
                     let problem = "the converted rows would pass the world's quota; delete some, \
                                    or raise it with `reprise quota`";
                     return Err(problem.to_owned().into());
@@ -183,11 +226,13 @@ impl Migration {
                 *self.rekeyed.entry(id).or_default() +=
                     is_rekeyed(&self.plan, id, after, &converted);
             }
+            index_bytes += draft.index_bytes();
         }
         Ok(())
     }
 
-    /// The new tables, once every row is converted. They share what they can with the old ones.
+    /// The new tables, once every row is converted and it has been [filled](Self::fill). They share what
+    /// they can with the old ones.
     pub fn finish(mut self, old: &Tables) -> Tables {
         let definitions = (0..).map(TableId).zip(&self.plan.new.tables);
         let tables = definitions

@@ -117,7 +117,7 @@ pub enum Input {
         /// Whose.
         session: SessionId,
         /// Which; if the session has moved on, nothing happens.
-        attachment: u32,
+        attachment: u64,
         /// Whether the client said goodbye, so that there is no need to wait for it.
         for_good: bool,
     },
@@ -169,7 +169,13 @@ pub enum Input {
     /// A node that holds the world is nearly full, so it may not grow beyond this size, whatever its
     /// quota. `None` lifts that. From revision 5.
     Cap(Option<u64>),
+    /// A mark of service: the world had had this many, and has served for another
+    /// [`MARKS_PER_LIFETIME`]th of a receipt's lifetime since the last. From revision 5.
+    Served(u64),
 }
+
+/// See [`Input::Served`].
+pub const MARKS_PER_LIFETIME: u32 = 20;
 
 /// What a history starts from, so that nothing of an earlier one means anything in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -422,7 +428,7 @@ pub struct Attach {
     /// Which session.
     pub claim: Claim,
     /// Counts the client's attempts to connect, so that a late one cannot displace a newer.
-    pub attachment: u32,
+    pub attachment: u64,
 }
 
 /// Which session a client wants.

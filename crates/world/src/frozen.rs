@@ -8,9 +8,10 @@ use reprise_types::{Bytes, Malformed, Position, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
+use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits, Relapses};
 use crate::inputs::known;
 use crate::keys::Keys;
+use crate::service::Service;
 use crate::sessions::{Session, Sessions};
 use crate::{Checksums, Hashes, World};
 
@@ -56,6 +57,8 @@ struct Additions {
     cap_bytes: Option<u64>,
     is_carrying: bool,
     session_offset: u64,
+    service: Service,
+    relapses: Relapses,
 }
 
 impl Header {
@@ -116,6 +119,8 @@ impl World {
                 cap_bytes: self.cap_bytes(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
+                service: self.service.clone(),
+                relapses: self.game.relapses.clone(),
             },
         };
         header.checksums = Some(Checksums::of(self, &header));
@@ -131,8 +136,11 @@ impl World {
         let revision = known(header.revision).map_err(RestoreError::Host)?;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
-        let game =
-            game.and_then(|mut it| it.restore_upgrades(header.upgrades, revision).map(|()| it));
+        let game = game.and_then(|mut game| {
+            game.limits = header.limits;
+            game.restore_upgrades(header.upgrades, revision)?;
+            Ok(game)
+        });
         let mut world = Self {
             clock: Clock::at(header.position, header.time, revision),
             game: game.map_err(|error| match error {
@@ -142,9 +150,10 @@ impl World {
             sessions: Sessions::restore(header.sessions),
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
+            service: header.additions.service,
             is_carrying: header.additions.is_carrying,
         };
-        world.game.limits = header.limits;
+        world.game.relapses = header.additions.relapses;
         world.clock.era = header.additions.era;
         world.clock.session_offset = header.additions.session_offset;
         world.game.limits.cap_bytes = header.additions.cap_bytes;

@@ -67,6 +67,8 @@ impl Running {
             next_timer: self.world.next_ordinary_timer(),
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),
+            service_marks: self.world.service_marks(),
+            served_since: self.world.served_since(),
             default_quota_bytes: self.world.default_quota_bytes(),
             cap_bytes: self.world.cap_bytes(),
             edition: self.edition,
@@ -75,7 +77,7 @@ impl Running {
             upgrade: (self.world.candidate())
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
             effort: self.effort,
-            bytes: self.world.tables().logical_bytes(),
+            bytes: self.world.room().used_bytes,
             is_published: self.world.is_published(),
             checks: self.checks.progress(),
             agreed_listing: self.agreed_listing.clone(),

@@ -6,6 +6,7 @@ use reprise_types::*;
 use reprise_world::limits::MAX_PART_BYTES;
 use reprise_world::{Output, World, import_columns};
 
+use crate::memory::growth_mb;
 use crate::stage::*;
 
 const BEFORE: Revision = Revision::BOXES_AND_SUBQUERIES;
@@ -229,14 +230,26 @@ fn an_upgrade_of_an_earlier_revision_fails_only_at_its_next_step() {
     assert!(stage.finish().unwrap_err().contains("quota"));
 }
 
-/// What is left of S2.
 #[test]
-#[should_panic = "100 MB of converted rows"]
 fn an_upgrade_of_an_earlier_revision_does_not_keep_rows_far_beyond_its_quota() {
     let mut stage = converting(BEFORE, 50_000, None);
-    value(stage.ask(invoke("fill_early", ())));
-    let is_given_up = stage.world.candidate().is_none();
-    assert!(is_given_up, "it holds 100 MB of converted rows");
+    let mut roomy = converting(BEFORE, 50_000, None);
+    let lift = || Input::DefaultQuota(1 << 30);
+
+    let (_, taken_mb) = growth_mb(|| value(stage.ask(invoke("fill_early", ()))));
+    let (twin, twins_mb) = growth_mb(|| World::restore(runtime(), stage.world.freeze()));
+    assert!(taken_mb.max(twins_mb) < 50, "{taken_mb} and {twins_mb} MB");
+
+    // If the quota is raised before the next step, all ends as if every row had been kept.
+    roomy.apply([lift()]);
+    value(roomy.ask(invoke("fill_early", ())));
+    assert_eq!(roomy.finish(), Ok(()));
+    for mut stage in [stage, Stage::over(twin.unwrap())] {
+        stage.apply([lift()]);
+        assert_eq!(stage.finish(), Ok(()));
+        let [rows, expected] = [&stage, &roomy].map(|it| it.world.tables().rows(TableId(0)));
+        assert!(rows.eq(expected));
+    }
 }
 
 #[test]
@@ -344,4 +357,97 @@ fn a_restore_brings_no_more_players_than_the_quota_has_room_for() {
     );
     assert!(!stage.world.is_published());
     value(stage.ask(with_players(15_000)));
+}
+
+/// `fill` adds 100 rows whose keys are mostly zeros, which double in each of the table's indexes.
+fn indexed(indexes: usize) -> Bytes {
+    let mut keys = table("keys", &[Field::new("id", Type::Bytes)]);
+    keys.indexes.extend((1..indexes).map(|it| Index {
+        name: format!("again_{it}"),
+        ..index(0, false)
+    }));
+    let schema = Schema {
+        tables: vec![keys],
+        reducers: vec![reducer(
+            "fill",
+            Trigger::Anyone,
+            vec![Field::new("batch", Type::U16)],
+        )],
+    };
+    let row = Blob(vec![0; 400]).to_packed();
+    let number = "(i32.store (i32.const 40) (local.get $i))";
+    let batch = "(call $input (i32.const 1000)) (i32.store16 (i32.const 44) (i32.load16_u (i32.const 1032)))";
+    let fill = repeat(100, &format!("{batch} {number} {}", upsert(0, row.len())));
+    module(&schema, &[], &row, &[fill])
+}
+
+/// Calls `fill` until the quota refuses it, or as often as `most`, and says how often it succeeded.
+fn fill(stage: &mut Stage, most: u16) -> usize {
+    let has_room = |batch: &u16| match result(stage.ask(invoke("fill", *batch))) {
+        Err(failure) if failure.kind == FailureKind::OutOfMemory => false,
+        result => result.map(|_| true).unwrap(),
+    };
+    (0..most).take_while(has_room).count()
+}
+
+#[test]
+fn indexes_count_towards_the_quota_alike_on_every_copy() {
+    let mut stage = published(indexed(16), Revision::CORRECTIONS);
+
+    let (calls, taken_mb) = growth_mb(|| fill(&mut stage, 20));
+
+    assert!(calls > 0 && taken_mb < 20, "{calls} took {taken_mb} MB");
+    let twin = World::restore(runtime(), stage.world.freeze()).unwrap();
+    assert_eq!(twin.room(), stage.world.room());
+    assert_eq!(fill(&mut published(indexed(16), BEFORE), 20), 20);
+}
+
+#[test]
+fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
+    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    assert_eq!(fill(&mut stage, 20), 20);
+    let used_bytes = stage.world.room().used_bytes;
+
+    assert!(
+        stage
+            .upgrade(indexed(16), None)
+            .unwrap_err()
+            .contains("quota")
+    );
+    stage.apply([Input::DefaultQuota(1)]);
+    assert_eq!(stage.upgrade(indexed(1), None), Ok(()));
+    assert!(stage.world.room().used_bytes < used_bytes / 2);
+}
+
+#[test]
+fn a_migration_function_has_the_room_and_the_time_for_the_largest_row() {
+    let old = [Field::new("id", Type::U8), Field::new("map", Type::Bytes)];
+    let new = [&old[..], &[Field::new("level", Type::U8)]].concat();
+    let row = (1_u8, Blob(vec![0; 1_000_000])).to_packed();
+    let schema = |columns: &[Field], reducer| Schema {
+        tables: vec![table("save", columns)],
+        reducers: vec![reducer],
+    };
+    let save = schema(&old, reducer("save", Trigger::Anyone, vec![]));
+    let first = module(&save, &[], &row[..8], &[upsert(0, row.len())]);
+    let parameters = vec![Field::new("save", Type::Struct(old.into()))];
+    let convert = Reducer {
+        returns: Type::Struct(new.clone()),
+        budget_us: None,
+        ..reducer("convert", Trigger::Migration, parameters)
+    };
+    let body = format!(
+        "{} (call $input (i32.const 0)) (call $finish (i32.const 0) (i32.const 32) (i32.const {}))",
+        repeat(10_000_000, ""),
+        row.len() + 1
+    );
+    let second = module(&schema(&new, convert), &[], &[], &[body]);
+
+    let upgrade = |revision| {
+        let mut stage = published(first.clone(), revision);
+        value(stage.ask(invoke("save", ())));
+        stage.upgrade(second.clone(), None)
+    };
+    assert_eq!(upgrade(Revision::CORRECTIONS), Ok(()));
+    assert!(upgrade(BEFORE).is_err());
 }

@@ -31,7 +31,7 @@ pub(super) struct ScriptedNode {
     caller: Option<TcpStream>,
     socket: Option<WebSocket<TcpStream>>,
     unread: VecDeque<ClientMessage>,
-    attachment: u32,
+    attachment: u64,
     /// What it welcomes the player with.
     pub(super) schema: Arc<Schema>,
     /// The player's queries, in the order that it first asked for them.

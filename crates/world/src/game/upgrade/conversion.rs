@@ -9,7 +9,7 @@ use reprise_types::{Bytes, Identity, Position, Revision, Timestamp};
 
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
-use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE};
+use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE, FUNCTION_US_PER_KIB};
 
 pub(super) struct Conversion {
     converter: Converter,
@@ -63,7 +63,9 @@ impl Conversion {
         &mut self,
         frontier: Frontier,
         tables: &Tables,
+        quota: Option<u64>,
     ) -> Result<(), LoadError> {
+        self.bound_memory(tables, quota);
         (self.converter).lend(|functions| self.migration.catch_up(frontier, tables, functions))
     }
 
@@ -73,10 +75,10 @@ impl Conversion {
         if changes.is_empty() {
             return Ok(());
         }
+        self.bound_memory(tables, quota);
         let (mut most_bytes, mut left_us) = (u64::MAX, u64::MAX);
         if self.converter.revision >= Revision::CORRECTIONS {
-            let room = quota.unwrap_or(u64::MAX).max(tables.logical_bytes());
-            most_bytes = room.saturating_add(FOLLOW_SLACK_BYTES);
+            most_bytes = room(tables, quota);
             left_us = FOLLOW_US + FOLLOW_US_PER_CHANGE * changes.len() as u64;
         }
 
@@ -89,11 +91,18 @@ impl Conversion {
         })
     }
 
-    pub(super) fn finish(self, old: &Tables) -> (Box<Live>, Store) {
-        (
-            self.converter.live,
-            Store::holding(self.migration.finish(old)),
-        )
+    /// Under earlier revisions an upgrade must go on, even when its rows cannot be kept. Later ones give
+    /// it up instead, and count its indexes, which a hollow migration does not.
+    fn bound_memory(&mut self, tables: &Tables, quota: Option<u64>) {
+        if self.converter.revision < Revision::CORRECTIONS {
+            self.migration.set_room(room(tables, quota));
+        }
+    }
+
+    pub(super) fn finish(mut self, old: &Tables) -> Result<(Box<Live>, Store), LoadError> {
+        (self.converter).lend(|functions| self.migration.fill(old, functions))?;
+        let store = Store::holding(self.migration.finish(old));
+        Ok((self.converter.live, store))
     }
 }
 
@@ -103,6 +112,10 @@ impl Converter {
     fn lend<T>(&mut self, borrow: impl FnOnce(&mut Functions<'_, LoadError>) -> T) -> T {
         let schema = self.void.tables().schema().clone();
         borrow(&mut |reducer, arguments| {
+            let size_us = match self.revision >= Revision::CORRECTIONS {
+                true => (arguments.len() >> 10) as u32 * FUNCTION_US_PER_KIB,
+                false => 0,
+            };
             let context = CallContext {
                 reducer,
                 arguments,
@@ -111,7 +124,7 @@ impl Converter {
                 time: Timestamp(0),
                 position: Position(0),
                 seed: [0; 16],
-                budget_us: self.live.budget_us(schema.reducer(reducer)),
+                budget_us: self.live.budget_us(schema.reducer(reducer)) + size_us,
                 revision: self.revision,
             };
             let instance = &mut self.live.instance;
@@ -127,6 +140,14 @@ impl Converter {
             }
         })
     }
+}
+
+/// The most that the converted rows may come to between two steps.
+fn room(tables: &Tables, quota: Option<u64>) -> u64 {
+    let room = quota
+        .unwrap_or(u64::MAX)
+        .max(tables.logical_bytes() + tables.index_bytes());
+    room.saturating_add(FOLLOW_SLACK_BYTES)
 }
 
 /// The revision that migration functions run under, in a world that is at `revision`.

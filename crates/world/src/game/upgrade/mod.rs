@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
-use super::{Game, Rules, Terms};
+use super::{Game, Relapses, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
 use crate::limits::{MAX_REFUSAL_BYTES, MAX_SLICE_US};
@@ -247,7 +247,7 @@ impl Game {
             none => none.insert(pending.candidate.convert(self, clock.revision)?),
         };
         let is_done = conversion.advance(budget_us, self.tables())?;
-        self.check_room_for(conversion.migration.logical_bytes(self.tables()))?;
+        self.check_room_for(&conversion.migration, clock.revision)?;
         if !is_done {
             let (done, total) = conversion.migration.progress(self.tables());
             return Ok(Stage::Converting { done, total });
@@ -270,7 +270,7 @@ impl Game {
         out: &mut Output,
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
-        let (live, store) = conversion.finish(self.tables());
+        let (live, store) = conversion.finish(self.tables())?;
         let is_only_new_terms = clock.revision >= Revision::CORRECTIONS
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
@@ -279,6 +279,7 @@ impl Game {
 
         probe::reached("world: a module was replaced");
         self.limits.paused_until.clear();
+        self.relapses = Relapses::default();
         out.plan = Some(plan);
         Ok(())
     }
@@ -343,7 +344,8 @@ impl Game {
         if let Some(frontier) = frontier {
             probe::reached("world: restored in the middle of a conversion");
             let conversion = pending.candidate.convert(self, revision)?;
-            (pending.conversion.insert(conversion)).catch_up(frontier, self.tables())?;
+            let (tables, quota) = (self.tables(), self.limits.quota_bytes());
+            (pending.conversion.insert(conversion)).catch_up(frontier, tables, quota)?;
         }
         self.upgrades.pending = Some(pending);
         Ok(())
