@@ -114,7 +114,13 @@ pub(crate) const CENSUS_LIFE_ROUNDS: u32 = 3;
 pub(crate) const STEADY_ROUNDS: u32 = 10;
 /// How many plans it may draw in one, while the directory keeps changing.
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
-/// Over about how many a world's work is averaged.
+/// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
+pub(crate) const SHUNNED_GRACES: u32 = 20;
+/// One step of a rebuild is given the time to go through the whole world at this rate.
+pub(crate) const SLOWEST_BYTES_PER_S: u64 = 10 << 20;
+/// A copy whose snapshots have failed to load again so many times is taken to have given up.
+pub(crate) const HOPELESS_LOADS: u32 = 3;
+/// Over about how many rounds a world's work is averaged.
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
 
 /// The longest pause between two steps of a snapshot or an audit.

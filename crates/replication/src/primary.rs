@@ -78,6 +78,12 @@ impl Group {
         Some(self.leadership.followers.get(&life.id())?.flushed)
     }
 
+    /// For the primary: whether a node's seated life is its present one, and has all that is committed.
+    pub fn is_keeping_up(&self, node: NodeId) -> bool {
+        let life = self.life_of(node).filter(|it| self.is_voter(it.id()));
+        life.is_some_and(|it| it == self.life || self.flushed_by(it) >= Some(self.commit()))
+    }
+
     /// Lowers an acknowledgement to what the primary has flushed, and remembers the truth.
     pub(crate) fn hold_back(&mut self, ack: &mut eraftpb::Message) {
         if ack.reject || !self.is_primary() || ack.term != self.epoch().0 {

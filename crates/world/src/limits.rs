@@ -94,6 +94,8 @@ pub(crate) const PREDECESSOR_ROWS: u64 = 1024;
 pub(crate) const USUAL_PARTNERS: usize = 12;
 /// ...and no move that only evens the load gives a node more than this many.
 pub(crate) const MOST_PARTNERS: usize = 24;
+/// If more of a world's copies than this are stuck at once, the fault is not in their nodes.
+pub(crate) const MOST_STUCK_COPIES: usize = 3;
 /// A node whose worlds would take more of its memory than this is given no more, if another will do.
 pub(crate) const FULL_PERCENT: f64 = 70.0;
 /// What a world is expected to weigh when it is created.

@@ -38,6 +38,7 @@ mod projects;
 mod psql;
 mod read_copies;
 mod rejoining;
+mod repairs;
 mod revisions;
 #[cfg(debug_assertions)]
 mod rewinds;

@@ -113,7 +113,9 @@ impl Replicator {
         }
         match arrival.body {
             Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
-            Some(Body::Census(census)) => self.steward.on_census(from, census, now.steady),
+            Some(Body::Census(census)) => {
+                self.steward.on_census(from, census, &self.host, now.steady)
+            }
             Some(Body::Addresses(addresses)) => {
                 self.told_addresses.extend(addresses);
                 self.host.are_links_stale = true;

@@ -73,6 +73,8 @@ pub(super) struct Health {
     pub flush_time: Duration,
     pub willing_to_lead: bool,
     pub is_disk_full: bool,
+    /// Whether its disk is that, or has stalled.
+    pub is_disk_failing: bool,
     /// This is how a node finds the directory, however long it has been away.
     pub votes_in_directory: bool,
     /// It needs a peer that it cannot dial, as when it has no state of the directory to look in.

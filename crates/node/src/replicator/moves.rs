@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use rand::seq::IteratorRandom;
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::reached;
@@ -27,6 +28,8 @@ pub(super) struct Moves {
     /// The order that each volunteer has seen, and until when its offer stands.
     offers: BTreeMap<NodeId, (u64, Moment)>,
     offer_at: Moment,
+    /// When a joiner that still has no primary asks for another.
+    nominate_at: Option<Moment>,
     /// The configuration that the directory was last told of, and when to tell it again.
     reported: (EntryId, Moment),
 }
@@ -58,6 +61,25 @@ impl Moves {
         }
     }
 
+    /// A joiner that cannot reach the primary asks a voter that it does reach to take over.
+    pub(super) fn seek_primary(&mut self, is_unled: bool, turn: &mut Turn<'_>) {
+        let (node, later) = (turn.config().node, turn.now() + turn.tuning().node_lost);
+        let is_joining = |it: &&Placement| is_unled && it.joiners().any(|it| it == node);
+        let Some(placement) = self.placement.as_ref().filter(is_joining) else {
+            return self.nominate_at = None;
+        };
+        if !turn.has_come(*self.nominate_at.get_or_insert(later)) {
+            return;
+        }
+        self.nominate_at = Some(turn.wake_after(turn.tuning().node_lost));
+        let voters = placement.seating.voters.iter().copied();
+        let voters = voters.filter(|&it| turn.host.peers.is_willing_to_lead(it));
+        if let Some(voter) = voters.choose(&mut turn.host.random) {
+            reached("node: a joiner asks for a primary that it can reach");
+            turn.send(voter, Message::Nominate);
+        }
+    }
+
     /// Takes the primary's next step, if there is one. Returns whether it has begun a change.
     pub(super) fn lead(&mut self, group: &mut Group, turn: &mut Turn<'_>) -> bool {
         self.offers.retain(|_, (_, until)| !turn.has_come(*until));
@@ -74,7 +96,7 @@ impl Moves {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
         } else if let Some(placement) = self.current(&present) {
-            self.step_towards(placement, &mut nodes, turn);
+            self.step_towards(placement, &mut nodes, group, turn);
             if placement.goal.iter().all(|node| nodes.contains(node)) {
                 order = placement.order;
             }
@@ -84,7 +106,13 @@ impl Moves {
     }
 
     /// Seats one volunteer, if there is any.
-    fn step_towards(&self, placement: &Placement, nodes: &mut Vec<NodeId>, turn: &Turn<'_>) {
+    fn step_towards(
+        &self,
+        placement: &Placement,
+        nodes: &mut Vec<NodeId>,
+        group: &Group,
+        turn: &Turn<'_>,
+    ) {
         let Placement { goal, order, .. } = placement;
         let has_offered = |node| self.offers.get(node).is_some_and(|it| it.0 == *order);
         let Some(&joiner) = goal
@@ -96,9 +124,14 @@ impl Moves {
         if nodes.len() < goal.len() {
             return nodes.push(joiner);
         }
-        // One that is out of reach goes first, so that the world is no worse off in between.
+        // One that is of no use goes first, so that the world is no worse off in between.
+        let peers = &turn.host.peers;
+        let worth = |node| {
+            let can_write = peers.disk_failing_since(node).is_none();
+            (peers.is_up(node), can_write, group.is_keeping_up(node))
+        };
         let leavers = nodes.iter_mut().filter(|node| !goal.contains(node));
-        if let Some(leaver) = leavers.min_by_key(|node| turn.host.peers.is_up(**node)) {
+        if let Some(leaver) = leavers.min_by_key(|node| worth(**node)) {
             *leaver = joiner;
         }
     }

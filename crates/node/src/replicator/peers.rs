@@ -58,6 +58,8 @@ struct Link {
     owes_ping: bool,
     clock: Option<(Timestamp, Moment)>,
     health: Health,
+    /// Since when each of its pings has said that its disk is failing.
+    failing_since: Option<Moment>,
 }
 
 /// What a message from a peer amounts to.
@@ -166,6 +168,8 @@ impl Peers {
                 (link.echo, link.life) = (ping.challenge, Some(ping.life));
                 link.clock = Some((ping.clock, now));
                 link.health = ping.health;
+                link.failing_since =
+                    (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
                 Some(envelope.body)
             }
             body => is_open.then_some(body),
@@ -353,6 +357,10 @@ impl Peers {
 
     pub(super) fn is_disk_full(&self, peer: NodeId) -> bool {
         (self.links.get(&peer)).is_some_and(|link| link.health.is_disk_full)
+    }
+
+    pub(super) fn disk_failing_since(&self, peer: NodeId) -> Option<Moment> {
+        self.links.get(&peer)?.failing_since
     }
 
     pub(super) fn is_willing_to_lead(&self, peer: NodeId) -> bool {

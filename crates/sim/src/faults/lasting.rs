@@ -140,6 +140,10 @@ impl Simulation {
         let is_harmed = |&it: &NodeId| ledger.is_harmed(it) && !ledger.has_caught_up(it, world);
         match gone[..] {
             [] => true,
+            // A joiner may be seated at any moment, by a primary that has yet to hear of either fault.
+            [gone] if !ledger.members(world).contains(&gone) && present.iter().any(is_harmed) => {
+                false
+            }
             [_] if ledger.is_enough(world, &others) => true,
             [gone] => {
                 (is_dead || gone != victim)

@@ -158,10 +158,16 @@ impl Storm {
         self.casualties.contains(&node)
     }
 
-    /// Whether the lasting fault leaves its node within the reach of some.
-    pub(crate) fn has_ailing_node(&self) -> bool {
-        let is_total = |it| matches!(it, Fault::Stop(_) | Fault::Pause | Fault::Isolate);
-        self.lasting.is_some_and(|fault| !is_total(fault))
+    /// Whether the lasting fault keeps a node from doing its part in a world. Either end of a cut link can,
+    /// and a copy that has hung is not known to have until it is given work.
+    pub(crate) fn disables(&self, node: NodeId, world: WorldId, is_behind: bool) -> bool {
+        self.is_casualty(node)
+            && match self.lasting {
+                Some(Fault::PartialCut | Fault::OneWayCut) => self.casualties.len() == 1,
+                Some(Fault::HungExecutor(hung)) => hung == world && is_behind,
+                Some(Fault::HungViews(_)) => false,
+                _ => true,
+            }
     }
 
     pub(crate) fn is_stranded(&self, world: WorldId) -> bool {

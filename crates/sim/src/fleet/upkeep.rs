@@ -68,18 +68,22 @@ impl Simulation {
         }
     }
 
-    /// Every world is back to three sound voters, if there are three, and the directory knows. A node
-    /// that some can reach and that does no work may hold up any move, so then nothing is owed.
+    /// A disk or an executor that has been given no work cannot be known to have failed.
+    fn is_disabled(&self, node: NodeId, world: WorldId) -> bool {
+        let position = |it| self.copy(it, world).map(World::position);
+        let is_behind = (self.voters(world).into_iter()).any(|it| position(it) > position(node));
+        self.storm.disables(node, world, is_behind)
+    }
+
+    /// Every world is back to three sound voters, if there are three, and the directory knows.
     fn owed_in_seats(&self) -> Option<String> {
-        let is_fit = |row: &NodeRow| {
-            let is_sound = self.is_in_service(row.id) && !self.storm.is_casualty(row.id);
-            is_sound && row.duty == Duty::Votes && !row.is_draining
+        let is_open = |row: &NodeRow| {
+            self.is_in_service(row.id) && row.duty == Duty::Votes && !row.is_draining
         };
-        let fit: Vec<_> = directory::nodes(self.directory())
-            .filter(is_fit)
-            .map(|it| it.id)
-            .collect();
-        if fit.len() < 3 || self.storm.has_ailing_node() {
+        let open = directory::nodes(self.directory()).filter(is_open);
+        let open: Vec<_> = open.map(|it| it.id).collect();
+        let sound = open.iter().filter(|it| !self.storm.is_casualty(**it));
+        if sound.count() < 3 {
             return None;
         }
         directory::placements(self.directory()).find_map(|placement| {
@@ -87,6 +91,8 @@ impl Simulation {
                 placement.world,
                 self.checker.ledger.configuration(placement.world),
             );
+            let mut fit = open.clone();
+            fit.retain(|&it| !self.is_disabled(it, world));
             let is_done = placement.is_settled()
                 && !latest.is_joint()
                 && latest.voters.len() == 3

@@ -22,7 +22,7 @@ use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::growth::{grow, hash};
-pub use self::plan::{Observed, Plan, Survey};
+pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::rows::*;
 pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;

@@ -13,12 +13,12 @@ use reprise_types::{NodeId, WorldId};
 
 use super::chart::{Chart, Site};
 use super::{Placement, Weight, calls};
-use crate::limits::{LEAST_NEWS, MOST_PARTNERS, WEIGHINGS_PER_PLAN};
+use crate::limits::{LEAST_NEWS, MOST_PARTNERS, MOST_STUCK_COPIES, WEIGHINGS_PER_PLAN};
 
 /// What the steward knows, and the directory does not.
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
-    /// The nodes that are out of reach, or too old for the directory's revision.
+    /// The nodes that are out of reach, cannot write, or are too old for the directory's revision.
     pub absent: BTreeSet<NodeId>,
     /// Those of them whose grace is over.
     pub lost: BTreeSet<NodeId>,
@@ -28,8 +28,21 @@ pub struct Survey {
     pub steady: BTreeSet<NodeId>,
     /// The worlds that have a primary which serves.
     pub worlds: BTreeMap<WorldId, Observed>,
+    /// The copies that make none, or have lately made none.
+    pub headway: BTreeMap<(WorldId, NodeId), Headway>,
     /// How many copies a node may be fetching at once.
     pub moves_per_node: usize,
+}
+
+/// What is wrong with a copy whose node is within reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Headway {
+    /// It does not serve, and has come no further in the last round.
+    HeldUp,
+    /// That has gone on for too long, while its world has served.
+    Stuck,
+    /// It was, not long ago.
+    WasStuck,
 }
 
 /// What a world's primary has said.
@@ -53,6 +66,7 @@ pub struct Plan {
 }
 
 struct Planner<'a> {
+    tables: &'a Tables,
     survey: &'a Survey,
     chart: Chart,
     /// The copies that each node is fetching.
@@ -64,6 +78,7 @@ impl Plan {
     /// It reads every placement, so it is work for a job.
     pub fn draw(tables: &Tables, survey: &Survey) -> Self {
         let mut planner = Planner {
+            tables,
             survey,
             chart: Chart::of(tables),
             arrivals: BTreeMap::new(),
@@ -116,17 +131,17 @@ impl Planner<'_> {
         self.plan.weights = greatest.map(|(_, world, new)| (world, new)).collect();
     }
 
-    /// Moves copies off the nodes that are lost or draining. Returns whether any has to go.
+    /// Moves the copies that are stuck, or whose nodes are lost or draining. Returns whether any has to go.
     fn evacuate(&mut self, placements: &[Placement]) -> bool {
         let cases = placements.iter().filter_map(|placement| {
-            // A joiner with a full disk would never catch up.
-            let is_stuck =
-                |node| self.survey.full.contains(&node) && placement.joiners().any(|it| it == node);
-            let must_go = placement
-                .goal
-                .iter()
-                .filter(|&&it| self.must_empty(it) || is_stuck(it));
-            let from = must_go.max_by_key(|node| self.survey.lost.contains(node))?;
+            let must_go = placement.goal.iter();
+            let must_go = must_go.filter(|&&it| self.must_empty(it) || self.must_go(placement, it));
+            let from = must_go.max_by_key(|&&node| {
+                (
+                    self.survey.lost.contains(&node),
+                    self.must_go(placement, node),
+                )
+            })?;
             Some((placement, *from))
         });
         let mut cases: Vec<_> = cases.collect();
@@ -142,6 +157,27 @@ impl Planner<'_> {
             }
         }
         is_waiting
+    }
+
+    /// Whether a copy would never do its part, though its node may keep its others.
+    fn must_go(&self, placement: &Placement, node: NodeId) -> bool {
+        let is_joining = placement.joiners().any(|it| it == node);
+        if is_joining && (self.survey.full.contains(&node) || self.is_out_of_touch(node)) {
+            return true;
+        }
+        // Each joiner that is given up keeps its copy until the move ends, so only a few are tried.
+        let is_stuck = |it: &NodeId| self.headway(placement.world, *it) == Some(Headway::Stuck);
+        is_stuck(&node)
+            && self.chart.nodes.keys().filter(|it| is_stuck(it)).count() <= MOST_STUCK_COPIES
+    }
+
+    fn headway(&self, world: WorldId, node: NodeId) -> Option<Headway> {
+        self.survey.headway.get(&(world, node)).copied()
+    }
+
+    /// Whether it would never hear of an order.
+    fn is_out_of_touch(&self, node: NodeId) -> bool {
+        self.headway(WorldId::DIRECTORY, node) == Some(Headway::Stuck)
     }
 
     fn must_empty(&self, node: NodeId) -> bool {
@@ -160,15 +196,31 @@ impl Planner<'_> {
     }
 
     /// A node that was to leave and still has its seat is best, since it has the world already.
-    /// Otherwise a busy node is waited for, unless an idle one is as safe.
+    /// So has a joiner that was given up, and then got further after all. Otherwise a busy node is
+    /// waited for, unless an idle one is as safe.
     fn refuge(&self, placement: &Placement, from: NodeId) -> Option<NodeId> {
         let others = without(&placement.goal, from);
         let candidates = self.chart.candidates(&others, placement.weight);
-        let candidates = candidates.filter(|&(_, node)| node != from && self.is_open(node));
+        let headway = |node| self.headway(placement.world, node);
+        let candidates = candidates.filter(|&(_, node)| {
+            let is_moving = headway(node).is_none_or(|it| it == Headway::WasStuck);
+            node != from && self.is_open(node) && is_moving
+        });
         let best = candidates.min_by_key(|&(drawbacks, node)| {
             let is_stranger = !placement.seating.voters.contains(&node);
             let risk = (drawbacks.neighbours, drawbacks.is_full);
-            (is_stranger, risk, !self.has_room(node), drawbacks)
+            let was_stuck = headway(node).is_some();
+            let has_recovered =
+                was_stuck && super::copy(self.tables, placement.world, node).is_some();
+            let is_shunned = was_stuck && !has_recovered;
+            (
+                is_stranger,
+                is_shunned,
+                risk,
+                !has_recovered,
+                !self.has_room(node),
+                drawbacks,
+            )
         });
         best.map(|(_, node)| node)
     }
@@ -206,7 +258,9 @@ impl Planner<'_> {
             let zones = chart.neighbours(there, &others).cmp(&neighbours);
             let is_better = zones.is_lt()
                 || zones.is_eq() && is_lighter && chart.strains(there, &others, MOST_PARTNERS) == 0;
-            let can_take = self.is_open(to) && !there.is_too_full_for(weight);
+            let can_take = self.is_open(to)
+                && !there.is_too_full_for(weight)
+                && self.headway(placement.world, to).is_none();
             (is_better && can_take).then_some(((zones.is_lt(), gain), to))
         };
         chart.nodes.iter().filter_map(judge).max()
@@ -254,7 +308,7 @@ impl Planner<'_> {
     fn is_open(&self, node: NodeId) -> bool {
         let is_known = self.chart.nodes[&node].row.sighting.is_up;
         let is_unfit = self.survey.absent.contains(&node) || self.survey.full.contains(&node);
-        is_known && !is_unfit && !self.must_empty(node)
+        is_known && !is_unfit && !self.must_empty(node) && !self.is_out_of_touch(node)
     }
 
     fn has_room(&self, node: NodeId) -> bool {

@@ -121,7 +121,7 @@ records! {
 
     /// What the steward sees of a node.
     Sighting {
-        /// Whether it is within reach, or was a moment ago, and can run the directory's revision.
+        /// Whether it is within reach and can write, or was a moment ago, and can run the directory's revision.
         is_up: bool,
         /// The latest that has been seen.
         life: NodeLife,

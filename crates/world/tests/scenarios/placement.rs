@@ -7,7 +7,7 @@ use reprise_types::input::{Action, Invocation};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::{Identity, NodeId, Revision, WorldId};
 use reprise_world::directory::{
-    self, Duty, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
+    self, Duty, Headway, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
 };
 
 use crate::directory::{founded, join};
@@ -265,6 +265,37 @@ fn a_repair_is_sent_elsewhere_when_its_joiners_disk_fills() {
     fleet.survey.full.insert(first);
 
     assert_ne!(joiner(&mut fleet), first);
+}
+
+#[test]
+fn only_a_few_stuck_joiners_are_replaced_and_one_that_recovers_is_taken_back() {
+    let mut fleet = Fleet::new(12, 12, 1);
+    fleet.lose(fleet.voters(1)[0].0);
+    let mut tried = Vec::new();
+    for _ in 0..8 {
+        fleet.plan();
+        let joiner = fleet.placements()[1].joiners().next().unwrap();
+        (fleet.survey.headway).insert((WorldId(1), joiner), Headway::Stuck);
+        tried.push(joiner);
+    }
+    tried.dedup();
+    assert_eq!(tried.len(), 4);
+
+    (fleet.survey.headway).insert((WorldId(1), tried[1]), Headway::WasStuck);
+    fleet.plan();
+
+    assert_eq!(fleet.placements()[1].joiners().next(), Some(tried[1]));
+}
+
+#[test]
+fn a_copy_that_is_only_held_up_keeps_its_seat() {
+    let mut fleet = Fleet::new(6, 6, 1);
+    fleet.settle();
+    let voter = fleet.voters(1)[0];
+
+    (fleet.survey.headway).insert((WorldId(1), voter), Headway::HeldUp);
+
+    assert!(fleet.plan().orders.is_empty());
 }
 
 #[test]

@@ -56,6 +56,8 @@ pub(super) struct WorldCopy {
     moves: Moves,
     departures: Departures,
     scale: Scale,
+    /// How far it had come at the last census: in its log, and towards a state.
+    milestone: (LogIndex, usize),
     /// Another node has asked it to lead.
     is_nominated: bool,
     /// As in its world's row.
@@ -89,6 +91,7 @@ impl WorldCopy {
             moves: Moves::default(),
             departures: Departures::default(),
             scale: Scale::default(),
+            milestone: Default::default(),
             is_nominated: false,
         }
     }

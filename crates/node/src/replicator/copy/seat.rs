@@ -7,7 +7,9 @@ use reprise_types::{Moment, NodeId, Position};
 use reprise_world::directory::{Departure, Placement, Weight};
 
 use super::WorldCopy;
+use crate::replicator::keeper::Rebuild;
 use crate::replicator::peers::Peers;
+use crate::replicator::steward::Hitch;
 use crate::replicator::turn::Turn;
 
 impl WorldCopy {
@@ -60,6 +62,25 @@ impl WorldCopy {
         Some(self.scale.read(self.delivery.progress(), now))
     }
 
+    /// Why it has come no nearer to serving since this was last asked, if the fault may be its own.
+    pub(in crate::replicator) fn hitch(&mut self) -> Option<Hitch> {
+        let rebuild = self.keeper.rebuild_so_far();
+        let steps = match rebuild {
+            Rebuild::Steps(steps) => steps,
+            Rebuild::AwaitsPeers | Rebuild::Hopeless => 0,
+        };
+        let milestone = (self.delivery.progress().index, steps);
+        let has_moved = std::mem::replace(&mut self.milestone, milestone) != milestone;
+        if self.is_serving() || self.group.is_primary() || self.lifecycle.explain().is_some() {
+            return None;
+        }
+        match (self.primary(), rebuild) {
+            (None, _) | (_, Rebuild::Hopeless) => Some(Hitch::Halted),
+            (_, Rebuild::AwaitsPeers) => None,
+            (_, Rebuild::Steps(_)) => (!has_moved).then_some(Hitch::Busy),
+        }
+    }
+
     pub(in crate::replicator) fn nominate(&mut self) {
         self.is_nominated = true;
     }
@@ -67,6 +88,8 @@ impl WorldCopy {
     /// Only a copy that serves asks for a seat, or to lead.
     pub(super) fn offer_services(&mut self, turn: &mut Turn<'_>) {
         let (is_nominated, node) = (std::mem::take(&mut self.is_nominated), turn.config().node);
+        let is_unled = self.is_held() && self.primary().is_none();
+        self.moves.seek_primary(is_unled, turn);
         let Some(primary) = self.primary().filter(|&it| it != node && self.is_serving()) else {
             return;
         };

@@ -34,6 +34,10 @@ pub(super) struct Fetch {
     shunned: Option<NodeId>,
     /// The era of the offer that was last taken up.
     offered_era: u64,
+    /// How many jobs have stored pieces, or found them here already.
+    stored: usize,
+    /// Whether any could not.
+    has_failed: bool,
 }
 
 /// What is asked for. It changes as the log does.
@@ -58,6 +62,8 @@ struct Transfer {
     receiver: Option<Box<Receiver>>,
     asked: BTreeSet<u32>,
     arrived: Vec<(u32, Bytes)>,
+    /// Whether the job that opens the receiver has ended.
+    has_begun: bool,
 }
 
 enum Stored {
@@ -84,6 +90,8 @@ impl Fetch {
             silences: 0,
             shunned: None,
             offered_era: 0,
+            stored: 0,
+            has_failed: false,
         }
     }
 
@@ -95,6 +103,15 @@ impl Fetch {
 
     pub(super) fn is_idle(&self) -> bool {
         self.transfer.is_none() && self.storing.is_none()
+    }
+
+    /// Whether that is all that holds it up.
+    pub(super) fn awaits_offer(&self) -> bool {
+        self.is_idle() && !self.has_failed
+    }
+
+    pub(super) fn stored(&self) -> usize {
+        self.stored
     }
 
     /// Whether every peer has been asked, and none has made an offer.
@@ -140,6 +157,7 @@ impl Fetch {
                     receiver: None,
                     asked,
                     arrived,
+                    has_begun: false,
                 });
             }
             (
@@ -172,9 +190,14 @@ impl Fetch {
             match (stored, &mut self.transfer) {
                 (Ok(_), _) if self.offered_era < terms.era => self.transfer = None,
                 (Ok(Stored::Done(snapshot)), _) => return Some(snapshot),
-                (Ok(Stored::More(receiver)), Some(transfer)) => transfer.take_back(receiver, turn),
+                (Ok(Stored::More(receiver)), Some(transfer)) => {
+                    // After a failure, each new transfer would count its first job again.
+                    self.stored += usize::from(!self.has_failed || transfer.has_begun);
+                    transfer.take_back(receiver, turn);
+                }
                 (Ok(Stored::More(_)), None) => {}
                 (Err(error), _) => {
+                    self.has_failed = true;
                     turn.report(Report::SnapshotFailed {
                         world: turn.world,
                         problem: error.to_string(),
@@ -283,7 +306,7 @@ impl Transfer {
                 self.ask(number, turn);
             }
         }
-        self.receiver = Some(receiver);
+        (self.receiver, self.has_begun) = (Some(receiver), true);
     }
 
     fn ask(&self, number: u32, turn: &mut Turn<'_>) {

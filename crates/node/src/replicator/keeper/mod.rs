@@ -34,6 +34,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position, Revision};
 
 use self::audit::Auditor;
 use self::need::Need;
+pub(super) use self::restore::Rebuild;
 use self::restore::{Restore, Restored};
 use self::retraction::Retraction;
 use self::save::Saver;
@@ -167,6 +168,14 @@ impl Keeper {
     /// What it is doing to get a state, if it has none.
     pub(super) fn explain(&self) -> Option<&'static str> {
         self.restore.as_ref().map(Restore::explain)
+    }
+
+    pub(super) fn rebuild_so_far(&self) -> Rebuild {
+        match &self.restore {
+            Some(_) if self.is_outdated || self.rebuilds > MAX_REBUILDS => Rebuild::Hopeless,
+            Some(restore) => restore.so_far(),
+            None => Rebuild::Steps(0),
+        }
     }
 
     /// Whether it may yet find a state on its own disk.

@@ -21,7 +21,7 @@ use super::Sources;
 use super::fetch::{Fetch, Terms};
 use super::need::{Goal, Need};
 use super::shards::Shards;
-use crate::limits::MAX_UNFLUSHED_BYTES;
+use crate::limits::{HOPELESS_LOADS, MAX_UNFLUSHED_BYTES};
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
@@ -29,6 +29,8 @@ pub(super) struct Restore {
     need: Need,
     /// Those of our own that could not be loaded.
     failed: BTreeSet<LogIndex>,
+    /// How often one of those has failed again, or the folder could not be read.
+    relapses: u32,
     step: Step,
     /// Whether its peers have already been asked in vain for a state that the log goes on from.
     is_retry: bool,
@@ -68,11 +70,22 @@ pub(super) enum Restored {
     Loaded(Box<World>, Option<Snapshot>),
 }
 
+/// How a copy is getting on.
+#[derive(Clone, Copy)]
+pub(in crate::replicator) enum Rebuild {
+    /// A count that changes with each piece that is stored, and each shard that is read.
+    Steps(usize),
+    /// No one has offered it a snapshot, and any other copy would fare the same.
+    AwaitsPeers,
+    Hopeless,
+}
+
 impl Restore {
     pub(super) fn new(need: Need) -> Self {
         Self {
             need,
             failed: BTreeSet::new(),
+            relapses: 0,
             is_retry: false,
             newest_proven: LogIndex(0),
             step: Step::Waiting(Moment(i64::MIN)),
@@ -110,6 +123,20 @@ impl Restore {
             }
             Goal::CatchUp(first) | Goal::Pass(first) => is_on_course || *first >= base,
             Goal::Resume => is_on_course,
+        }
+    }
+
+    pub(super) fn so_far(&self) -> Rebuild {
+        // A copy that has stopped at an entry needs what a new one might not.
+        let has_stopped = matches!(self.need.goal, Goal::Pass(_));
+        match &self.step {
+            Step::Fetching(fetch) if fetch.awaits_offer() && !has_stopped => Rebuild::AwaitsPeers,
+            Step::Fetching(fetch) => Rebuild::Steps(fetch.stored()),
+            Step::Reading(.., shards) if self.relapses < HOPELESS_LOADS => {
+                Rebuild::Steps(shards.done())
+            }
+            _ if self.relapses >= HOPELESS_LOADS => Rebuild::Hopeless,
+            _ => Rebuild::Steps(0),
         }
     }
 
@@ -333,7 +360,9 @@ impl Restore {
         let world = turn.world;
         turn.report(Report::SnapshotFailed { world, problem });
 
-        let wait = match index.is_some_and(|index| self.failed.insert(index)) {
+        let is_first = index.is_some_and(|index| self.failed.insert(index));
+        self.relapses = self.relapses.saturating_add(u32::from(!is_first));
+        let wait = match is_first {
             true => turn.tuning().peer_retry,
             false => MAX_RETRY_WAIT,
         };

@@ -22,6 +22,10 @@ impl Shards {
         }
     }
 
+    pub(super) fn done(&self) -> usize {
+        self.done.len()
+    }
+
     /// Has a result once no job is left running.
     pub(super) fn advance(
         &mut self,

@@ -5,6 +5,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory::{Machine, Weight};
 use serde::{Deserialize, Serialize};
 
+use super::Hitch;
 use crate::limits::WEIGHT_SMOOTHING_ROUNDS;
 use crate::replicator::Replicator;
 use crate::replicator::message::Body;
@@ -14,6 +15,8 @@ pub(in crate::replicator) struct Census {
     pub(super) machine: Machine,
     /// The worlds that it leads and serves.
     pub(super) reigns: Vec<(WorldId, Weight)>,
+    /// The copies that do not serve, and have come no further since the last census.
+    pub(super) hitches: Vec<(WorldId, Hitch)>,
 }
 
 /// Measures what one copy costs.
@@ -57,9 +60,13 @@ impl Replicator {
         let Some(steward) = steward.filter(|_| is_due) else {
             return;
         };
-        let config = &self.host.process.config;
-        *due = now + config.tuning.survey_interval;
+        *due = now + self.host.process.config.tuning.survey_interval;
+        self.relieve_laggards(now);
 
+        let config = &self.host.process.config;
+        let copies = self.copies.iter_mut();
+        let hitches = copies.filter_map(|(&world, copy)| Some((world, copy.hitch()?)));
+        let hitches = hitches.collect();
         let copies = self.copies.iter_mut();
         let reigns = copies.filter_map(|(&world, copy)| {
             let weight = copy.weigh(now)?;
@@ -67,10 +74,11 @@ impl Replicator {
         });
         let census = Census {
             reigns: reigns.collect(),
+            hitches,
             machine: config.machine.clone(),
         };
         match steward == config.node {
-            true => self.steward.on_census(steward, census, now),
+            true => self.steward.on_census(steward, census, &self.host, now),
             false => self.host.peers.send(steward, Body::Census(census), effects),
         }
     }

@@ -5,10 +5,11 @@
 //! whoever is elected next can carry on.
 
 mod census;
+mod headway;
 
 use std::collections::BTreeMap;
 
-use reprise_actor::{Effect, Member, Now, Pending, Report};
+use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory::{
@@ -16,6 +17,8 @@ use reprise_world::directory::{
 };
 
 pub(super) use self::census::{Census, Scale};
+pub(super) use self::headway::Hitch;
+use self::headway::{Hitches, Laggards};
 use super::Replicator;
 use super::message::{Body, Message};
 use super::turn::Host;
@@ -25,6 +28,9 @@ use crate::limits::{CENSUS_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
 pub(super) struct Steward {
     /// Whom this node last sent its census, and when the next is due.
     census: (Option<NodeId>, Moment),
+    laggards: Laggards,
+    /// While it knows of no steward, when to see whether it needs one.
+    seek_at: Moment,
     /// `None` on every node but one.
     office: Option<Office>,
 }
@@ -33,12 +39,26 @@ pub(super) struct Steward {
 struct Office {
     since: Moment,
     machines: BTreeMap<NodeId, Machine>,
-    /// What each world's primary last said, and when.
-    worlds: BTreeMap<WorldId, (Observed, Moment)>,
+    worlds: BTreeMap<WorldId, Reign>,
+    hitches: Hitches,
     /// When to compare the nodes with their rows.
     look_at: Moment,
     plan_at: Moment,
     plan: Option<Pending<Plan>>,
+}
+
+/// What a world's primary last said.
+struct Reign {
+    observed: Observed,
+    at: Moment,
+    /// Since when the world has been heard from without a break.
+    since: Moment,
+}
+
+impl Reign {
+    fn is_current(&self, tuning: &Tuning, now: Moment) -> bool {
+        now < self.at + tuning.survey_interval * CENSUS_LIFE_ROUNDS
+    }
 }
 
 impl Steward {
@@ -60,7 +80,7 @@ impl Steward {
         self.office.iter_mut().for_each(|it| it.look_at = now);
     }
 
-    pub(super) fn on_census(&mut self, from: NodeId, census: Census, now: Moment) {
+    pub(super) fn on_census(&mut self, from: NodeId, census: Census, host: &Host, now: Moment) {
         let Some(office) = &mut self.office else {
             return;
         };
@@ -68,14 +88,27 @@ impl Steward {
             office.look_at = now;
         }
         for (world, weight) in census.reigns {
-            let primary = from;
-            (office.worlds).insert(world, (Observed { primary, weight }, now));
+            let last = office.worlds.get(&world);
+            let last = last.filter(|it| it.is_current(&host.process.config.tuning, now));
+            let reign = Reign {
+                observed: Observed {
+                    primary: from,
+                    weight,
+                },
+                at: now,
+                since: last.map_or(now, |it| it.since),
+            };
+            office.worlds.insert(world, reign);
         }
+        office.hitches.on_census(from, census.hitches, now);
     }
 }
 
 impl Replicator {
     pub(super) fn keep_fleet(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory().primary().is_none() {
+            self.seek_steward(now, effects);
+        }
         let (primary, now) = (self.directory().primary(), now.steady);
         if primary != Some(self.host.process.config.node) {
             self.steward.office = None;
@@ -179,19 +212,19 @@ impl Office {
         let plan = self.plan.as_ref()?.take()?;
         self.plan = None;
         for (world, _, heir) in &plan.hand_overs {
-            (self.worlds.entry(*world)).and_modify(|(observed, _)| observed.primary = *heir);
+            (self.worlds.entry(*world)).and_modify(|it| it.observed.primary = *heir);
         }
         Some(plan)
     }
 
     /// A plan that has only just been drawn is not in the listing yet, so the next one waits.
     fn begin_plan(&mut self, has_plan: bool, host: &Host, now: Moment, effects: &mut Vec<Effect>) {
-        let interval = host.process.config.tuning.survey_interval;
-        self.plan_at = now + interval;
+        let tuning = &host.process.config.tuning;
+        self.plan_at = now + tuning.survey_interval;
         if has_plan || self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
             return;
         }
-        (self.worlds).retain(|_, (_, at)| now < *at + interval * CENSUS_LIFE_ROUNDS);
+        self.worlds.retain(|_, it| it.is_current(tuning, now));
 
         let (listing, survey) = (host.listing.clone(), self.survey(host, now));
         let (plan, promise) = Pending::new(WorldId::DIRECTORY);
@@ -200,14 +233,20 @@ impl Office {
         self.plan = Some(plan);
     }
 
-    fn survey(&self, host: &Host, now: Moment) -> Survey {
+    fn survey(&mut self, host: &Host, now: Moment) -> Survey {
         let tuning = &host.process.config.tuning;
         let mut survey = Survey {
-            worlds: self.worlds.iter().map(|(&id, it)| (id, it.0)).collect(),
+            worlds: self
+                .worlds
+                .iter()
+                .map(|(&id, it)| (id, it.observed))
+                .collect(),
+            headway: self.hitches.judge(&self.worlds, host, now),
             moves_per_node: tuning.moves_per_node,
             ..Survey::default()
         };
         for NodeRow { id, .. } in directory::nodes(host.listing.tables()) {
+            survey.full.extend(host.is_disk_full(id).then_some(id));
             if let Some(since) = unfit_since(id, host) {
                 survey.absent.insert(id);
                 (survey.lost).extend((now >= since + tuning.repair_grace).then_some(id));
@@ -215,19 +254,19 @@ impl Office {
                 let since = host.peers.up_since(id).max(self.since);
                 let is_steady = now >= since + tuning.survey_interval * STEADY_ROUNDS;
                 survey.steady.extend(is_steady.then_some(id));
-                survey.full.extend(host.is_disk_full(id).then_some(id));
             }
         }
         survey
     }
 }
 
-/// A node that is too old for the directory is of no more use than one that is out of reach.
+/// A node that is too old for the directory, or cannot write, is of no more use than one that is out of reach.
 fn unfit_since(node: NodeId, host: &Host) -> Option<Moment> {
-    match host.peers.revision(node) {
+    let since = match host.peers.revision(node) {
         Some(newest) if newest < host.listing.revision() => Some(host.peers.up_since(node)),
         _ => host.peers.down_since(node),
-    }
+    };
+    (since.into_iter().chain(host.peers.disk_failing_since(node))).min()
 }
 
 fn founder(

@@ -1,0 +1,66 @@
+//! Worlds that get back to three copies, though something on the way makes no headway.
+
+use serde_json::json;
+
+use crate::rig::{Stage, wait_until};
+
+const GRACE_MS: u32 = 2_000;
+
+fn name(node: usize) -> String {
+    char::from(b'a' + node as u8).to_string()
+}
+
+/// Has a world played on three nodes, while the other three keep the directory.
+fn play_apart_from_the_directory() -> (Stage, Vec<usize>) {
+    let stage = Stage::fleet(6, &["ash"], &[], GRACE_MS);
+    stage.run("write", json!({"text": "kept"}));
+    let mut voters = Vec::new();
+    wait_until("the world and the directory to be apart", || {
+        let nodes = stage.nodes();
+        voters = stage.voters("ash");
+        voters.iter().all(|&it| nodes[it]["directory"] == false)
+    });
+    (stage, voters)
+}
+
+/// The world is given work meanwhile, or no disk could be seen to stall.
+#[track_caller]
+fn wait_for_three_voters_but(stage: &Stage, failed: &[usize]) {
+    wait_until("three sound voters", || {
+        stage.attempt("write", json!({"text": "more"}));
+        let listed = stage.listed("ash");
+        let voters = listed["voters"].as_array().unwrap();
+        voters.len() == 3 && failed.iter().all(|&it| !voters.contains(&json!(name(it))))
+    });
+}
+
+#[test]
+fn a_voter_whose_disk_has_stalled_is_replaced() {
+    let (stage, voters) = play_apart_from_the_directory();
+
+    stage.stall(voters[2]).unwrap();
+
+    wait_for_three_voters_but(&stage, &[voters[2]]);
+}
+
+#[test]
+fn a_repair_passes_over_a_stalled_disk() {
+    let mut stage = Stage::fleet(5, &["ash"], &[], GRACE_MS);
+    stage.order("node drain e");
+    let (voters, nodes) = (stage.voters("ash"), stage.nodes());
+    let spare = (0..4).find(|it| !voters.contains(it)).unwrap();
+    let dead = voters
+        .iter()
+        .min_by_key(|&&it| nodes[it]["directory"] == true);
+    let dead = *dead.unwrap();
+
+    // The only node that could take the copy has a stalled disk, until the steward has had its say.
+    stage.stall(spare).unwrap();
+    stage.kill(dead).unwrap();
+    wait_until("the stalled node to be chosen, or ruled out", || {
+        stage.listed("ash")["joining"][0] == name(spare) || stage.nodes()[spare]["up"] == false
+    });
+    stage.order("node resume e");
+
+    wait_for_three_voters_but(&stage, &[dead, spare]);
+}
