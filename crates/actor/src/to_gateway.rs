@@ -120,6 +120,8 @@ pub enum Done {
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
     Ending(crate::Ending, Position),
+    /// The world has committed an entry.
+    Started,
 }
 
 /// Feeds that are open, with the operations that bring each to `position`.

@@ -65,6 +65,8 @@ pub enum ToReplicator {
     Stir,
     /// An operator says that something is gone for good.
     Loss(Ticket, Loss),
+    /// Asks the world's voters whether it has started. Only a yes is answered, to the ticket's gateway.
+    AwaitStart(Ticket),
     /// Asks the world's primary, wherever that is, how near the world is to its end. Any answer goes to
     /// the ticket's gateway.
     End {

@@ -133,7 +133,7 @@ impl Group {
 
     /// Whether it has written something that is not yet durable.
     pub fn awaits_flush(&self) -> bool {
-        !self.unflushed.is_empty()
+        !self.unflushed.is_empty() || self.recovery.seating_write.is_some()
     }
 
     /// Seals and appends an entry, if this is the primary and it has room.
@@ -210,12 +210,14 @@ impl Group {
         self.stop_forcing();
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
+        let was_stand_in = self.is_stand_in();
         if configuration.at > self.configuration.at {
             self.configuration = configuration;
         }
         host.write(RecordBody::HardState(hard_state));
         host.write(RecordBody::Configuration(Box::new(self.configuration)));
         let write = host.write(RecordBody::Reset { index, epoch });
+        self.recovery.seating_write = was_stand_in.then_some(write);
 
         let old = std::mem::take(&mut self.raft.mut_store().log);
         let (log, settings) = (Log::new(base, Vec::new()), &self.settings);
@@ -374,6 +376,7 @@ impl Group {
     }
 
     fn on_flushed(&mut self, host: &mut impl Host) {
+        (self.recovery.seating_write).take_if(|write| host.is_flushed(*write));
         let mut messages = Vec::new();
         while let Some(mut flushed) = self.unflushed.pop_front_if(|it| host.is_flushed(it.write)) {
             self.raft.on_persist_ready(flushed.ready);

@@ -25,8 +25,13 @@ impl Group {
         &self.configuration
     }
 
-    /// Whether another life has this node's seat, in either half of the configuration.
+    /// Whether another life has this node's seat, in either half of the configuration, or would have after a
+    /// power cut. Until its own disk knows better, the primary may be alone in knowing that this one is seated.
     pub fn is_stand_in(&self) -> bool {
+        self.recovery.seating_write.is_some() || self.has_another_life_seated()
+    }
+
+    fn has_another_life_seated(&self) -> bool {
         let mut seats = self.configuration.lives();
         seats.any(|seat| seat.node == self.life.node && seat != self.life)
     }
@@ -220,9 +225,13 @@ impl Group {
         if next.at <= self.configuration.at {
             return;
         }
+        let was_stand_in = self.has_another_life_seated();
         let last = std::mem::replace(&mut self.configuration, next);
         self.recovery.displaced = None;
-        self.save_commit(host);
+        let write = self.save_commit(host);
+        if was_stand_in {
+            self.recovery.seating_write = Some(write);
+        }
         if follows(&next, &last) {
             let applied = self.raft.apply_conf_change(&conf_change(&next));
             applied.expect("it follows from the one before");

@@ -30,6 +30,8 @@ pub(crate) struct Recovery {
     pub displaced: Option<Configuration>,
     /// The latest era whose primary is known to have all that this copy has committed.
     pub followed_era: u64,
+    /// The write that holds the last configuration which it applied as a stand-in, until that is durable.
+    pub seating_write: Option<u64>,
 }
 
 impl Recovery {
@@ -42,6 +44,7 @@ impl Recovery {
             without_copy: BTreeSet::new(),
             displaced: None,
             followed_era: 0,
+            seating_write: None,
         }
     }
 }

@@ -65,6 +65,30 @@ fn one_command_revives_a_cluster_that_lost_a_machine_and_rebooted_another() {
 }
 
 #[test]
+fn a_world_that_loses_one_of_its_last_two_voters_goes_on_with_any_new_machine() {
+    let mut stage = start();
+    let lose = |stage: &mut Stage, node, name| {
+        stage.kill(node).unwrap();
+        wait_until("the machine to be declared lost", || {
+            output(stage.command().args(["node", "lost", name])).is_ok()
+        });
+    };
+    lose(&mut stage, C, "c");
+    wait_until("the seat to be given up", || {
+        let worlds = stage.listed_worlds();
+        stage.nodes()[C]["directory"] == false && worlds.iter().all(|it| it["voters"][2].is_null())
+    });
+    let acknowledged = Crowd::gather(&stage).disperse();
+
+    lose(&mut stage, B, "b");
+    wait_for_advice(&stage, A, "start a lost one again under its name");
+    stage.wipe(C).unwrap();
+    stage.restart(C).unwrap();
+
+    acknowledged.assert_kept_by(&stage, &[A, C]);
+}
+
+#[test]
 fn a_machine_that_was_replaced_has_no_vote_when_it_returns() {
     let mut stage = start();
     stage.kill(C).unwrap();

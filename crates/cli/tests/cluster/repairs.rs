@@ -64,3 +64,44 @@ fn a_repair_passes_over_a_stalled_disk() {
 
     wait_for_three_voters_but(&stage, &[dead, spare]);
 }
+
+#[test]
+fn a_creation_is_acknowledged_only_if_its_world_has_started() {
+    let mut stage = Stage::fleet(5, &[], &[], GRACE_MS);
+    let create = |stage: &Stage| {
+        stage
+            .http(0, "PUT", "worlds/ash", &stage.token, b"")
+            .unwrap()
+    };
+
+    // The two have no seat in the directory, and so are the first choice until they are missed.
+    stage.kill_together(&[3, 4]);
+    let mut answer = create(&stage);
+    wait_until("the world to be listed", || {
+        let is_listed = !stage.listed_worlds().is_empty();
+        if !is_listed {
+            answer = create(&stage);
+        }
+        is_listed
+    });
+
+    let voters = stage.listed("ash")["voters"].take();
+    if ["d", "e"]
+        .iter()
+        .all(|it| voters.as_array().unwrap().contains(&json!(it)))
+    {
+        assert_ne!(answer.status, 200);
+        wait_until("advice", || {
+            let refusal = create(&stage).success().unwrap_err();
+            refusal
+                .to_string()
+                .contains("reprise world delete --force ash")
+        });
+        wait_until("the two to be missed", || {
+            stage.nodes()[3..].iter().all(|it| it["up"] == false)
+        });
+        stage.order("world delete --force --yes ash");
+    }
+    wait_until("the world to start", || create(&stage).status == 200);
+    stage.primary("ash").unwrap();
+}

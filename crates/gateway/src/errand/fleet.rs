@@ -4,7 +4,7 @@
 //! with the list as it then stands.
 
 use rand::Rng;
-use reprise_actor::{FleetRequest, RequestKind, Ticket};
+use reprise_actor::{FleetRequest, RequestKind, Ticket, ToReplicator};
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId, WorldNonce};
 use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
@@ -27,7 +27,7 @@ impl Gateway {
         if !self.knows_the_fleet(errand) {
             return Ok(self.await_fleet(ticket, errand));
         }
-        let is_logged = matches!(errand.wait, Wait::Answer { .. });
+        let is_logged = matches!(errand.wait, Wait::Answer { .. } | Wait::Start(_));
         if !is_logged && let Some(change) = self.change_for(request, errand)? {
             let change = Action::Invoke(change);
             return self.propose(WorldId::DIRECTORY, ticket, errand, change, Type::UNIT);
@@ -38,12 +38,49 @@ impl Gateway {
             | FleetRequest::Drain(..)
             | FleetRequest::Retire(_) => self.list_nodes(),
             FleetRequest::Worlds => self.list_worlds(),
+            FleetRequest::CreateWorld if is_logged => return self.await_start(ticket, errand),
             FleetRequest::CreateWorld => self.describe_world(&self.listed_world(errand)?),
             FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
             FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
                 self.list_copies(&self.listed_world(errand)?)
             }
         }))
+    }
+
+    /// A world may have been placed on machines that were already gone, so its row is not enough.
+    fn await_start(&mut self, ticket: Ticket, errand: &Errand) -> Stepped {
+        let row = self.created_world(errand)?;
+        let Placement {
+            seating, weight, ..
+        } = self.placement(row.id);
+        if seating.index > 0 || weight.bytes > 0 {
+            return Ok(Step::Respond(self.describe_world(&row)));
+        }
+        if self.now.since(errand.began_at) >= self.process.config.tuning.request_timeout {
+            let (name, voters) = (&row.name, self.names(seating.voters));
+            return Err(ErrorCode::Unknown.because(format!(
+                "`{name}` is listed, but has not been seen to start on {voters}. If it is new, and two of \
+                 those are gone for good, run `reprise world delete --force {name}` and create it again"
+            )));
+        }
+        self.tell_replicator(row.id, ToReplicator::AwaitStart(ticket));
+        Ok(Step::Wait(Wait::Start(row.id)))
+    }
+
+    pub(super) fn on_started(&mut self, errand: &Errand) {
+        let answer = self
+            .created_world(errand)
+            .map(|row| self.describe_world(&row));
+        self.respond(errand.asker, answer);
+    }
+
+    /// It may have been deleted during the wait, and its name given to another.
+    fn created_world(&self, errand: &Errand) -> Result<WorldRow, Error> {
+        let row = self.listed_world(errand)?;
+        match errand.wait {
+            Wait::Start(world) if world != row.id => Err(errand.unknown_world()),
+            _ => Ok(row),
+        }
     }
 
     /// A node that has lost its disk asks for its id again, and the directory may be waiting for that

@@ -101,6 +101,8 @@ enum Wait {
     Failover(Epoch),
     /// For a new cluster's directory to list its founders. It looks again at each sweep.
     Founding,
+    /// For a world that has been listed to commit an entry. It asks again at each sweep.
+    Start(WorldId),
     /// For the primary of a world that is to be deleted. It asks again at each sweep.
     Ending(Deletion),
     /// For a turn with time to plan its query.
@@ -275,6 +277,7 @@ impl Gateway {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(errand.asker, answer);
             }
+            (Done::Started, _) => self.on_started(&errand),
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, errand, ending, reach),
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }
@@ -355,7 +358,7 @@ impl Gateway {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
-            Wait::Ending(_) => {
+            Wait::Start(_) | Wait::Ending(_) => {
                 self.proceed_with(ticket);
                 Ok(())
             }

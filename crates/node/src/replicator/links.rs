@@ -29,7 +29,7 @@ impl Replicator {
             wanted.extend(copy.configuration().nodes());
             wanted.extend(self.host.likely_voters(world));
         }
-        for world in self.host.deletions.worlds() {
+        for world in self.host.deletions.worlds().chain(self.creations.worlds()) {
             wanted.extend(self.host.likely_voters(world));
         }
         let voters = *self.directory().configuration();
@@ -113,6 +113,10 @@ impl Replicator {
         }
         match arrival.body {
             Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
+            Some(Body::AwaitStart(world)) if self.has_started(world) => {
+                self.host.peers.send(from, Body::Started(world), effects);
+            }
+            Some(Body::Started(world)) => self.on_started(world, effects),
             Some(Body::Census(census)) => {
                 self.steward.on_census(from, census, &self.host, now.steady)
             }
@@ -123,7 +127,7 @@ impl Replicator {
             Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
                 self.tell_addresses(from, effects)
             }
-            Some(Body::Ping(_)) | None => {}
+            Some(Body::Ping(_) | Body::AwaitStart(_)) | None => {}
         }
     }
 

@@ -47,6 +47,10 @@ pub(super) enum Body {
     Census(Census),
     /// Where the directory's voters are, for a node that [lacks an address](Health::lacks_addresses).
     Addresses(Vec<(NodeId, String)>),
+    /// The sender, which may have no copy, has been asked to create this world.
+    AwaitStart(WorldId),
+    /// The answer to that, once it is yes.
+    Started(WorldId),
 }
 
 /// The one sign of life that all of a node's worlds share.
@@ -112,6 +116,8 @@ pub(super) enum Message {
     /// The sender has seen this order give it a seat, and is fit to take it.
     Volunteer {
         order: u64,
+        /// If not, that is because no copy can until there is a new voter.
+        serves: bool,
     },
     /// A copy with no snapshot that its log goes on from asks for the entries that end at its base.
     Recall {

@@ -30,6 +30,7 @@ mod revisions;
 mod scheduling;
 mod service;
 mod spread;
+mod starting;
 mod steward;
 mod ticks;
 mod time;
@@ -57,6 +58,7 @@ use self::message::Health;
 pub use self::message::leadership_claimed;
 use self::peers::Peers;
 use self::placement::Placement;
+use self::starting::Creations;
 use self::steward::Steward;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
@@ -72,6 +74,7 @@ pub struct Replicator {
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     placement: Placement,
+    creations: Creations,
     steward: Steward,
     /// What the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
@@ -126,6 +129,9 @@ impl Actor for Replicator {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
             }
+            ReplicatorEvent::Local(world, ToReplicator::AwaitStart(ticket)) => {
+                self.await_start(world, ticket, now, effects);
+            }
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
                 self.ask_for_end((world, ticket), is_order, now, effects);
             }
@@ -159,6 +165,7 @@ impl Actor for Replicator {
         self.keep_fleet(now, effects);
         self.take_turns(now, effects);
         self.host.are_links_stale |= self.host.deletions.prune(now.steady);
+        self.host.are_links_stale |= self.creations.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
 
@@ -206,6 +213,7 @@ impl Replicator {
         );
         Self {
             placement: Placement::default(),
+            creations: Creations::default(),
             steward: Steward::default(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),

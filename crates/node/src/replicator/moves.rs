@@ -3,6 +3,8 @@
 //! A joiner begins as a read copy. Once it serves, and so has caught up, it volunteers. The primary then
 //! has the group change its voters, and tells the directory when that is done. If the directory is down,
 //! a move that has begun still ends.
+//!
+//! In a world that cannot serve for want of a voter, a joiner volunteers as soon as it has a state.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +12,11 @@ use rand::seq::IteratorRandom;
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId};
-use reprise_world::directory::{Placement, calls};
+use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::directory::{self, Duty, Placement, calls};
 
 use super::message::Message;
+use super::peers::Peers;
 use super::turn::Turn;
 
 /// How many of a volunteer's offers in a row may be lost before it is taken to have withdrawn.
@@ -40,23 +43,31 @@ impl Moves {
         std::mem::replace(&mut self.placement, placement) != self.placement
     }
 
-    pub(super) fn on_offer(&mut self, from: NodeId, order: u64, turn: &Turn<'_>) {
+    pub(super) fn on_offer(&mut self, from: NodeId, order: u64, serves: bool, turn: &Turn<'_>) {
+        // It may be replaying a time when there was that need.
+        if !serves && lost_partner(&turn.configuration, &turn.host.peers).is_none() {
+            return;
+        }
         let tuning = turn.tuning();
         let until = turn.now() + tuning.peer_timeout + tuning.peer_retry * OFFERS_MISSED;
         self.offers.insert(from, (order, until));
     }
 
-    /// For a copy that serves. A node that has seen an order naming it keeps its copy until the world
-    /// has settled on a later one, so it can never drop a copy that has a seat.
-    pub(super) fn volunteer(&mut self, primary: NodeId, turn: &mut Turn<'_>) {
-        let Some(&Placement {
-            order, ref goal, ..
-        }) = self.current(&turn.configuration)
-        else {
-            return;
-        };
-        if goal.contains(&turn.config().node) && !turn.votes() && turn.has_come(self.offer_at) {
-            turn.send(primary, Message::Volunteer { order });
+    /// A node that has seen an order naming it keeps its copy until the world has settled on a later one,
+    /// so it can never drop a copy that has a seat.
+    pub(super) fn volunteer(&mut self, primary: NodeId, serves: bool, turn: &mut Turn<'_>) {
+        let node = turn.config().node;
+        let named = self
+            .current(&turn.configuration)
+            .filter(|it| it.goal.contains(&node));
+        let order = named
+            .map(|it| it.order)
+            .or(needs_no_order(turn).then_some(0));
+        if let Some(order) = order
+            && !turn.votes()
+            && turn.has_come(self.offer_at)
+        {
+            turn.send(primary, Message::Volunteer { order, serves });
             self.offer_at = turn.wake_after(turn.tuning().peer_retry);
         }
     }
@@ -95,6 +106,12 @@ impl Moves {
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
+        } else if needs_no_order(turn) {
+            let may_vote = |node: &NodeId| {
+                let row = directory::node(turn.host.listing.tables(), *node);
+                !present.names(*node) && row.is_some_and(|it| it.duty == Duty::Votes)
+            };
+            nodes.extend(self.offers.keys().copied().find(may_vote));
         } else if let Some(placement) = self.current(&present) {
             self.step_towards(placement, &mut nodes, group, turn);
             if placement.goal.iter().all(|node| nodes.contains(node)) {
@@ -150,6 +167,20 @@ impl Moves {
             .as_ref()
             .filter(|it| it.order >= present.order)
     }
+}
+
+/// The voter that has been declared lost, if the world has only one other. That one can lead, and commit with
+/// a learner's help. But no copy can serve until there is a new voter, since a read needs two seated lives.
+pub(super) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Option<NodeId> {
+    let mut seats = configuration.voters.lives();
+    let lost = seats.find(|seat| peers.lost().contains(&seat.disk))?;
+    (configuration.voters.len() == LEAST_SEATS).then_some(lost.node)
+}
+
+/// A directory that cannot serve gives no orders, even to itself. No node ever drops its copy of it.
+fn needs_no_order(turn: &Turn<'_>) -> bool {
+    turn.world == WorldId::DIRECTORY
+        && lost_partner(&turn.configuration, &turn.host.peers).is_some()
 }
 
 /// Without a seat that no one will fill, either of the other two can reboot and need no operator.

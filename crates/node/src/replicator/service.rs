@@ -16,6 +16,7 @@ use super::delivery::Delivery;
 use super::fence::Fence;
 use super::keeper::Keeper;
 use super::lifecycle::Lifecycle;
+use super::moves::lost_partner;
 use super::pace::Pace;
 use super::poison;
 use super::reads::Reads;
@@ -171,6 +172,15 @@ impl Service {
         }
         if turn.host.writes.is_stalled() {
             return Some("this node's disk is stalled or full".to_owned());
+        }
+        if group.is_primary()
+            && let Some(lost) = lost_partner(group.configuration(), &turn.host.peers)
+        {
+            let name = turn.host.listing.name(lost, turn.config());
+            return Some(format!(
+                "the world has every write, but needs a second voter now that node {name} is lost; if no \
+                 other node is running, start a lost one again under its name, on an empty folder"
+            ));
         }
         match obstacle {
             // Nodes that start together should not each be told to declare the other lost.

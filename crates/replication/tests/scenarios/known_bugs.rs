@@ -20,3 +20,16 @@ fn a_joiner_that_falls_silent_once_the_change_is_joint_holds_up_no_one() {
     assert_eq!(cluster.obstacle('a'), None);
     cluster.commit("ore");
 }
+
+/// R19. An old or empty disk "catches up before it votes".
+#[test]
+#[should_panic(expected = "it has voted first")]
+fn an_empty_disk_catches_up_before_it_votes_even_after_a_power_cut() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    cluster.wipe('c');
+    "ab".chars().for_each(|name| cluster.reboot(name));
+
+    cluster.run_until(|it| it.image('c').hard_state.vote.is_some());
+    assert!(cluster.has_committed('c', "ore"), "it has voted first");
+}

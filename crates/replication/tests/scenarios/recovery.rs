@@ -210,3 +210,44 @@ fn the_vote_of_a_process_that_has_gone_is_not_added_to_a_lost_seat() {
     cluster.split("c");
     cluster.assert_never(|it| it['c'].group.is_primary());
 }
+
+#[test]
+fn a_world_bears_a_second_harm_as_soon_as_the_first_copy_says_that_it_is_seated() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    cluster.wipe('c');
+    cluster.run_until(|it| !it['c'].group.is_stand_in());
+
+    cluster.wipe('a');
+    "bc".chars().for_each(|name| cluster.reboot(name));
+
+    cluster.run();
+    cluster.assert_seated("abc");
+    assert!(cluster.has_committed('a', "ore"));
+}
+
+/// Why a stand-in cannot be made to catch up before it votes (R19).
+#[test]
+fn after_a_power_cut_an_old_disk_is_just_like_one_that_was_only_behind() {
+    let wake = |is_rolled_back| {
+        let mut cluster = Cluster::founded_by("abc");
+        let yesterday = cluster.image('a');
+        cluster.connect(if is_rolled_back { "abc" } else { "bc" });
+        cluster.commit("ore");
+        match is_rolled_back {
+            true => cluster.roll_back('a', yesterday),
+            false => cluster.reboot('a'),
+        }
+        "bc".chars().for_each(|name| cluster.reboot(name));
+        let woken = (cluster['a'].group.life(), cluster.image('a'));
+
+        // No one can be caught up with until there is a primary, and there is none without it.
+        cluster.connect("bc");
+        assert_eq!(cluster.primary(), None);
+        cluster.connect("abc");
+        assert!(cluster.has_committed('a', "ore"));
+        woken
+    };
+
+    assert_eq!(wake(true), wake(false));
+}

@@ -115,6 +115,7 @@ impl Simulation {
             Err(_) if has_wrong_directory && (id == OPERATOR || is_restorers(id)) => Ok(()),
             _ if is_restorers(id) => self.step_answered(id, answer),
             _ if is_rewinders(id) => self.rewinder_answered(id, answer),
+            Ok(answer) if id == OPERATOR && !has_wrong_directory => self.order_answered(&answer),
             Ok(_) if id == OPERATOR => Ok(()),
             Err(error) if id == OPERATOR => self.order_refused(&error),
             _ => self.respond(node, id, answer),

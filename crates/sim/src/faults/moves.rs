@@ -146,7 +146,8 @@ impl Simulation {
         (self.checker.ledger.members(world).into_iter()).any(|it| self.is_out(it))
     }
 
-    /// Whether a world was founded on so many machines that were gone that it never owed progress.
+    /// Whether a world was founded on so many machines that were gone that it never started. Its creation
+    /// has then not been acknowledged, which is checked when it is answered.
     pub(crate) fn is_stillborn(&self, world: WorldId) -> bool {
         let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
         !ledger.has_committed(world)

@@ -209,6 +209,19 @@ impl Simulation {
         })
     }
 
+    /// Only a creation is answered with one world and its voters.
+    pub(crate) fn order_answered(&self, answer: &serde_json::Value) -> Checked {
+        let created = answer["id"]
+            .as_u64()
+            .filter(|_| answer["voters"].is_array());
+        require!(
+            Promise::Progress,
+            created.is_none_or(|it| self.checker.ledger.has_committed(WorldId(it))),
+            "a creation is acknowledged before its world has started: {answer}"
+        );
+        Ok(())
+    }
+
     /// An order may come too early for its world, or too late for its node. In a fleet the directory
     /// also says no to what would take a vote away.
     pub(crate) fn order_refused(&self, error: &Error) -> Checked {

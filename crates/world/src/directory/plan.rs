@@ -26,7 +26,7 @@ pub struct Survey {
     pub full: BTreeSet<NodeId>,
     /// The nodes that have been within reach for long enough to be made primary.
     pub steady: BTreeSet<NodeId>,
-    /// The worlds that have a primary which serves.
+    /// The worlds that have a primary which serves, or lacks only a new voter.
     pub worlds: BTreeMap<WorldId, Observed>,
     /// The copies that make none, or have lately made none.
     pub headway: BTreeMap<(WorldId, NodeId), Headway>,

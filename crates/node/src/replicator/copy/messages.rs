@@ -30,7 +30,7 @@ impl WorldCopy {
                 self.intake.add(inputs, checks);
             }
             Message::Forward { .. } => self.group.introduce_to(from, turn),
-            Message::Volunteer { order } => self.moves.on_offer(from, order, turn),
+            Message::Volunteer { order, serves } => self.moves.on_offer(from, order, serves, turn),
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &mut self.group, turn)
             }

@@ -132,6 +132,7 @@ impl WorldCopy {
             | ToReplicator::Corrupted(..)
             | ToReplicator::Listed(_)
             | ToReplicator::Loss(..)
+            | ToReplicator::AwaitStart(_)
             | ToReplicator::End { .. }
             | ToReplicator::Survey(_)
             | ToReplicator::Stir => {}

@@ -2,12 +2,13 @@
 //! it is fit to take on.
 
 use reprise_actor::Listing;
-use reprise_types::membership::Configuration;
-use reprise_types::{Moment, NodeId, Position};
+use reprise_types::membership::{Configuration, Life};
+use reprise_types::{LogIndex, Moment, NodeId, Position};
 use reprise_world::directory::{Departure, Placement, Weight};
 
 use super::WorldCopy;
 use crate::replicator::keeper::Rebuild;
+use crate::replicator::moves::lost_partner;
 use crate::replicator::peers::Peers;
 use crate::replicator::steward::Hitch;
 use crate::replicator::turn::Turn;
@@ -53,9 +54,26 @@ impl WorldCopy {
         self.group.primary()
     }
 
-    /// What it costs, if it serves.
-    pub(in crate::replicator) fn weigh(&mut self, now: Moment) -> Option<Weight> {
-        if !self.is_serving() {
+    /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
+    /// Until then such a founder is the one harm that the world can bear.
+    pub(in crate::replicator) fn has_started(&self, peers: &Peers) -> bool {
+        let configuration = self.configuration();
+        let is_founding = configuration.at.index == LogIndex(0);
+        let is_stale = |seat: Life| {
+            peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
+        };
+        self.group.commit() > LogIndex(0) && !(is_founding && configuration.lives().any(is_stale))
+    }
+
+    fn lacks_only_a_voter(&self, peers: &Peers) -> bool {
+        self.delivery.is_running()
+            && self.lifecycle.explain().is_none()
+            && lost_partner(self.configuration(), peers).is_some()
+    }
+
+    /// What it costs, if it serves or would with a new voter.
+    pub(in crate::replicator) fn weigh(&mut self, peers: &Peers, now: Moment) -> Option<Weight> {
+        if !self.is_serving() && !self.lacks_only_a_voter(peers) {
             self.scale.pause();
             return None;
         }
@@ -85,17 +103,23 @@ impl WorldCopy {
         self.is_nominated = true;
     }
 
-    /// Only a copy that serves asks for a seat, or to lead.
+    /// Only a copy that serves asks for a seat, or to lead, unless none can serve without it.
     pub(super) fn offer_services(&mut self, turn: &mut Turn<'_>) {
         let (is_nominated, node) = (std::mem::take(&mut self.is_nominated), turn.config().node);
         let is_unled = self.is_held() && self.primary().is_none();
         self.moves.seek_primary(is_unled, turn);
-        let Some(primary) = self.primary().filter(|&it| it != node && self.is_serving()) else {
+        let Some(primary) = self.primary().filter(|&it| it != node) else {
             return;
         };
+        if !self.is_serving() {
+            if self.lacks_only_a_voter(&turn.host.peers) {
+                self.moves.volunteer(primary, false, turn);
+            }
+            return;
+        }
         let progress = self.delivery.progress();
         if progress.checks.agreed.is_some() || progress.position == Position(0) {
-            self.moves.volunteer(primary, turn);
+            self.moves.volunteer(primary, true, turn);
         }
         if is_nominated {
             self.group.transfer(Some(node), turn);

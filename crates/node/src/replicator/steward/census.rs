@@ -13,7 +13,7 @@ use crate::replicator::message::Body;
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::replicator) struct Census {
     pub(super) machine: Machine,
-    /// The worlds that it leads and serves.
+    /// The worlds that it leads, and serves or would with a new voter.
     pub(super) reigns: Vec<(WorldId, Weight)>,
     /// The copies that do not serve, and have come no further since the last census.
     pub(super) hitches: Vec<(WorldId, Hitch)>,
@@ -69,7 +69,7 @@ impl Replicator {
         let hitches = hitches.collect();
         let copies = self.copies.iter_mut();
         let reigns = copies.filter_map(|(&world, copy)| {
-            let weight = copy.weigh(now)?;
+            let weight = copy.weigh(&self.host.peers, now)?;
             (copy.primary() == Some(config.node)).then_some((world, weight))
         });
         let census = Census {
