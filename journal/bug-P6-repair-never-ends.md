@@ -10,7 +10,7 @@ The simulator owed no repairs beside such a fault, and so never saw it.
 - Pings say whether a disk is stalled or full, and the steward takes such a node to be away.
 - Each census names the copies that do not serve and have come no further. One that stays so for a grace period, while its world serves, is replaced.
 - A joiner that cannot reach the primary asks another voter to take over, which helps even if there is no other node to choose.
-- An order must also arrive. A node whose directory is stuck is given nothing, a primary whose directory stands still is taken over from, and a primary that lacks a voter
+- An order must also arrive. A node whose directory is stuck is emptied, a primary whose directory stands still is taken over from, and a primary that lacks a voter
   and cannot reach the steward asks for another steward.
 
 Only goals and primaries change, so no quorum rule does. A joiner that was given up keeps its copy until the move ends. So it is chosen again if it catches up after

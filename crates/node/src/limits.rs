@@ -120,6 +120,8 @@ pub(crate) const SHUNNED_GRACES: u32 = 20;
 pub(crate) const SLOWEST_BYTES_PER_S: u64 = 10 << 20;
 /// A copy whose snapshots have failed to load again so many times is taken to have given up.
 pub(crate) const HOPELESS_LOADS: u32 = 3;
+/// So is one that has fallen behind and skipped to a snapshot so many times, without ever serving.
+pub(crate) const HOPELESS_SKIPS: u32 = 3;
 /// Over about how many rounds a world's work is averaged.
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
 

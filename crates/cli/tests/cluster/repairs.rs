@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::rig::{Stage, wait_until};
+use crate::rig::{Stage, output, wait_until};
 
 const GRACE_MS: u32 = 2_000;
 
@@ -13,7 +13,6 @@ fn name(node: usize) -> String {
 /// Has a world played on three nodes, while the other three keep the directory.
 fn play_apart_from_the_directory() -> (Stage, Vec<usize>) {
     let stage = Stage::fleet(6, &["ash"], &[], GRACE_MS);
-    stage.run("write", json!({"text": "kept"}));
     let mut voters = Vec::new();
     wait_until("the world and the directory to be apart", || {
         let nodes = stage.nodes();
@@ -27,10 +26,13 @@ fn play_apart_from_the_directory() -> (Stage, Vec<usize>) {
 #[track_caller]
 fn wait_for_three_voters_but(stage: &Stage, failed: &[usize]) {
     wait_until("three sound voters", || {
-        stage.attempt("write", json!({"text": "more"}));
+        let call = ["call", "--world", "ash", "write", r#"{"text": "more"}"#];
+        let has_served = output(stage.command().args(call)).is_ok();
         let listed = stage.listed("ash");
         let voters = listed["voters"].as_array().unwrap();
-        voters.len() == 3 && failed.iter().all(|&it| !voters.contains(&json!(name(it))))
+        has_served
+            && voters.len() == 3
+            && failed.iter().all(|&it| !voters.contains(&json!(name(it))))
     });
 }
 

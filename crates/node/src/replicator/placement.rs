@@ -84,6 +84,9 @@ impl Replicator {
     /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to
     /// make one. If that stays out of reach, the node asks a voter that it does reach to take over.
     pub(super) fn seek_fresh_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory().primary().is_some() {
+            return;
+        }
         let next = now.steady + self.host.process.config.tuning.node_lost;
         if now.steady < *self.placement.nominate_at.get_or_insert(next) {
             return;

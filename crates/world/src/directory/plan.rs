@@ -159,10 +159,10 @@ impl Planner<'_> {
         is_waiting
     }
 
-    /// Whether a copy would never do its part, though its node may keep its others.
+    /// Whether a copy would never do its part, though its node is within reach.
     fn must_go(&self, placement: &Placement, node: NodeId) -> bool {
         let is_joining = placement.joiners().any(|it| it == node);
-        if is_joining && (self.survey.full.contains(&node) || self.is_out_of_touch(node)) {
+        if is_joining && self.survey.full.contains(&node) || self.is_out_of_touch(node) {
             return true;
         }
         // Each joiner that is given up keeps its copy until the move ends, so only a few are tried.
@@ -175,7 +175,7 @@ impl Planner<'_> {
         self.survey.headway.get(&(world, node)).copied()
     }
 
-    /// Whether it would never hear of an order.
+    /// Whether it would never hear of an order, nor make a copy again that it had lost.
     fn is_out_of_touch(&self, node: NodeId) -> bool {
         self.headway(WorldId::DIRECTORY, node) == Some(Headway::Stuck)
     }

@@ -82,7 +82,7 @@ impl WorldCopy {
         (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
         (self.fence, self.finisher, self.nonce) = Default::default();
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
-        self.beginner = Default::default();
+        (self.beginner, self.skips) = Default::default();
 
         let group = start_group(self.empty_log(1), turn);
         let group = std::mem::replace(&mut self.group, group);

@@ -58,6 +58,8 @@ pub(super) struct WorldCopy {
     scale: Scale,
     /// How far it had come at the last census: in its log, and towards a state.
     milestone: (LogIndex, usize),
+    /// How often it has skipped to a snapshot since it last served.
+    skips: u32,
     /// Another node has asked it to lead.
     is_nominated: bool,
     /// As in its world's row.
@@ -92,6 +94,7 @@ impl WorldCopy {
             departures: Departures::default(),
             scale: Scale::default(),
             milestone: Default::default(),
+            skips: 0,
             is_nominated: false,
         }
     }
@@ -341,6 +344,7 @@ impl WorldCopy {
         if is_replica && self.pace.is_losing(&self.delivery, commit, turn) {
             reached("node: a slow replica skips to a snapshot");
             self.keeper.on_behind(commit, &mut self.delivery, turn);
+            self.skips = self.skips.saturating_add(1);
         }
     }
 

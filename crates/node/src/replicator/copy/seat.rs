@@ -7,6 +7,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position};
 use reprise_world::directory::{Departure, Placement, Weight};
 
 use super::WorldCopy;
+use crate::limits::HOPELESS_SKIPS;
 use crate::replicator::keeper::Rebuild;
 use crate::replicator::moves::lost_partner;
 use crate::replicator::peers::Peers;
@@ -89,11 +90,15 @@ impl WorldCopy {
         };
         let milestone = (self.delivery.progress().index, steps);
         let has_moved = std::mem::replace(&mut self.milestone, milestone) != milestone;
+        if self.is_serving() {
+            self.skips = 0;
+        }
         if self.is_serving() || self.group.is_primary() || self.lifecycle.explain().is_some() {
             return None;
         }
         match (self.primary(), rebuild) {
             (None, _) | (_, Rebuild::Hopeless) => Some(Hitch::Halted),
+            _ if self.skips >= HOPELESS_SKIPS => Some(Hitch::Halted),
             (_, Rebuild::AwaitsPeers) => None,
             (_, Rebuild::Steps(_)) => (!has_moved).then_some(Hitch::Busy),
         }
