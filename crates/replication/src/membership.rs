@@ -31,6 +31,19 @@ impl Group {
         self.recovery.seating_write.is_some() || self.has_another_life_seated()
     }
 
+    /// Whether the world can count on this copy as a voter. It cannot on a joiner while the change is joint.
+    pub fn is_seated(&self) -> bool {
+        let Configuration {
+            voters, outgoing, ..
+        } = self.configuration;
+        let earlier = if self.configuration.is_joint() {
+            outgoing
+        } else {
+            voters
+        };
+        earlier.of(self.life.node) == Some(self.life) && !self.is_stand_in()
+    }
+
     fn has_another_life_seated(&self) -> bool {
         let mut seats = self.configuration.lives();
         seats.any(|seat| seat.node == self.life.node && seat != self.life)

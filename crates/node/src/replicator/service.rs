@@ -117,7 +117,7 @@ impl Service {
             has_state: delivery.is_running(),
             revision: delivery.revision(),
             is_out_of_room: turn.is_out_of_room(),
-            votes: turn.votes(),
+            votes: group.is_seated(),
             stop,
             is_outrun: pace.is_outrun(turn),
             archive: archivist.status().map(Box::new),
