@@ -45,6 +45,12 @@ impl Writer {
 }
 
 impl Simulation {
+    /// Whether a node has been asked for a write that it has yet to flush.
+    pub(crate) fn is_writing(&self, node: NodeId) -> bool {
+        let process = self.machines[node.0 as usize - 1].process.as_ref();
+        process.is_some_and(|it| it.writer.is_busy)
+    }
+
     pub(super) fn append_to_log(
         &mut self,
         node: NodeId,

@@ -158,14 +158,20 @@ impl Storm {
         self.casualties.contains(&node)
     }
 
-    /// Whether the lasting fault keeps a node from doing its part in a world. Either end of a cut link can,
-    /// and a copy that has hung is not known to have until it is given work.
-    pub(crate) fn disables(&self, node: NodeId, world: WorldId, is_behind: bool) -> bool {
+    /// Whether the lasting fault keeps a node from doing its part in a world. Either end of a cut link can.
+    pub(crate) fn disables(
+        &self,
+        node: NodeId,
+        world: WorldId,
+        is_behind: bool,
+        is_writing: bool,
+    ) -> bool {
         self.is_casualty(node)
             && match self.lasting {
                 Some(Fault::PartialCut | Fault::OneWayCut) => self.casualties.len() == 1,
                 Some(Fault::HungExecutor(hung)) => hung == world && is_behind,
                 Some(Fault::HungViews(_)) => false,
+                Some(Fault::DiskStall | Fault::DiskFull) => is_writing,
                 _ => true,
             }
     }

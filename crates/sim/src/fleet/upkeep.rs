@@ -72,7 +72,8 @@ impl Simulation {
     fn is_disabled(&self, node: NodeId, world: WorldId) -> bool {
         let position = |it| self.copy(it, world).map(World::position);
         let is_behind = (self.voters(world).into_iter()).any(|it| position(it) > position(node));
-        self.storm.disables(node, world, is_behind)
+        self.storm
+            .disables(node, world, is_behind, self.is_writing(node))
     }
 
     /// Every world is back to three sound voters, if there are three, and the directory knows.
