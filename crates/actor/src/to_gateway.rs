@@ -131,6 +131,8 @@ pub enum Done {
     Ending(crate::Ending, Position),
     /// The same, for a world that its copies are asked to abandon.
     Abandoning(crate::Ending, Position),
+    /// The world has committed an entry.
+    Started,
 }
 
 /// Feeds that are open, with the operations that bring each to `position`.

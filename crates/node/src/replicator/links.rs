@@ -43,7 +43,7 @@ impl Replicator {
             wanted.extend(copy.configuration().nodes());
             wanted.extend(self.host.likely_voters(world));
         }
-        for world in self.host.deletions.worlds() {
+        for world in self.host.deletions.worlds().chain(self.creations.worlds()) {
             wanted.extend(self.host.likely_voters(world));
         }
         for world in self.host.abandonments.worlds() {
@@ -154,7 +154,13 @@ impl Replicator {
         }
         match arrival.body {
             Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
-            Some(Body::Census(census)) => self.steward.on_census(from, census, now.steady),
+            Some(Body::AwaitStart(world)) if self.has_started(world) => {
+                self.host.peers.send(from, Body::Started(world), effects);
+            }
+            Some(Body::Started(world)) => self.on_started(world, effects),
+            Some(Body::Census(census)) => {
+                self.steward.on_census(from, census, &self.host, now.steady)
+            }
             Some(Body::Addresses(addresses)) => {
                 self.told_addresses.extend(addresses);
                 self.host.are_links_stale = true;
@@ -162,7 +168,7 @@ impl Replicator {
             Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
                 self.tell_addresses(from, effects)
             }
-            Some(Body::Ping(_)) | None => {}
+            Some(Body::Ping(_) | Body::AwaitStart(_)) | None => {}
         }
     }
 

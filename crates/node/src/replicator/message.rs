@@ -47,6 +47,10 @@ pub(super) enum Body {
     Census(Census),
     /// Where the directory's voters are, for a node that [lacks an address](Health::lacks_addresses).
     Addresses(Vec<(NodeId, String)>),
+    /// The sender, which may have no copy, has been asked to create this world.
+    AwaitStart(WorldId),
+    /// The answer to that, once it is yes.
+    Started(WorldId),
 }
 
 /// The one sign of life that all of a node's worlds share.
@@ -75,6 +79,8 @@ pub(super) struct Health {
     pub is_disk_full: bool,
     /// What its worlds may still grow by, in memory.
     pub free_bytes: Option<u64>,
+    /// Whether its disk is that, or has stalled.
+    pub is_disk_failing: bool,
     /// This is how a node finds the directory, however long it has been away.
     pub votes_in_directory: bool,
     /// It needs a peer that it cannot dial, as when it has no state of the directory to look in.
@@ -114,6 +120,8 @@ pub(super) enum Message {
     /// The sender has seen this order give it a seat, and is fit to take it.
     Volunteer {
         order: u64,
+        /// If not, that is because no copy can until there is a new voter.
+        serves: bool,
     },
     /// A copy with no snapshot that its log goes on from asks for the entries that end at its base.
     Recall {

@@ -32,6 +32,7 @@ mod revisions;
 mod scheduling;
 mod service;
 mod spread;
+mod starting;
 mod steward;
 mod ticks;
 mod time;
@@ -61,6 +62,7 @@ use self::message::Health;
 pub use self::message::leadership_claimed;
 use self::peers::Peers;
 use self::placement::Placement;
+use self::starting::Creations;
 use self::steward::Steward;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
@@ -76,6 +78,7 @@ pub struct Replicator {
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     placement: Placement,
+    creations: Creations,
     steward: Steward,
     /// What the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
@@ -131,6 +134,9 @@ impl Actor for Replicator {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
             }
+            ReplicatorEvent::Local(world, ToReplicator::AwaitStart(ticket)) => {
+                self.await_start(world, ticket, now, effects);
+            }
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
                 self.ask_for_end((world, ticket), is_order, now, effects);
             }
@@ -169,6 +175,7 @@ impl Actor for Replicator {
         self.review_abandonments(now, effects);
         self.take_turns(now, effects);
         self.host.are_links_stale |= self.host.deletions.prune(now.steady);
+        self.host.are_links_stale |= self.creations.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
         self.measure_fullness(now.steady);
@@ -179,6 +186,7 @@ impl Actor for Replicator {
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
             free_bytes: self.host.fullness.free_bytes,
+            is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
             votes_in_directory: self.directory().configuration().names(config.node),
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
@@ -225,6 +233,7 @@ impl Replicator {
         );
         Self {
             placement: Placement::default(),
+            creations: Creations::default(),
             steward: Steward::default(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),

@@ -3,16 +3,20 @@
 //! A joiner begins as a read copy. Once it serves, and so has caught up, it volunteers. The primary then
 //! has the group change its voters, and tells the directory when that is done. If the directory is down,
 //! a move that has begun still ends.
+//!
+//! In a world that cannot serve for want of a voter, a joiner volunteers as soon as it has a state.
 
 use std::collections::BTreeMap;
 
+use rand::seq::IteratorRandom;
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId};
-use reprise_world::directory::{Placement, calls};
+use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::directory::{self, Duty, Placement, calls};
 
 use super::message::Message;
+use super::peers::Peers;
 use super::turn::Turn;
 
 /// How many of a volunteer's offers in a row may be lost before it is taken to have withdrawn.
@@ -27,6 +31,8 @@ pub(super) struct Moves {
     /// The order that each volunteer has seen, and until when its offer stands.
     offers: BTreeMap<NodeId, (u64, Moment)>,
     offer_at: Moment,
+    /// When a joiner that still has no primary asks for another.
+    nominate_at: Option<Moment>,
     /// The configuration that the directory was last told of, and when to tell it again.
     reported: (EntryId, Moment),
 }
@@ -37,24 +43,51 @@ impl Moves {
         std::mem::replace(&mut self.placement, placement) != self.placement
     }
 
-    pub(super) fn on_offer(&mut self, from: NodeId, order: u64, turn: &Turn<'_>) {
+    pub(super) fn on_offer(&mut self, from: NodeId, order: u64, serves: bool, turn: &Turn<'_>) {
+        // It may be replaying a time when there was that need.
+        if !serves && lost_partner(&turn.configuration, &turn.host.peers).is_none() {
+            return;
+        }
         let tuning = turn.tuning();
         let until = turn.now() + tuning.peer_timeout + tuning.peer_retry * OFFERS_MISSED;
         self.offers.insert(from, (order, until));
     }
 
-    /// For a copy that serves. A node that has seen an order naming it keeps its copy until the world
-    /// has settled on a later one, so it can never drop a copy that has a seat.
-    pub(super) fn volunteer(&mut self, primary: NodeId, turn: &mut Turn<'_>) {
-        let Some(&Placement {
-            order, ref goal, ..
-        }) = self.current(&turn.configuration)
-        else {
-            return;
-        };
-        if goal.contains(&turn.config().node) && !turn.votes() && turn.has_come(self.offer_at) {
-            turn.send(primary, Message::Volunteer { order });
+    /// A node that has seen an order naming it keeps its copy until the world has settled on a later one,
+    /// so it can never drop a copy that has a seat.
+    pub(super) fn volunteer(&mut self, primary: NodeId, serves: bool, turn: &mut Turn<'_>) {
+        let node = turn.config().node;
+        let named = self
+            .current(&turn.configuration)
+            .filter(|it| it.goal.contains(&node));
+        let order = named
+            .map(|it| it.order)
+            .or(needs_no_order(turn).then_some(0));
+        if let Some(order) = order
+            && !turn.votes()
+            && turn.has_come(self.offer_at)
+        {
+            turn.send(primary, Message::Volunteer { order, serves });
             self.offer_at = turn.wake_after(turn.tuning().peer_retry);
+        }
+    }
+
+    /// A joiner that cannot reach the primary asks a voter that it does reach to take over.
+    pub(super) fn seek_primary(&mut self, is_unled: bool, turn: &mut Turn<'_>) {
+        let (node, later) = (turn.config().node, turn.now() + turn.tuning().node_lost);
+        let is_joining = |it: &&Placement| is_unled && it.joiners().any(|it| it == node);
+        let Some(placement) = self.placement.as_ref().filter(is_joining) else {
+            return self.nominate_at = None;
+        };
+        if !turn.has_come(*self.nominate_at.get_or_insert(later)) {
+            return;
+        }
+        self.nominate_at = Some(turn.wake_after(turn.tuning().node_lost));
+        let voters = placement.seating.voters.iter().copied();
+        let voters = voters.filter(|&it| turn.host.peers.is_willing_to_lead(it));
+        if let Some(voter) = voters.choose(&mut turn.host.random) {
+            reached("node: a joiner asks for a primary that it can reach");
+            turn.send(voter, Message::Nominate);
         }
     }
 
@@ -73,8 +106,14 @@ impl Moves {
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
+        } else if needs_no_order(turn) {
+            let may_vote = |node: &NodeId| {
+                let row = directory::node(turn.host.listing.tables(), *node);
+                !present.names(*node) && row.is_some_and(|it| it.duty == Duty::Votes)
+            };
+            nodes.extend(self.offers.keys().copied().find(may_vote));
         } else if let Some(placement) = self.current(&present) {
-            self.step_towards(placement, &mut nodes, turn);
+            self.step_towards(placement, &mut nodes, group, turn);
             if placement.goal.iter().all(|node| nodes.contains(node)) {
                 order = placement.order;
             }
@@ -84,7 +123,13 @@ impl Moves {
     }
 
     /// Seats one volunteer, if there is any.
-    fn step_towards(&self, placement: &Placement, nodes: &mut Vec<NodeId>, turn: &Turn<'_>) {
+    fn step_towards(
+        &self,
+        placement: &Placement,
+        nodes: &mut Vec<NodeId>,
+        group: &Group,
+        turn: &Turn<'_>,
+    ) {
         let Placement { goal, order, .. } = placement;
         let has_offered = |node| self.offers.get(node).is_some_and(|it| it.0 == *order);
         let Some(&joiner) = goal
@@ -96,9 +141,14 @@ impl Moves {
         if nodes.len() < goal.len() {
             return nodes.push(joiner);
         }
-        // One that is out of reach goes first, so that the world is no worse off in between.
+        // One that is of no use goes first, so that the world is no worse off in between.
+        let peers = &turn.host.peers;
+        let worth = |node| {
+            let can_write = peers.disk_failing_since(node).is_none();
+            (peers.is_up(node), can_write, group.is_keeping_up(node))
+        };
         let leavers = nodes.iter_mut().filter(|node| !goal.contains(node));
-        if let Some(leaver) = leavers.min_by_key(|node| turn.host.peers.is_up(**node)) {
+        if let Some(leaver) = leavers.min_by_key(|node| worth(**node)) {
             *leaver = joiner;
         }
     }
@@ -117,6 +167,20 @@ impl Moves {
             .as_ref()
             .filter(|it| it.order >= present.order)
     }
+}
+
+/// The voter that has been declared lost, if the world has only one other. That one can lead, and commit with
+/// a learner's help. But no copy can serve until there is a new voter, since a read needs two seated lives.
+pub(super) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Option<NodeId> {
+    let mut seats = configuration.voters.lives();
+    let lost = seats.find(|seat| peers.lost().contains(&seat.disk))?;
+    (configuration.voters.len() == LEAST_SEATS).then_some(lost.node)
+}
+
+/// A directory that cannot serve gives no orders, even to itself. No node ever drops its copy of it.
+fn needs_no_order(turn: &Turn<'_>) -> bool {
+    turn.world == WorldId::DIRECTORY
+        && lost_partner(&turn.configuration, &turn.host.peers).is_some()
 }
 
 /// Without a seat that no one will fill, either of the other two can reboot and need no operator.

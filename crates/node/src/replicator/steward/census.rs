@@ -5,6 +5,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory::{self, Machine, Weight};
 use serde::{Deserialize, Serialize};
 
+use super::Hitch;
 use crate::limits::WEIGHT_SMOOTHING_ROUNDS;
 use crate::replicator::Replicator;
 use crate::replicator::message::Body;
@@ -12,8 +13,10 @@ use crate::replicator::message::Body;
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::replicator) struct Census {
     pub(super) machine: Machine,
-    /// The worlds that it leads and serves.
+    /// The worlds that it leads, and serves or would with a new voter.
     pub(super) reigns: Vec<(WorldId, Weight)>,
+    /// The copies that do not serve, and have come no further since the last census.
+    pub(super) hitches: Vec<(WorldId, Hitch)>,
 }
 
 /// Measures what one copy costs.
@@ -57,21 +60,26 @@ impl Replicator {
         let Some(steward) = steward.filter(|_| is_due) else {
             return;
         };
-        let config = &self.host.process.config;
-        *due = now + config.tuning.survey_interval;
+        *due = now + self.host.process.config.tuning.survey_interval;
+        self.relieve_laggards(now);
 
+        let config = &self.host.process.config;
+        let copies = self.copies.iter_mut();
+        let hitches = copies.filter_map(|(&world, copy)| Some((world, copy.hitch()?)));
+        let hitches = hitches.collect();
         let (copies, tables) = (self.copies.iter_mut(), self.host.listing.tables());
         let reigns = copies.filter_map(|(&world, copy)| {
             let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-            let weight = copy.weigh(listed, now)?;
+            let weight = copy.weigh(listed, &self.host.peers, now)?;
             (copy.primary() == Some(config.node)).then_some((world, weight))
         });
         let census = Census {
             reigns: reigns.collect(),
+            hitches,
             machine: config.machine.clone(),
         };
         match steward == config.node {
-            true => self.steward.on_census(steward, census, now),
+            true => self.steward.on_census(steward, census, &self.host, now),
             false => self.host.peers.send(steward, Body::Census(census), effects),
         }
     }
