@@ -27,14 +27,21 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [C1](bug-C1-old-session-in-a-new-world.md) | In a new world of an old name, a client got another's session |
 | [C2](bug-C2-view-resumed-in-another-history.md) | A view was resumed in another history, and kept wrong rows |
 | [C4](bug-C4-floats-change-in-json.md) | One `f64` in ten changed on its way through JSON |
+| [C5](bug-C5-large-call-never-settles.md) | A call that took over 0.4 s to send never settled, and nor did any later one |
+| [C6](bug-C6-view-of-three-seconds.md) | TypeScript never loaded a view that took over 2 s to arrive |
+| [C7](bug-C7-view-of-twenty-seconds.md) | No client could load a view that took over 20 s to arrive |
+| [C8](bug-C8-large-queries-together.md) | A few large queries that were asked together were never answered |
+| [C9](bug-C9-view-that-cannot-be-restored.md) | A view that could not be restored hung every call, and could not be emptied |
 | [C12](bug-C12-new-primary-key.md) | After a change of key no client reported an error, and Rust's tables lost rows |
 | [C13](bug-C13-join-ignores-limit.md) | A typed join ignored its partner's limit and order |
 | [C14](bug-C14-seeded-nonce.md) | A game that seeded `Math.random` got an old session's receipts |
 | [C15](bug-C15-untyped-misses-changes.md) | Rust without bindings, and `reprise subscribe`, missed changes after a column was added |
+| [C16](bug-C16-wrong-calendar-ends-clients.md) | One node with a wrong calendar ended its clients for good |
 | [C17](bug-C17-waiting-for-a-paused-node.md) | The command line waited a minute for a paused node, and tried no other |
 | [C18](bug-C18-filter-by-struct.md) | TypeScript's filter on a struct matched every row |
 | [C19](bug-C19-throwing-callback.md) | A callback that threw ended the Rust client in silence, and skipped C#'s other handlers |
 | [C20](bug-C20-values-changed-not-refused.md) | Half a surrogate pair, or a number too large for an `f32`, was changed and not refused |
+| [C21](bug-C21-csharp-at-rest.md) | A C# game that did not pump was seen to leave |
 | [C22](bug-C22-clients-of-a-deleted-world.md) | The clients of a deleted world never found out |
 | [C23](bug-C23-awkward-names.md) | Some names gave C# bindings that did not compile, and one closed the TypeScript client |
 | [D1](bug-D1-two-histories-in-one-life.md) | The archive kept the history that was given up, and dropped the new one |
@@ -43,6 +50,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D6](bug-D6-old-restore-with-a-player.md) | The documented upgrade from d455708 failed for any world that had a player in it |
 | [D7](bug-D7-unreadable-log-sector.md) | One unreadable sector in the log kept a node from starting |
 | [D8](bug-D8-unreadable-snapshot-sector.md) | One unreadable sector in a snapshot left a copy without a state |
+| [D9](bug-D9-stopped-copy-never-trims.md) | A copy that had stopped kept every entry, until its node died |
 | [D10](bug-D10-deleted-worlds-pile-up.md) | Every deleted world cost every node 41 KB for ever |
 | [D11](bug-D11-delete-drops-the-backlog.md) | A delete dropped all that the archive was still owed |
 | [D12](bug-D12-no-archive-without-the-directory.md) | Voters that restarted while the directory was down stopped archiving, with no alarm |
@@ -59,6 +67,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D24](bug-D24-restored-under-old-rules.md) | A world that was restored while a node was down ran under revision 1 |
 | [D25](bug-D25-bisect-of-a-maximum.md) | `bisect --until 'SELECT max(name) …'` said that it never held |
 | [D26](bug-D26-too-many-open-files.md) | `rewind` and `--data` could run out of open files on a large world |
+| [F1](bug-F1-memory-of-small-worlds.md) | Small worlds took 10 to 30 times the memory that the documents said to allow |
 | [F2](bug-F2-mended-world-had-the-bug.md) | The story of time travel ended with a "mended" world that still had the bug |
 | [K6](bug-K6-revoked-socket.md) | A revoked token's socket lived for as long as its node could not hear the directory |
 | [K8](bug-K8-rewind-past-a-removed-copy.md) | A rewind undid acknowledged calls if the copy that ran them had been removed |
@@ -66,28 +75,57 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [K16](bug-K16-key-runs-twice-across-a-restore.md) | A keyed call ran twice across a restore or a rewind |
 | [K18](bug-K18-gateway-keeps-a-wrong-listing.md) | A gateway went on answering from a directory that had been caught wrong |
 | [K19](bug-K19-a-forced-election-seated-a-retired-founder.md) | A forced election seated a retired founder, and left out a real voter |
+| [K20](bug-K20-a-retired-node-never-exits.md) | A retired node might never exit |
 | [K21](bug-K21-two-forced-elections.md) | Two forced elections could both be won |
+| [K22](bug-K22-founded-again-unasked.md) | Empty founders founded a second cluster unasked |
+| [K23](bug-K23-abandoned-log-file.md) | A log file of an abandoned history passed for the next one |
+| [K24](bug-K24-holes-leave-a-gap.md) | The archive had a gap although peers had the entries |
+| [K25](bug-K25-second-harm-after-a-seat-changes.md) | A second harm just after a seat had changed hands stopped a world that lacked nothing |
+| [K26](bug-K26-world-founded-on-lost-machines.md) | A world that was created on two lost machines never started, although its creation was acknowledged |
+| [K27](bug-K27-a-late-join.md) | A join that was held up listed a retired node again |
+| [K28](bug-K28-a-lost-node-holds-the-revision.md) | A node that had been declared lost held the revision back |
+| [K29](bug-K29-stalled-voter-is-not-replaced.md) | A voter that had stopped, or whose disk had, was never replaced |
+| [K32](bug-K32-failed-calls-copied-a-mirror.md) | Failed calls grew an uncounted copy of the watched tables |
+| [K32](bug-K32-quotas-add-up.md) | Quotas could add up to more than a node has |
+| [K33](bug-K33-verdicts-out-of-order.md) | After a change of node, a game heard of position 8 and then of 7 |
+| [K34](bug-K34-young-primaries.md) | No receipt expired while every primary was under ten minutes old |
+| [K36](bug-K36-first-start-on-a-full-disk.md) | A node that first started on a full disk counted as harmed |
 | [K37](bug-K37-a-read-copy-gave-wrong-advice.md) | A read copy could advise accepting a loss when only one copy was harmed |
 | [K38](bug-K38-stalled-voter-blocks-an-election.md) | A voter with a stalled or full disk kept the other two from electing a primary |
 | [N1](bug-N1-client-of-an-earlier-founding.md) | After a cluster was founded again, a client resumed another's session or a dead world's view |
 | [N2](bug-N2-join-repeats-rows.md) | A typed join that was asked once gave a row for each of its partners |
 | [N3](bug-N3-forged-receipt.md) | A forged receipt in a restore took a node down |
 | [N4](bug-N4-publish-retried-after-an-upgrade.md) | A publish that had gone live was told, on a retry, that it had not |
-| [N5](bug-N5-hidden-values-by-closing.md) | Many live queries can tell a value of a hidden row that keeps changing |
-| [N6](bug-N6-free-rules.md) | A costly rule is tried for nothing on hidden rows that are looked up |
+| [N5](bug-N5-hidden-values-by-closing.md) | Many live queries could tell a value of a hidden row that keeps changing |
+| [N6](bug-N6-free-rules.md) | A costly rule was tried for nothing on hidden rows that are looked up |
 | [N7](bug-N7-uncaught-copy-leaves-wrong-views.md) | A view keeps the wrong rows of a copy that ended before it was caught |
+| [N8](bug-N8-flips-that-nothing-caught.md) | Some flipped bits were caught by nothing |
 | [N9](bug-N9-rewind-after-a-loss.md) | After a loss in the directory, `rewind` said that a new world may have run further |
+| [N10](bug-N10-forced-deletion-left-voters-serving.md) | Voters of a world that was deleted by force acknowledged writes |
+| [N11](bug-N11-unlisted-snapshots-were-erased.md) | The last snapshots of a world that no listing named were erased |
+| [N13](bug-N13-claimed-position.md) | A tenant's claim moved other worlds' positions |
+| [N14](bug-N14-unreadable-small-file.md) | An unreadable small file kept a node from starting |
 | [N15](bug-N15-relisted-copy-never-catches-up.md) | A removed copy that was listed again never caught up |
 | [N16](bug-N16-removed-copy-never-goes.md) | A removed copy never went |
 | [N17](bug-N17-snapshot-hides-lost-files.md) | A new snapshot hid that the archive had lost its files |
 | [N18](bug-N18-query-given-as-text.md) | TypeScript's `query` threw if it was given text |
 | [N19](bug-N19-simulated-operator-is-too-slow.md) | The simulator's operator was too slow for a rewind of many steps |
+| [N20](bug-N20-slow-calendar-issues-expired-passes.md) | A node whose calendar was behind issued passes that had expired already |
+| [N21](bug-N21-a-late-order-hits-a-successor.md) | An order about a node that was held up reached its successor |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
+| [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
+| [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |
 | [P13](bug-P13-fork-of-an-earlier-world.md) | A fork could be of an earlier world of the same name |
 | [Q1](bug-Q1-nested-between.md) | One frame from a guest killed a node |
 | [Q2](bug-Q2-free-patterns.md) | `LIKE` was free on a row that is looked up, so one query stopped a world |
 | [Q3](bug-Q3-hidden-values-by-timing.md) | A guest read any column of a hidden row, by timing |
+| [Q6](bug-Q6-one-batch-had-no-bound.md) | One batch of changes had no bound on its time or its memory |
+| [Q7](bug-Q7-memory-of-live-queries.md) | The memory of live queries had no bound |
+| [Q9](bug-Q9-one-row-ended-whole-views.md) | One player's row ended every watcher's whole view for good |
+| [Q10](bug-Q10-innocent-watchers-were-blamed.md) | Guests had everyone who watched a leaderboard disconnected |
+| [Q11](bug-Q11-restless-member.md) | One restless member of a large group slowed the world, and had others disconnected |
 | [Q12](bug-Q12-explain-reads-a-private-table.md) | `EXPLAIN` read out a private table |
+| [Q13](bug-Q13-small-differences.md) | SQL differed from PostgreSQL in small undeclared ways |
 | [R1](bug-R1-late-delete.md) | A late delete destroyed the next world of the name |
 | [R2](bug-R2-stale-machines-erased-a-sound-world.md) | Accepting a loss on three stale machines erased a world whose copies were sound |
 | [R3](bug-R3-deleted-world-serves.md) | A deleted world went on acknowledging writes beside its successor |
@@ -95,14 +133,23 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [R5](bug-R5-a-new-world-got-anothers-rows.md) | Once the directory had gone back, a new world got another's id and rows |
 | [R6](bug-R6-gateways-kept-the-old-listing.md) | Once the directory had gone back, gateways kept the old listing |
 | [R7](bug-R7-a-given-up-snapshot-was-loaded.md) | A snapshot of the history that was given up was loaded afterwards |
+| [R8](bug-R8-two-seats.md) | A world with two seats never served again once one of them was declared lost |
 | [R9](bug-R9-node-lost-chose-a-retired-founder.md) | `node lost` chose a retired founder of the same name |
+| [R10](bug-R10-a-retired-namesakes-id.md) | A node that had lost its disk was given the id of a retired namesake |
 | [R11](bug-R11-the-best-log-could-not-be-run.md) | If the best log had a hole or no state, the world stayed down |
 | [R12](bug-R12-a-world-waited-for-a-retired-node.md) | A world that waited for a retired node could not be revived |
+| [R13](bug-R13-better-disk-was-condemned.md) | A better disk that was brought back was condemned |
+| [R14](bug-R14-a-founder-that-joins.md) | A founder that was replaced with `--join` was never called |
+| [R15](bug-R15-lost-for-ever.md) | A name that was once declared lost stayed lost |
 | [R16](bug-R16-mark-restored-with-its-folder.md) | A mark that was restored with the data folder vouched for an old disk |
+| [R17](bug-R17-silent-joiner.md) | All three voters wait for a joiner that falls silent once the change is joint |
 | [R18](bug-R18-recover-said-that-no-world-had-stopped.md) | A world asked for `recover`, which said that no world had stopped |
+| [R19](bug-R19-stand-in-votes-first.md) | An old or empty disk votes before it has caught up |
 | [S2](bug-S2-one-entry-fills-memory.md) | One log entry took gigabytes on every node, and again at every restart |
+| [S3](bug-S3-abandoned-sessions.md) | The receipts of abandoned sessions filled every copy's memory |
 | [S4](bug-S4-long-alias.md) | A guest's HTTP queries built gigabytes of JSON at once |
 | [S5](bug-S5-bodies-as-trees.md) | Bodies were counted as they arrived, and not as they were parsed |
+| [S6](bug-S6-unread-views.md) | Unread views on many connections killed every node |
 | [S7](bug-S7-calls-never-answered.md) | One guest had an idle world refuse every call |
 | [S8](bug-S8-planning-is-free.md) | One guest stalled a gateway, or a view actor, with queries that were only planned |
 | [S9](bug-S9-revoked-history.md) | A revoked token read a world's history from a node that had not heard |
@@ -111,7 +158,11 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [S12](bug-S12-wide-types.md) | Wide types were copied for each query and import |
 | [S13](bug-S13-history-page.md) | One page of history killed a node |
 | [S14](bug-S14-restored-sessions.md) | A restore gave a world of 1 MB a million sessions |
+| [S15](bug-S15-updates-were-free.md) | Guests stopped a world with live queries that did lead to updates |
+| [S16](bug-S16-queries-cannot-be-stopped.md) | A query could not be stopped, so costly ones held up everyone's |
+| [S17](bug-S17-room-for-keyed-receipts.md) | The room for keyed receipts was larger than the machine |
 | [S18](bug-S18-first-module-holds-threads.md) | A first module's compile held up other worlds, and compilers were not counted |
+| [S19](bug-S19-a-few-guests-hold-a-room.md) | A few guests held the room for large answers |
 | [S20](bug-S20-archive-readable-by-all.md) | Any local user could read an archive in a folder |
 | [S21](bug-S21-planted-defaults.md) | Another user's `.reprise/dev.json` set a node's flags |
 | [S22](bug-S22-fuzzing-did-not-start.md) | `./x fuzz` panicked before it fuzzed anything, and then raised a false alarm |
@@ -126,7 +177,9 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [U6](bug-U6-replay-ignores-renames.md) | `replay --expect-same` ignored whatever was renamed |
 | [U7](bug-U7-quota-kills-timers.md) | A world over its quota lost every timer that set itself again |
 | [U8](bug-U8-world-down-was-silent.md) | `WorldDown` was silent when every copy was down |
+| [U9](bug-U9-a-half-loaded-fork-is-moved.md) | A half-loaded fork was moved to a node that had no room for it |
 | [U10](bug-U10-absent-session-is-not-ended.md) | `end_sessions` spared a session that had been offline for five seconds |
+| [U11](bug-U11-attachment-and-upgrades.md) | The documents and the code disagreed on `attachment`, and on upgrades over the quota |
 | [U13](bug-U13-flipped-input-stops-the-world.md) | A bit that flipped in a waiting call committed an entry that no copy could read |
 | [U14](bug-U14-flipped-time.md) | Under random flips a world's time once ran 36 minutes ahead |
 | [X1](bug-X1-arguments-across-an-upgrade.md) | A call that met an upgrade ran with its arguments misread |
@@ -140,4 +193,6 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [X10](bug-X10-timer-starves-the-rest.md) | A timer that wrote its own row back starved every other |
 | [X11](bug-X11-job-across-a-new-key.md) | A job ended early when an upgrade changed its table's key |
 | [X12](bug-X12-stale-rows-in-a-scan.md) | A scan gave rows that the same reducer had already changed |
+| [X13](bug-X13-large-row-cannot-migrate.md) | One row of over 64 KiB blocked any migration function on its table |
+| [X14](bug-X14-indexes-and-the-quota.md) | A quota did not count indexes, so 9 MB of it held 1.6 GB |
 | [X15](bug-X15-upgrade-reducer-runs-again.md) | Changing a world's ceiling ran its upgrade reducer again |

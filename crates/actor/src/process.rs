@@ -10,8 +10,8 @@ use reprise_world::World;
 
 use crate::metrics::Metrics;
 use crate::{
-    AgreedCalendar, Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, Room, ToGateway,
-    WaitingWrites,
+    AgreedCalendar, Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, Room,
+    ToGateway, WaitingWrites,
 };
 
 /// What all the actors of one process share. None of it changes but the counters.

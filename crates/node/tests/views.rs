@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Awaited, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent,
-    GatewayId, Incarnation, Now, Party, Pending, Process, Purpose, Reach, ReplicatorEvent, Room, State,
-    Ticket, ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    GatewayId, Incarnation, Now, Party, Pending, Process, Purpose, Reach, ReplicatorEvent, Room,
+    State, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent,
+    Watch,
 };
 use reprise_disk::{Entry, File, Folder};
 use reprise_executor::Executor;

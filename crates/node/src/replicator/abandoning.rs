@@ -115,7 +115,8 @@ impl Replicator {
     /// Whether it has been declared lost, and no new machine has been seen in its place.
     fn is_written_off(&self, node: NodeId) -> bool {
         let lives = self
-            .host.last_lives(node)
+            .host
+            .last_lives(node)
             .filter(|&it| it != Life::unknown(node));
         let lives = Vec::from_iter(lives);
         (!lives.is_empty() || self.host.declared_lost.contains(&node))

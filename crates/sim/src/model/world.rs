@@ -179,7 +179,11 @@ impl Model {
             }
             Input::Begin(beginning) => self.begin_history(beginning),
             Input::Throttled(ref throttled) => self.throttle(throttled),
-            Input::DefaultQuota(_) | Input::Cap(_) | Input::Compiled { .. } | Input::Doubt | Input::Served(_) => {}
+            Input::DefaultQuota(_)
+            | Input::Cap(_)
+            | Input::Compiled { .. }
+            | Input::Doubt
+            | Input::Served(_) => {}
         }
         self.end_sessions();
         mem::take(&mut self.step)
