@@ -8,9 +8,10 @@
 
 - A call keeps its deadline until the game has its outcome. If that passes while the reply is held, the call is unknown, since "committed" promises that the cache shows it.
 - After two seconds of refusals, the client asks for the view that the next change would make. The answer settles that change either way.
-- After three seconds on one node it tries another, if it knows of one.
-- After ten, a view that holds a reply back is lost, with the node's reason, and the replies are given out. A view that holds up nothing is asked for for ever, so a crowd that reconnects at once loses none by merely waiting.
+- After three seconds on one node it tries another, if it knows of one. Each later node gets as long as all before it had, since one row may spoil the view of thousands on every node.
+- After ten, a view that holds a reply back is set aside: the cache is emptied, the game is told the node's reason, and replies wait no more. The client goes on asking, so the view comes back by itself, as [Q9](bug-Q9-one-row-ended-whole-views.md) needs.
+  A view that holds up nothing keeps its rows meanwhile. An outage between two refusals counts as three seconds at most.
 
-**Test.** Four stories in `conformance/waiting.rs`, from `a_time_out_holds_while_a_reply_waits_for_the_view` on.
+**Test.** Four stories in `conformance/waiting.rs`, from `a_time_out_holds_while_a_reply_waits_for_the_view` on, and the last two in the Rust client's `views.rs`.
 
-**Cost.** A game that makes calls through ten seconds of refusals must subscribe again. A view that is changed while it is refused is loaded again, and misses events.
+**Cost.** A game that makes calls through ten seconds of refusals sees no rows until the view is back. A view that is changed while it is refused is loaded again, and misses events.

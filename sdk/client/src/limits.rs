@@ -41,7 +41,7 @@ pub(crate) const REFRESH_DELAY: Duration = Duration::from_secs(15);
 pub(crate) const REFUSED_BEFORE_CHANGING: Duration = Duration::from_secs(2);
 /// A node that has refused it for this long is left, if there is another.
 pub(crate) const REFUSED_BEFORE_MOVING: Duration = Duration::from_secs(3);
-/// After this long the view is given up, if it holds a verdict back.
+/// After this long the view is emptied until it can be restored, if it holds a verdict back.
 pub(crate) const REFUSED_BEFORE_LOSING: Duration = Duration::from_secs(10);
 /// The wait before repeating a refused withdrawal or restoration, if the node names none.
 pub(crate) const REFUSAL_PAUSE: Duration = Duration::from_millis(50);

@@ -67,6 +67,7 @@ pub enum Event {
         result: Result<Position, Error>,
     },
     /// The view could not be restored, as when a publish has dropped its table. It is now empty.
+    /// If the error is transient and the client goes on, it comes back once a node can load it.
     ViewLost(Error),
     /// A call is over. Every call gets exactly one of these.
     Settled {

@@ -47,7 +47,10 @@ namespace Reprise
         /// </summary>
         public event Action<bool> Updated;
 
-        /// <summary>The view could not be restored, as when a publish has dropped its table. It is now empty.</summary>
+        /// <summary>
+        /// The view could not be restored, as when a publish has dropped its table. It is now empty.
+        /// If the reason is transient and the client goes on, it comes back once a node can load it.
+        /// </summary>
         public event Action<RepriseException> ViewLost;
 
         /// <summary>The client has stopped for good. The reason is null if it was asked to.</summary>

@@ -59,7 +59,7 @@ namespace Reprise
         public const double RefusedBeforeChanging = 2000;
         /// <summary>A node that has refused it for this long is left, if there is another.</summary>
         public const double RefusedBeforeMoving = 3000;
-        /// <summary>After this long the view is given up, if it holds a verdict back.</summary>
+        /// <summary>After this long the view is emptied until it can be restored, if it holds a verdict back.</summary>
         public const double RefusedBeforeLosing = 10000;
         /// <summary>The wait before repeating something that was refused, if the node names none.</summary>
         public const double RefusalPause = 50;

@@ -384,7 +384,10 @@ export declare class Client {
 	onDisconnected(callback: (reason: RepriseError) => void): Unsubscribe;
 	/** The view has moved, and every row's callback has been called. */
 	onUpdate(callback: (update: Update) => void): Unsubscribe;
-	/** The view could not be restored, as when a publish has dropped its table. It is now empty. */
+	/**
+	 * The view could not be restored, as when a publish has dropped its table. It is now empty.
+	 * If the reason is transient and the client goes on, it comes back once a node can load it.
+	 */
 	onViewLost(callback: (reason: RepriseError) => void): Unsubscribe;
 	/** The client has stopped for good: because it was asked to, or for this reason. */
 	onClosed(callback: (reason: RepriseError | undefined) => void): Unsubscribe;

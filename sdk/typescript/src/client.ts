@@ -218,7 +218,10 @@ export class Client {
     return this.#session.view.updated.add(callback);
   }
 
-  /** The view could not be restored, as when a publish has dropped its table. It is now empty. */
+  /**
+   * The view could not be restored, as when a publish has dropped its table. It is now empty.
+   * If the reason is transient and the client goes on, it comes back once a node can load it.
+   */
   onViewLost(callback: (reason: RepriseError) => void): Unsubscribe {
     return this.#session.view.lost.add(callback);
   }

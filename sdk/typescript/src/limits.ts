@@ -46,7 +46,7 @@ export const REFRESH_DELAY_MS = 15_000;
 export const REFUSED_BEFORE_CHANGING_MS = 2000;
 /** A node that has refused it for this long is left, if there is another. */
 export const REFUSED_BEFORE_MOVING_MS = 3000;
-/** After this long the view is given up, if it holds a verdict back. */
+/** After this long the view is emptied until it can be restored, if it holds a verdict back. */
 export const REFUSED_BEFORE_LOSING_MS = 10_000;
 /** The wait before repeating a refused withdrawal or restoration, if the node names none. */
 export const REFUSAL_PAUSE_MS = 50;

@@ -189,8 +189,9 @@ impl Core {
 
     /// A view that cannot be restored must not keep the game waiting for ever.
     fn mind_refusal(&mut self, error: Error, now: Moment) {
-        if self.calls.are_held() && self.view.refusals.call_for_losing(now) {
-            self.view.abandon(error, &mut self.outbox);
+        let holds_up = self.calls.are_held() && !self.view.is_set_aside;
+        if holds_up && self.view.refusals.call_for_losing(now) {
+            self.view.set_aside(error, &mut self.outbox);
         } else if self.nodes.count() > 1 && self.view.refusals.call_for_moving(now) {
             probe::reached("client: a node without room for the view is left");
             self.leave(error, false, now);

@@ -146,7 +146,8 @@ impl Core {
 
     /// The queries whose rows are in the cache.
     pub fn view(&self) -> impl Iterator<Item = (QueryId, &str)> {
-        (self.view.queries.iter()).map(|(id, sql)| (*id, sql.as_str()))
+        let cached = self.view.queries.iter().filter(|_| !self.view.is_set_aside);
+        cached.map(|(id, sql)| (*id, sql.as_str()))
     }
 
     /// Whether a node is keeping the view up to date.

@@ -2,7 +2,7 @@
 //!
 //! One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
 //! whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
-//! the next node is asked to carry on from.
+//! the next node is asked to carry on from, unless the view has been set aside.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -49,6 +49,8 @@ pub(super) struct View {
     pub(super) refusals: Refusals,
     /// The rows are from a session that has expired, and so perhaps from another world of this name.
     is_stale: bool,
+    /// The cache has been emptied, and `queries` are still to be restored.
+    pub(super) is_set_aside: bool,
     /// Resumed rows came from another copy, which may have ended before it was found wrong. So they are
     /// loaded again then, in one swap that misses no event.
     refresh_at: Option<Moment>,
@@ -170,7 +172,8 @@ impl View {
         self.in_flight = match &self.state {
             State::Live => self.refresh(now).or_else(|| self.next_change(outbox)),
             State::Restoring { schema, ask_at, .. } if *ask_at <= now => {
-                let may_resume = !self.is_stale && schema == self.cache.schema();
+                let may_resume =
+                    !self.is_stale && !self.is_set_aside && schema == self.cache.schema();
                 Some(self.restoration(may_resume, now, outbox))
             }
             _ => None,
@@ -275,7 +278,7 @@ impl View {
 
     /// Whether the view shows what a call that has been answered did at this position.
     pub(super) fn reach(&mut self, position: Position) -> bool {
-        if self.is_live() {
+        if self.is_live() || self.is_set_aside {
             // A node sends what a call changed before its reply, so the view had nothing to change.
             self.position = self.position.max(position);
         } else if (self.is_stale || position > self.position)
@@ -355,12 +358,26 @@ impl View {
     /// Empties the view, which then has nothing to be restored.
     pub(super) fn abandon(&mut self, error: Error, outbox: &mut Outbox) {
         probe::reached("client: view lost");
-        let position = match self.state {
-            State::Restoring { welcomed_at, .. } => welcomed_at,
-            _ => self.position,
-        };
-        self.go_live();
-        let dropped: Vec<_> = std::mem::take(&mut self.queries).into_keys().collect();
+        self.set_aside(error, outbox);
+        self.queries.clear();
+        (self.state, self.is_set_aside) = (State::Live, false);
+        self.refusals = Refusals::default();
+    }
+
+    /// Empties the cache, so that no verdict need wait, and goes on asking for the view.
+    pub(super) fn set_aside(&mut self, error: Error, outbox: &mut Outbox) {
+        let mut position = self.position;
+        if let State::Restoring {
+            schema,
+            welcomed_at,
+            ..
+        } = &self.state
+        {
+            position = self.floor().max(*welcomed_at);
+            self.cache.adopt(schema.clone());
+        }
+        let was_set_aside = std::mem::replace(&mut self.is_set_aside, true);
+        let dropped = Vec::from_iter(self.queries.keys().copied().filter(|_| !was_set_aside));
         let emptied = self.cache.update(&dropped, &[], &[]);
         emptied.expect("dropping queries reads nothing from a node");
 
@@ -387,7 +404,9 @@ impl View {
         }
         let sources = added.iter().zip(&swap.tables);
         let sources: Vec<_> = (sources.map(|((id, sql), table)| (*id, *table, &sql[..]))).collect();
-        self.cache.update(dropped, &sources, &swap.delta)?;
+        let was_set_aside = std::mem::take(&mut self.is_set_aside);
+        let cached = if was_set_aside { &[] } else { dropped };
+        self.cache.update(cached, &sources, &swap.delta)?;
 
         self.queries.retain(|id, _| !dropped.contains(id));
         self.queries.extend(added);

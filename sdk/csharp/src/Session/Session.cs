@@ -189,8 +189,11 @@ namespace Reprise
         private void Subscribed(long request, Result<Swap> result)
         {
             View.Subscribed(request, result, Now);
-            if (Calls.AreHeld && Now >= View.RefusedSince + Limits.RefusedBeforeLosing) View.Abandon(result.Error);
-            else if (nodes.Count > 1 && Now >= View.RefusedHereSince + Limits.RefusedBeforeMoving) Leave(result.Error);
+            var holdsUp = Calls.AreHeld && !View.IsSetAside;
+            // A node gets as long as all before it had, since a row may spoil a view on every one.
+            var stay = Math.Max(View.RefusedHereSince - View.RefusedSince ?? 0, Limits.RefusedBeforeMoving);
+            if (holdsUp && Now >= View.RefusedSince + Limits.RefusedBeforeLosing) View.SetAside(result.Error);
+            else if (nodes.Count > 1 && Now >= View.RefusedHereSince + stay) Leave(result.Error);
         }
 
         private void Upgraded(Upgrade upgrade)

@@ -2,7 +2,7 @@
 //
 // One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
 // whenever a link breaks, the cache holds exactly `queries` at exactly `Position`, which is what the
-// next node is asked to carry on from.
+// next node is asked to carry on from, unless the view has been set aside.
 
 using System;
 using System.Collections.Generic;
@@ -44,6 +44,7 @@ namespace Reprise
         private Restoration restoration;
         private Subscribe inFlight;
         private long requests;
+        private double refusedAt;
         /// <summary>
         /// Resumed rows came from another copy, which may have ended before it was found wrong. So they are
         /// loaded again then, in one swap that misses no event.
@@ -57,6 +58,9 @@ namespace Reprise
 
         public long Position { get; private set; }
         public bool IsLive { get; private set; }
+
+        /// <summary>The cache has been emptied, and the queries are still to be restored.</summary>
+        public bool IsSetAside { get; private set; }
 
         /// <summary>Since when its restoration has been refused, and since when on this link.</summary>
         public double? RefusedSince { get; private set; }
@@ -139,7 +143,7 @@ namespace Reprise
             var asked = change ?? new Subscribe { Request = ++requests };
             asked.Add.AddRange(queries.Where(it => !asked.Remove.Contains(it.Key)));
             asked.Remove.Clear();
-            var mayResume = !isStale && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
+            var mayResume = !isStale && !IsSetAside && restoration.Schema.Encoded.Equals(cache.Schema.Encoded);
             if (mayResume && change == null) asked.ResumeFrom = Position;
             return asked;
         }
@@ -198,8 +202,8 @@ namespace Reprise
         public bool Reach(long position)
         {
             // A node sends what a call changed before its reply, so a live view has it all.
-            if (IsLive) Position = Math.Max(Position, position);
-            return IsLive || (!isStale && position <= Position);
+            if (IsLive || IsSetAside) Position = Math.Max(Position, position);
+            return IsLive || IsSetAside || (!isStale && position <= Position);
         }
 
         public void Subscribed(long request, Result<Swap> result, double now)
@@ -227,7 +231,9 @@ namespace Reprise
         private void Refused(RepriseException error, double now)
         {
             restoration.AskAt = now + Math.Min(error.Pause, Limits.RefusedBeforeMoving);
-            RefusedSince = RefusedSince ?? now;
+            // An outage between two refusals counts for no more than the longest pause.
+            RefusedSince = RefusedSince + Math.Max(now - refusedAt - Limits.RefusedBeforeMoving, 0) ?? now;
+            refusedAt = now;
             RefusedHereSince = RefusedHereSince ?? now;
             if (restoration.IsChanging) changes.Dequeue().Finish(error);
         }
@@ -245,10 +251,19 @@ namespace Reprise
         /// <summary>Empties the view, which then has nothing to be restored.</summary>
         public void Abandon(RepriseException error)
         {
-            var position = restoration?.WelcomedAt ?? Position;
+            SetAside(error);
+            queries.Clear();
+            IsSetAside = false;
             GoLive();
-            queries.Keys.ToList().ForEach(Drop);
-            Arrive(position, true);
+        }
+
+        /// <summary>Empties the cache, so that no verdict need wait, and goes on asking for the view.</summary>
+        public void SetAside(RepriseException error)
+        {
+            cache.Schema = restoration?.Schema ?? cache.Schema;
+            if (!IsSetAside) queries.Keys.ToList().ForEach(cache.Drop);
+            IsSetAside = true;
+            Arrive(Math.Max(restoration?.WelcomedAt ?? Position, Floor), true);
             Lost(error);
         }
 
@@ -265,6 +280,7 @@ namespace Reprise
         {
             CheckRising(swap.Position);
             dropped.ForEach(Drop);
+            IsSetAside = false;
             for (var place = 0; place < asked.Add.Count; place++)
             {
                 cache.Add(asked.Add[place].Key, swap.Tables[place], asked.Add[place].Value);
@@ -276,7 +292,7 @@ namespace Reprise
 
         private void Drop(int query)
         {
-            cache.Drop(query);
+            if (!IsSetAside) cache.Drop(query);
             queries.Remove(query);
         }
 

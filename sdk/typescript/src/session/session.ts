@@ -225,10 +225,13 @@ export class Session {
 
   /** A view that cannot be restored must not keep the game waiting for ever. */
   #mindRefusal(error: RepriseError, now: number): void {
-    const { refusedSince, refusedHereSince } = this.view;
-    if (this.calls.areHeld && now >= refusedSince + REFUSED_BEFORE_LOSING_MS) {
-      this.view.abandon(error);
-    } else if (this.#nodes.count > 1 && now >= refusedHereSince + REFUSED_BEFORE_MOVING_MS) {
+    const { refusedSince, refusedHereSince, isSetAside } = this.view;
+    if (refusedHereSince === Infinity) return;
+    // A node gets as long as all before it had, since a row may spoil a view on every one.
+    const stay = Math.max(refusedHereSince - refusedSince, REFUSED_BEFORE_MOVING_MS);
+    if (this.calls.areHeld && !isSetAside && now >= refusedSince + REFUSED_BEFORE_LOSING_MS) {
+      this.view.setAside(error);
+    } else if (this.#nodes.count > 1 && now >= refusedHereSince + stay) {
       this.#leave(error);
     }
   }

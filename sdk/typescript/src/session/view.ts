@@ -2,7 +2,7 @@
 //
 // One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
 // whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
-// the next node is asked to carry on from.
+// the next node is asked to carry on from, unless the view has been set aside.
 
 import type { Added, Cache } from "../cache.js";
 import { malformed, pauseAfter, RepriseError } from "../errors.js";
@@ -45,6 +45,8 @@ export class View {
   /** Since when its restoration has been refused, and since when on this link. */
   refusedSince = Infinity;
   refusedHereSince = Infinity;
+  /** The cache has been emptied, and the queries are still to be restored. */
+  isSetAside = false;
   readonly updated = new Signal<[Update]>();
   readonly lost = new Signal<[RepriseError]>();
   readonly #cache: Cache;
@@ -53,6 +55,7 @@ export class View {
   #state: State = { name: "adrift" };
   #inFlight: Subscribe | undefined;
   #requests = 0;
+  #refusedAt = 0;
   /** Times that the node has dropped the view, and is waiting to hear that the client knows. */
   #notesOwed = 0;
   /** Whether the restoration that is on its way also makes the next change. */
@@ -138,7 +141,8 @@ export class View {
     const state = this.#state;
     if (state.name === "live") this.#inFlight = this.#refresh(now) ?? this.#nextChange();
     if (state.name === "restoring" && state.askAt <= now) {
-      const mayResume = !this.#isStale && isSame(state.schema, this.#cache.schema);
+      const hasRows = !this.#isStale && !this.isSetAside;
+      const mayResume = hasRows && isSame(state.schema, this.#cache.schema);
       this.#inFlight = this.#restoration(mayResume, now);
     }
     if (this.#inFlight) yield encode.subscribe(this.#inFlight);
@@ -206,8 +210,9 @@ export class View {
   /** Whether the view shows what a call that has been answered did at this position. */
   reach(position: number): boolean {
     // A node sends what a call changed before its reply, so the view had nothing to change.
-    if (this.isLive) this.position = Math.max(this.position, position);
-    return this.isLive || (!this.#isStale && position <= this.position);
+    const isCurrent = this.isLive || this.isSetAside;
+    if (isCurrent) this.position = Math.max(this.position, position);
+    return isCurrent || (!this.#isStale && position <= this.position);
   }
 
   subscribed(request: number, result: Swap | RepriseError, now: number): void {
@@ -221,7 +226,10 @@ export class View {
     else if (!result.isTransient && !this.#isChanging) this.abandon(result);
     else {
       state.askAt = now + Math.min(pauseAfter(result), REFUSED_BEFORE_MOVING_MS);
-      this.refusedSince = Math.min(this.refusedSince, now);
+      // An outage between two refusals counts for no more than the longest pause.
+      const outage = Math.max(now - this.#refusedAt - REFUSED_BEFORE_MOVING_MS, 0);
+      this.refusedSince = Math.min(this.refusedSince + outage, now);
+      this.#refusedAt = now;
       this.refusedHereSince = Math.min(this.refusedHereSince, now);
       if (this.#isChanging) this.#changes.shift()?.reject(result);
     }
@@ -252,15 +260,30 @@ export class View {
 
   /** Empties the view, which then has nothing to be restored. */
   abandon(error: RepriseError): void {
-    const position = this.#state.name === "restoring" ? this.#state.welcomedAt : this.position;
+    const position = this.#empty();
     this.#goLive();
-    this.#cache.update([...this.#queries.keys()], [], new Uint8Array());
     this.#queries.clear();
     this.#arrive(position, true);
     this.lost.emit(error);
   }
 
+  /** Empties the cache, so that no verdict need wait, and goes on asking for the view. */
+  setAside(error: RepriseError): void {
+    this.isSetAside = true;
+    this.#arrive(this.#empty(), true);
+    this.lost.emit(error);
+  }
+
+  /** Returns where the view then stands. */
+  #empty(): number {
+    const state = this.#state;
+    if (state.name === "restoring") this.#cache.schema = state.schema;
+    this.#cache.update([...this.#queries.keys()], [], new Uint8Array());
+    return state.name === "restoring" ? Math.max(state.welcomedAt, this.#floor) : this.position;
+  }
+
   #goLive(): void {
+    this.isSetAside = false;
     this.refusedSince = this.refusedHereSince = Infinity;
     if (this.#state.name === "restoring") this.#cache.schema = this.#state.schema;
     this.#state = { name: "live" };

@@ -1,5 +1,6 @@
 //! What a game waits for while its client is between nodes, and for how long.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use reprise_types::protocol::delta::Operation::Put;
@@ -96,7 +97,7 @@ fn a_view_that_no_node_has_room_for_can_be_changed() {
 }
 
 #[test]
-fn a_view_that_no_node_has_room_for_is_given_up_if_it_holds_a_reply_back() {
+fn a_view_that_holds_a_reply_back_is_emptied_until_a_node_has_room_for_it() {
     ScriptedNode::tell(&[("tally", "tally")], |node, player| {
         node.update(11, node.delta(&[(0, Put(&(PLAYER, 1_u64).to_packed()))]));
         player.wait_for(1, "moved");
@@ -105,15 +106,35 @@ fn a_view_that_no_node_has_room_for_is_given_up_if_it_holds_a_reply_back() {
         node.welcome(15);
         node.reply(1, ran(12, 2));
 
+        let has_room = AtomicBool::new(false);
         thread::scope(|scope| {
-            let is_call = |it: &ClientMessage| matches!(it, ClientMessage::Call { .. });
-            scope.spawn(
-                move || while refuse_while(node, |_| true).is_some_and(|it| is_call(&it)) {},
-            );
+            scope.spawn(|| {
+                while let Some(heard) = refuse_while(node, |_| !has_room.load(Relaxed)) {
+                    match heard {
+                        ClientMessage::Subscribe(asked) => {
+                            assert_eq!(asked.resume_from, None);
+                            let tally = (PLAYER, 3_u64).to_packed();
+                            return node.swap(&asked, 20, false, node.delta(&[(0, Put(&tally))]));
+                        }
+                        ClientMessage::Call { sequence, .. } if sequence.0 == 2 => {
+                            node.reply(2, ran(17, 3));
+                        }
+                        _ => {}
+                    }
+                }
+            });
             assert_eq!(player.wait_for(1, "settled"), ["committed 2 0"]);
             assert_eq!(player.wait_for(1, "lost"), ["overloaded"]);
-            player.ask("close");
+            player.ask("bump 1");
+            assert_eq!(player.wait_for(2, "settled")[1], "committed 3 0");
+            has_room.store(true, Relaxed);
         });
+
+        player.ask("bump 1");
+        while !matches!(node.hear(), ClientMessage::Call { sequence, .. } if sequence.0 == 3) {}
+        node.reply(3, ran(21, 4));
+        assert_eq!(player.wait_for(3, "settled")[2], "committed 4 3");
+        assert_eq!(player.reported("lost").len(), 1);
     });
 }
 
