@@ -72,8 +72,9 @@ pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long it may take over a request's body.
+/// How far a request's body may fall behind the slowest pace, which is half of 500 kbit/s.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const SLOWEST_BODY_BYTES_PER_SECOND: u32 = 32_000;
 /// How long it may leave an answer unread.
 #[cfg(target_os = "linux")]
 pub(crate) const UNREAD_TIMEOUT: Duration = Duration::from_secs(20);

@@ -8,12 +8,15 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reprise_types::{Error, ErrorCode, Identity};
+use tokio::time::Instant;
 
 use crate::limits::{
-    ADMINISTRATOR_BODY_BYTES, ALL_PLAYERS_BODY_BYTES, PLAYER_BODY_BYTES, SMALL_BODY_BYTES,
+    ADMINISTRATOR_BODY_BYTES, ALL_PLAYERS_BODY_BYTES, BODY_TIMEOUT, PLAYER_BODY_BYTES,
+    SLOWEST_BODY_BYTES_PER_SECOND, SMALL_BODY_BYTES,
 };
 
 /// The large bodies that a node holds.
@@ -181,6 +184,13 @@ impl Collector {
     }
 }
 
+/// A body earns time by arriving, and can save none up. So one that trickles or stops holds its room
+/// for about a minute, and none for longer than the slowest link would.
+pub(super) fn put_off(deadline: Instant, bytes: usize, now: Instant) -> Instant {
+    let earned = Duration::from_secs(bytes as u64) / SLOWEST_BODY_BYTES_PER_SECOND;
+    (deadline + earned).min(now + BODY_TIMEOUT)
+}
+
 fn crowded() -> Error {
     ErrorCode::Overloaded.because("too many large requests are waiting")
 }
@@ -196,6 +206,24 @@ mod tests {
         let whole = vec![7; SMALL_BODY_BYTES + bytes];
         whole.chunks(100_000).for_each(|part| collector.push(part));
         collector
+    }
+
+    #[test]
+    fn a_body_is_awaited_while_it_keeps_pace_and_a_burst_buys_no_time_for_a_trickle() {
+        let seconds_awaited = |burst, each_second| {
+            let start = Instant::now();
+            let mut deadline = put_off(start + BODY_TIMEOUT, burst, start);
+            let moments = (1..=1000).map(|it| start + Duration::from_secs(it));
+            let in_time = moments.take_while(|&now| {
+                let is_in_time = now < deadline;
+                deadline = put_off(deadline, each_second, now);
+                is_in_time
+            });
+            in_time.count()
+        };
+
+        assert_eq!(seconds_awaited(0, 62_500), 1000);
+        assert_eq!(seconds_awaited(16 * MEGABYTE, 100), 60);
     }
 
     #[test]

@@ -18,9 +18,10 @@ use reprise_types::{
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use tokio::time::{Instant, timeout_at};
 
 use super::HttpRequest;
-use super::bodies::Collector;
+use super::bodies::{Collector, put_off};
 use super::restoration::restoration;
 use crate::limits::{
     BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
@@ -324,23 +325,28 @@ fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
 /// never sees the reason.
 pub(super) async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>, Error> {
     let (mut kept, mut length) = (Collector::new(http.extensions().get().cloned()), 0);
-    let read = async {
-        while let Some(frame) = http.body_mut().frame().await {
-            let data = frame?.into_data().unwrap_or_default();
-            length += data.len();
-            if length <= limit {
-                kept.push(&data);
-            }
+    let mut deadline = Instant::now() + BODY_TIMEOUT;
+    let ended = loop {
+        let data = match timeout_at(deadline, http.body_mut().frame()).await {
+            Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
+            Ok(Some(Err(error))) => break Err(format!("the body cannot be read: {error}")),
+            Ok(None) => break Ok(()),
+            Err(_) => break Err("the body took too long to arrive".to_owned()),
+        };
+        length += data.len();
+        if length <= limit {
+            kept.push(&data);
+            deadline = put_off(deadline, data.len(), Instant::now());
+        } else if Instant::now() >= deadline {
+            break Ok(());
         }
-        Ok::<_, hyper::Error>(())
     };
-    match tokio::time::timeout(BODY_TIMEOUT, read).await {
+    match ended {
         _ if length > limit => {
             Err(ErrorCode::TooLarge.because(format!("this body may have at most {limit} bytes")))
         }
-        Ok(Ok(())) => kept.finish(),
-        Ok(Err(error)) => Err(malformed(format!("the body cannot be read: {error}"))),
-        Err(_) => Err(malformed("the body took too long to arrive")),
+        Ok(()) => kept.finish(),
+        Err(problem) => Err(malformed(problem)),
     }
 }
 

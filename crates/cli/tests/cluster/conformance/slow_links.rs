@@ -74,6 +74,31 @@ fn the_largest_call_gets_through_the_slowest_link() {
 }
 
 #[test]
+fn a_body_that_takes_over_a_minute_to_arrive_is_read() {
+    let stage = stage_with(0, &[]);
+    let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).unwrap();
+    let (seconds, each_second) = (65, [b' '; 62_500]);
+    let head = format!(
+        "POST /v1/worlds/gamut/publish HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\
+         Authorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
+        stage.token,
+        seconds * each_second.len()
+    );
+    stream.write_all(head.as_bytes()).unwrap();
+
+    for _ in 0..seconds {
+        thread::sleep(Duration::from_secs(1));
+        stream.write_all(&each_second).unwrap();
+    }
+
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(
+        answer.starts_with("HTTP/1.1 ") && !answer.contains("too long"),
+        "{answer}"
+    );
+}
+
+#[test]
 fn a_node_says_unasked_that_a_frame_is_still_arriving() {
     let stage = stage_with(0, &[]);
     let mut socket = Socket::welcomed(&stage, 0);

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const PACKETS_PER_SECOND: usize = 50;
 
@@ -48,9 +48,13 @@ impl NarrowLink {
         });
         thread::spawn(move || {
             _ = to.set_nodelay(true);
+            // A busy machine oversleeps, which is made up for so that the link is no slower there.
+            let mut late = Duration::ZERO;
             _ = packets.into_iter().try_for_each(|packet| {
                 let seconds = packet.len() as f64 / self.bytes_per_second as f64;
-                thread::sleep(Duration::from_secs_f64(seconds));
+                let (began, time) = (Instant::now(), Duration::from_secs_f64(seconds));
+                thread::sleep(time.saturating_sub(late));
+                late = (late + began.elapsed()).saturating_sub(time);
                 to.write_all(&packet)
             });
             _ = to.shutdown(Shutdown::Both);
