@@ -248,7 +248,7 @@ impl Connection {
         shared.write_buffer.clear();
         shared.write_buffer.shrink_to(limits::WRITE_BUFFER_BYTES);
         match self.wants_pieces && payload.len() > limits::PIECE_BYTES {
-            true => websocket::write_pieces(&mut shared.write_buffer, payload),
+            true => websocket::write_pieces(&mut shared.write_buffer, payload, limits::PIECE_BYTES),
             false => websocket::write_frame(&mut shared.write_buffer, opcode, payload),
         }
         self.socket.send(&shared.write_buffer)?;

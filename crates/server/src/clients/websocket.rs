@@ -9,8 +9,6 @@ use reprise_types::{Error, ErrorCode};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
-use crate::limits::PIECE_BYTES;
-
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);
 pub(super) const PING: OpCode = OpCode::Control(Control::Ping);
 pub(super) const PONG: OpCode = OpCode::Control(Control::Pong);
@@ -112,9 +110,9 @@ pub(super) fn write_frame(out: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
 }
 
 /// Writes a binary frame as several small messages, so that a browser sees it arrive.
-pub(super) fn write_pieces(out: &mut Vec<u8>, mut payload: &[u8]) {
+pub(super) fn write_pieces(out: &mut Vec<u8>, mut payload: &[u8], piece_bytes: usize) {
     while !payload.is_empty() {
-        let (piece, rest) = payload.split_at(payload.len().min(PIECE_BYTES));
+        let (piece, rest) = payload.split_at(payload.len().min(piece_bytes));
         write_header(out, BINARY, piece.len() + 1);
         out.push(if rest.is_empty() {
             LAST_PIECE
