@@ -30,4 +30,4 @@ If it runs the call, the first run is wrong. If it refuses, it refuses an honest
 Nor can it wait for a refusal to be acknowledged: a client queues 65,536 calls and sends 4,096 at a time, and a script that connects for one call would never get it through.
 So every client of an earlier release would lose the use of any reducer that has ever changed.
 
-A session that is *resumed* does show that it is older than the upgrade. But the same two runs exist there, so refusing would fail honest calls of all three older clients whenever they reconnect, and would still leave the case above.
+A session that is *resumed* does show that it is older than the upgrade. But the same two runs exist there, so a node could only end every such client that goes on to call the changed reducer, honest or not. A hello does not tell an older client from a new one, so that needs an addition to the protocol. It has not been tried, and it would still leave the case above.
