@@ -1,7 +1,7 @@
 //! A node that says what a story tells it to, for one player.
 
 use std::collections::VecDeque;
-use std::net::{TcpListener, TcpStream};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::sync::{Arc, LazyLock};
 
 use reprise_builder::bundled_module;
@@ -72,7 +72,11 @@ impl ScriptedNode {
     }
 
     pub(super) fn listen() -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // Another story's player may still be dialling a port that was its node's, so each node has an
+        // address of its own, where the system has more than one.
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let own = TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0));
+        let listener = own.or_else(|_| TcpListener::bind("127.0.0.1:0")).unwrap();
         listener.set_nonblocking(true).unwrap();
         Self {
             listener,
