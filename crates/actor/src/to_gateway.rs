@@ -129,8 +129,8 @@ pub enum Done {
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
     Ending(crate::Ending, Position),
-    /// The same, for a world that its copies are asked to abandon.
-    Abandoning(crate::Ending, Position),
+    /// How near its copies are to abandoning it.
+    Abandoning(crate::Ending),
     /// The world has committed an entry.
     Started,
 }

@@ -79,8 +79,11 @@ pub enum ToReplicator {
     /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
     Abandon {
         ticket: Ticket,
-        /// Whether they are to do so, and not only to say that they would.
+        /// Whether they are to do so, and not only to say that they would. Once enough have, the
+        /// directory is told to delete it.
         is_order: bool,
+        /// How far it is known to have come.
+        reach: Position,
     },
     /// The directory has changed.
     Listed(Listing),

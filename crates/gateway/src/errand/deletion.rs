@@ -57,20 +57,27 @@ impl Gateway {
         let patience = self.process.config.tuning.request_timeout;
         let is_complete = deletion.heard == Some(Ending::Complete) || planted("delete-without-end");
         let is_forcing = is_forced && waited >= patience / 2;
-        if is_complete || is_forcing && deletion.is_over() {
-            let seen = self.venues.by_world.get(&world).map(|it| it.position);
-            let reach = deletion.reach.max(seen.unwrap_or_default());
+        let seen = self.venues.by_world.get(&world).map(|it| it.position);
+        let reach = deletion.reach.max(seen.unwrap_or_default());
+        if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
             let delete = Action::Invoke(calls::delete_world(world, reach));
             return self.propose(WorldId::DIRECTORY, ticket, errand, delete, Type::UNIT);
         }
-        if waited >= patience {
+        // The directory has as long again to answer.
+        let is_abandoned = deletion.abandoning == Some(Ending::Complete);
+        if waited >= patience * if is_abandoned { 2 } else { 1 } {
             reached("node: a world cannot be deleted without force");
             return Err(deletion.failure(&errand.name));
         }
         if is_forcing {
-            let is_order = deletion.abandoning == Some(Ending::Ready);
+            let is_order = matches!(deletion.abandoning, Some(Ending::Ready | Ending::Complete));
             deletion.is_ordered |= is_order;
-            self.tell_replicator(world, ToReplicator::Abandon { ticket, is_order });
+            let abandon = ToReplicator::Abandon {
+                ticket,
+                is_order,
+                reach,
+            };
+            self.tell_replicator(world, abandon);
         }
         deletion.is_ordered |= is_forced && deletion.heard.is_some() || deletion.is_ready();
         let is_order = deletion.is_ordered;
@@ -96,27 +103,15 @@ impl Gateway {
         self.errands.insert(ticket, errand);
     }
 
-    pub(super) fn on_abandoning(
-        &mut self,
-        ticket: Ticket,
-        mut errand: Errand,
-        ending: Ending,
-        reach: Position,
-    ) {
+    pub(super) fn on_abandoning(&mut self, ticket: Ticket, mut errand: Errand, ending: Ending) {
         if let Wait::Ending(deletion) = &mut errand.wait {
-            (deletion.abandoning, deletion.reach) = (Some(ending), deletion.reach.max(reach));
+            deletion.abandoning = Some(ending);
         }
         self.errands.insert(ticket, errand);
     }
 }
 
 impl Deletion {
-    /// Whether no voters can serve the world again.
-    fn is_over(&self) -> bool {
-        matches!(self.heard, Some(Ending::Unarchived(_)))
-            || self.abandoning == Some(Ending::Complete)
-    }
-
     fn is_ready(&self) -> bool {
         matches!(self.heard, Some(Ending::Ready | Ending::Unarchived(_)))
     }

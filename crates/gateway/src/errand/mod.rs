@@ -292,7 +292,7 @@ impl Gateway {
             }
             (Done::Started, _) => self.on_started(&errand),
             (Done::Ending(ending, reach), _) => self.on_ending(ticket, errand, ending, reach),
-            (Done::Abandoning(it, reach), _) => self.on_abandoning(ticket, errand, it, reach),
+            (Done::Abandoning(ending), _) => self.on_abandoning(ticket, errand, ending),
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! Its name must still not be freed while any voters could serve it. So each copy that could vote is asked to
 //! *abandon* it: to note in its log that it takes no more part. A commit or a fresh read takes two copies, so
-//! the world is over once all but one have done so or been declared lost.
+//! the world is over once all but one have done so or been declared lost. That is judged by a listing which
+//! may be old, so the directory deletes the world only if it has had no order to move since.
 //!
 //! They are first asked only whether they would, so that a deletion that is bound to fail changes nothing. A
 //! copy that has abandoned its world goes on to ask the others, so one that is cut short is still finished.
@@ -11,8 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::{Effect, Ending, Now};
 use reprise_types::membership::Life;
-use reprise_types::{Moment, NodeId, Position, WorldId};
-use reprise_world::directory::{self, calls};
+use reprise_types::{DiskId, Moment, NodeId, Position, WorldId};
+use reprise_world::directory::{self, Placement, calls};
+use serde::{Deserialize, Serialize};
 
 use super::Replicator;
 use super::message::{Body, Message};
@@ -31,9 +33,19 @@ pub(super) struct Abandonments {
 #[derive(Default)]
 struct Tally {
     until: Moment,
-    /// The nodes that would abandon the world, and whether each has.
-    answers: BTreeMap<NodeId, bool>,
+    answers: BTreeMap<NodeId, Answer>,
     reach: Position,
+}
+
+/// What a copy says if it would abandon its world.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Answer {
+    /// Whether its log has flushed that it has.
+    pub is_done: bool,
+    pub reach: Position,
+    pub disk: DiskId,
+    /// Those of the last configuration that it knows.
+    pub seats: Vec<Life>,
 }
 
 impl Abandonments {
@@ -45,10 +57,10 @@ impl Abandonments {
         self.own.insert(world, at);
     }
 
-    pub(super) fn hear(&mut self, world: WorldId, from: NodeId, is_done: bool, reach: Position) {
+    pub(super) fn hear(&mut self, world: WorldId, from: NodeId, answer: Answer) {
         if let Some(tally) = self.tallies.get_mut(&world) {
-            tally.answers.insert(from, is_done);
-            tally.reach = tally.reach.max(reach);
+            tally.reach = tally.reach.max(answer.reach);
+            tally.answers.insert(from, answer);
         }
     }
 }
@@ -72,9 +84,13 @@ impl Replicator {
         &mut self,
         world: WorldId,
         is_order: bool,
+        reach: Position,
         now: Now,
         effects: &mut Vec<Effect>,
-    ) -> (Ending, Position) {
+    ) -> Ending {
+        let Some(placement) = directory::placement(self.host.listing.tables(), world) else {
+            return Ending::Unready("this node does not know where its copies are".to_owned());
+        };
         let config = &self.host.process.config;
         let (own, retry) = (config.node, config.tuning.input_retry);
         let tallies = &mut self.host.abandonments.tallies;
@@ -88,15 +104,20 @@ impl Replicator {
             }
         }
         let tally = &self.host.abandonments.tallies[&world];
-        (self.judge_tally(world, tally), tally.reach)
+        let ending = self.judge_tally(&placement, tally);
+        if is_order && ending == Ending::Complete {
+            let delete = calls::delete_unmoved_world(&placement, reach.max(tally.reach));
+            self.host.call_directory(delete);
+        }
+        ending
     }
 
-    fn judge_tally(&self, world: WorldId, tally: &Tally) -> Ending {
+    fn judge_tally(&self, placement: &Placement, tally: &Tally) -> Ending {
         let (listing, config) = (&self.host.listing, &self.host.process.config);
-        let seats = directory::placement(listing.tables(), world).map(|it| it.goal.len());
-        let spare = usize::from(seats != Some(1));
-        let mut left = self.host.possible_voters(world);
-        left.retain(|node| tally.answers.get(node) != Some(&true) && !self.is_written_off(*node));
+        let spare = usize::from(placement.goal.len() > 1 && !self.may_have_twin(placement, tally));
+        let is_done = |node| tally.answers.get(&node).is_some_and(|it| it.is_done);
+        let mut left = self.host.possible_voters(placement.world);
+        left.retain(|&node| !is_done(node) && !self.is_written_off(node));
         if left.len() <= spare {
             return Ending::Complete;
         }
@@ -110,6 +131,19 @@ impl Replicator {
              if they are gone for good run `reprise node lost` with their names",
             names.join(", ")
         ))
+    }
+
+    /// Whether a node that has answered may have its seat on another machine, which has not.
+    fn may_have_twin(&self, placement: &Placement, tally: &Tally) -> bool {
+        let seats = || tally.answers.values().flat_map(|it| &it.seats);
+        let is_elsewhere = |seat: &Life| {
+            (tally.answers.get(&seat.node)).is_some_and(|it| it.disk != seat.disk)
+                && !self.host.is_fenced(*seat)
+        };
+        let is_unknown = |node: &NodeId| {
+            tally.answers.contains_key(node) && seats().all(|seat| seat.node != *node)
+        };
+        seats().any(is_elsewhere) || placement.seating.voters.iter().any(is_unknown)
     }
 
     /// Whether it has been declared lost, and no new machine has been seen in its place.
@@ -134,10 +168,8 @@ impl Replicator {
             let next = now.steady + self.host.process.config.tuning.input_retry;
             self.host.abandonments.finish_at(world, next);
             // A listing that is being replayed may name voters of long ago.
-            if self.directory().is_serving()
-                && let (Ending::Complete, reach) = self.ask_to_abandon(world, true, now, effects)
-            {
-                self.host.call_directory(calls::delete_world(world, reach));
+            if self.directory().is_serving() {
+                self.ask_to_abandon(world, true, Position(0), now, effects);
             }
         }
     }

@@ -190,8 +190,8 @@ impl Replicator {
     ) {
         if let Message::Ending(ending, reach) = &message {
             self.host.deletions.answer(world, ending, *reach, effects);
-        } else if let Message::Abandoning { is_done, reach } = message {
-            self.host.abandonments.hear(world, from, is_done, reach);
+        } else if let Message::Abandoning(answer) = message {
+            self.host.abandonments.hear(world, from, answer);
         } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
             self.with_copy(world, now, effects, |copy, turn| {
                 copy.on_message(from, message, turn);

@@ -151,11 +151,7 @@ pub(super) enum Message {
         is_order: bool,
     },
     /// The answer to that, from a copy that would.
-    Abandoning {
-        /// Whether its log has flushed that it has.
-        is_done: bool,
-        reach: Position,
-    },
+    Abandoning(super::abandoning::Answer),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -140,9 +140,16 @@ impl Actor for Replicator {
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
                 self.ask_for_end((world, ticket), is_order, now, effects);
             }
-            ReplicatorEvent::Local(world, ToReplicator::Abandon { ticket, is_order }) => {
-                let (ending, reach) = self.ask_to_abandon(world, is_order, now, effects);
-                effects.push(ticket.done(world, Done::Abandoning(ending, reach)));
+            ReplicatorEvent::Local(
+                world,
+                ToReplicator::Abandon {
+                    ticket,
+                    is_order,
+                    reach,
+                },
+            ) => {
+                let ending = self.ask_to_abandon(world, is_order, reach, now, effects);
+                effects.push(ticket.done(world, Done::Abandoning(ending)));
             }
             ReplicatorEvent::Local(world, ToReplicator::Survey(ticket)) => {
                 effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));

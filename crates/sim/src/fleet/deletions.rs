@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reprise_node::{FleetRequest, Report, RequestKind};
-use reprise_types::{WorldId, WorldNonce};
+use reprise_types::{NodeId, WorldId, WorldNonce};
 use reprise_world::directory::{self, WorldRow};
 
 use crate::checks::{Checked, Promise, require};
@@ -44,6 +44,13 @@ impl Simulation {
             self.fleet.deletions.orders.push((row.clone(), is_forced));
             self.send_deletion(row, is_forced);
         }
+    }
+
+    pub(crate) fn force_deletion_at(&mut self, node: NodeId, world: WorldId) {
+        let row = directory::world(self.directory(), world).expect("the world is listed");
+        self.fleet.deletions.orders.push((row.clone(), true));
+        let order = RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced: true });
+        self.ask_of_world(node, order, row.name, Some(WorldNonce(row.nonce)));
     }
 
     pub(super) fn delete_by_name(&mut self, name: &str) {

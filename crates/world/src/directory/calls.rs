@@ -50,6 +50,11 @@ pub fn delete_world(world: WorldId, last: Position) -> Invocation {
     Rule::DeleteWorldAt.call(&(world, last.0))
 }
 
+/// The same, unless the world has had a later order than that placement's, and so may have other voters.
+pub fn delete_unmoved_world(placement: &Placement, last: Position) -> Invocation {
+    Rule::DeleteUnmovedWorld.call(&(placement.world, last.0, placement.order))
+}
+
 /// Gives a world the goal that a placement has, unless that order has been given already.
 pub fn order(placement: &Placement) -> Invocation {
     Rule::Order.call(&(placement.world, placement.order, placement.goal.clone()))

@@ -56,10 +56,11 @@ pub(super) enum Rule {
     JoinAfter,
     RetireAndCall,
     CreateWorldFor,
+    DeleteUnmovedWorld,
 }
 
 impl Rule {
-    const ALL: [Self; 22] = [
+    const ALL: [Self; 23] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -82,6 +83,7 @@ impl Rule {
         Self::JoinAfter,
         Self::RetireAndCall,
         Self::CreateWorldFor,
+        Self::DeleteUnmovedWorld,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -139,6 +141,10 @@ impl Rule {
                 let mut parameters = Self::CreateWorld.describe().parameters;
                 parameters.push(field::<u64>("bytes"));
                 ("create_world_for", parameters)
+            }
+            Self::DeleteUnmovedWorld => {
+                let (position, order) = (field::<u64>("position"), field::<u64>("order"));
+                ("delete_unmoved_world", vec![world, position, order])
             }
         };
         Reducer {

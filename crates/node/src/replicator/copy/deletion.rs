@@ -5,6 +5,7 @@ use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_world::directory;
 
 use super::WorldCopy;
+use crate::replicator::abandoning::Answer;
 use crate::replicator::message::Message;
 use crate::replicator::turn::Turn;
 use crate::replicator::{ending, poison};
@@ -25,11 +26,15 @@ impl WorldCopy {
             let later = turn.now() + turn.tuning().node_lost;
             turn.host.abandonments.finish_at(turn.world, later);
         }
-        let is_done = self.fence.abandoned.is_some_and(|it| turn.is_flushed(it));
-        let reach = self.delivery.progress().position;
+        let answer = Answer {
+            is_done: self.fence.abandoned.is_some_and(|it| turn.is_flushed(it)),
+            reach: self.delivery.progress().position,
+            disk: self.group.life().disk,
+            seats: self.group.configuration().lives().collect(),
+        };
         match from == turn.config().node {
-            true => (turn.host.abandonments).hear(turn.world, from, is_done, reach),
-            false => turn.send(from, Message::Abandoning { is_done, reach }),
+            true => (turn.host.abandonments).hear(turn.world, from, answer),
+            false => turn.send(from, Message::Abandoning(answer)),
         }
     }
 

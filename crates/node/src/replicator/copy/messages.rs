@@ -36,7 +36,7 @@ impl WorldCopy {
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &mut self.group, turn)
             }
-            Message::Ending(..) | Message::Abandoning { .. } => {}
+            Message::Ending(..) | Message::Abandoning(_) => {}
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),
             Message::Slow => self.spread.on_slow_peer(from, turn),

@@ -4,6 +4,9 @@ use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
+use crate::faults::Fault;
+use crate::faults::lasting::NEVER;
+use crate::faults::twins::Original;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -26,12 +29,7 @@ impl Simulation {
             self.order_deletion(world, is_forced);
             self.run_for(ms(1000))?;
         }
-        self.run_for(ms(10_000))?;
-        require!(
-            Promise::Survival,
-            !self.checker.ledger.is_deleted(world),
-            "world {world} is deleted, while two of its voters can go on serving it"
-        );
+        self.keeps_its_name(world)?;
 
         [a, b].into_iter().for_each(|it| self.mend(it, &others));
         self.run_for(ms(3000))?;
@@ -40,6 +38,66 @@ impl Simulation {
         self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
         self.until_forgotten(world)?;
         self.finish()
+    }
+
+    /// The node that is asked misses a move. It and one other abandon the world, which has two voters more.
+    pub(super) fn forced_during_a_move(&mut self) -> Checked {
+        let (world, [primary, stayer, leaver]) = self.play_apart_from_the_directory()?;
+        let all = Vec::from_iter(self.settings.node_ids());
+        let but =
+            |these: &[NodeId]| Vec::from_iter(all.iter().copied().filter(|it| !these.contains(it)));
+        self.sever(leaver, &[primary, stayer]);
+        self.force_deletion_at(leaver, world);
+        self.run_for(ms(300))?;
+        self.inflict(Fault::HungExecutor(WorldId::DIRECTORY), leaver, self.now());
+        self.drain(leaver)?;
+        self.until("the move", |it| {
+            !it.checker.ledger.members(world).contains(&leaver)
+        })?;
+
+        let mut serving = self.voters(world);
+        serving.retain(|&it| it != stayer);
+        (serving.iter()).for_each(|&it| self.sever(it, &but(&serving)));
+        self.run_for(ms(500))?;
+        self.mend(leaver, &[stayer]);
+        self.until("the two to abandon it", |it| {
+            it.fleet.deletions.has_ended(world)
+        })?;
+        self.keeps_its_name(world)?;
+
+        self.machine(leaver).hung.clear();
+        self.reboot(leaver, ms(300));
+        all.iter().for_each(|&it| self.mend(it, &all));
+        self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.finish()
+    }
+
+    /// A new machine answers for a voter whose old one runs on, and reaches only the primary.
+    pub(super) fn forced_beside_a_replaced_machine(&mut self) -> Checked {
+        let (world, [primary, name, third]) = self.play_apart_from_the_directory()?;
+        let others = self.settings.node_ids();
+        let others = Vec::from_iter(others.filter(|it| ![primary, name].contains(it)));
+        self.sever(primary, &others);
+        let blow = self.start_twin(name, Original::KeepsRunning, NEVER);
+        self.record(Fault::Twin, blow, NEVER);
+        self.send_to_twin(&others);
+        self.run_for(ms(3000))?;
+        self.force_deletion_at(third, world);
+        self.keeps_its_name(world)?;
+
+        self.switch_off_twin();
+        self.mend(primary, &others);
+        self.finish()
+    }
+
+    fn keeps_its_name(&mut self, world: WorldId) -> Checked {
+        self.run_for(ms(10_000))?;
+        require!(
+            Promise::Survival,
+            !self.checker.ledger.is_deleted(world),
+            "world {world} is deleted, while two of its voters can go on serving it"
+        );
+        Ok(())
     }
 
     /// Every node loses power once the end is committed, and no one asks again.

@@ -55,7 +55,7 @@ impl Simulation {
         self.finish()
     }
 
-    fn send_to_twin(&mut self, callers: &[NodeId]) {
+    pub(super) fn send_to_twin(&mut self, callers: &[NodeId]) {
         let twin = self.twin.as_mut().expect("the scenario has made one");
         (twin.callers, twin.are_both_heard) = (callers.iter().copied().collect(), false);
     }

@@ -64,6 +64,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::RevokeToken => tokens::revoke(store, arguments),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments))?,
+        Rule::DeleteUnmovedWorld => worlds::delete_unmoved(store, unpack(arguments))?,
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
         Rule::BeginEra => eras::begin(store, unpack(arguments)),
         Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,

@@ -99,6 +99,16 @@ pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Rul
     delete(store, world)
 }
 
+pub(super) fn delete_unmoved(
+    store: &mut Store,
+    (world, last, order): (WorldId, u64, u64),
+) -> Ruled {
+    match directory::placement(store.tables(), world) {
+        Some(placement) if placement.order == order => delete_at(store, (world, last)),
+        _ => Ok(()),
+    }
+}
+
 pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
     if !store.delete(WORLDS, &key(&world.0)) {
         return Ok(());
