@@ -12,7 +12,8 @@ A flip in what a replica is taken to have acknowledged commits an entry on one d
 one that another copy has acknowledged or named, a primary must have had another's vote in its epoch, and the epoch and vote must follow from those
 that it last wrote. If not, the process exits. The second count is cruder than the first: it takes any other copy's word, a learner's too.
 
-**Test.** The last four of `crates/replication/tests/scenarios/flips.rs`.
+**Test.** The last five of `crates/replication/tests/scenarios/flips.rs`. The very last is of a false alarm: a lone forced primary committed by its own
+word, and gave way before that was counted.
 
 **Cost.** A few comparisons for each message.
 

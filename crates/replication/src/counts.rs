@@ -60,13 +60,18 @@ impl Counts {
 }
 
 impl Group {
+    /// A lone voter needs no one else's. This must come before it ceases to be one.
+    pub(crate) fn count_own_word(&mut self) {
+        if (self.configuration.nodes()).all(|it| it == self.life.node) {
+            (self.counts).note_commit(LogIndex(self.raft.raft.raft_log.committed));
+            self.counts.note_support(self.epoch());
+        }
+    }
+
     /// Ends the process unless Raft's state can have followed from what was heard, and from what was `written`.
     pub(crate) fn check_counts(&mut self, written: HardState, present: HardState) {
         let commit = LogIndex(self.raft.raft.raft_log.committed);
-        if (self.configuration.nodes()).all(|it| it == self.life.node) {
-            self.counts.note_commit(commit);
-            self.counts.note_support(present.epoch);
-        }
+        self.count_own_word();
         let counts = &self.counts;
         let is_borne_out = commit <= counts.committed.max(counts.acknowledged);
         let is_elected = !self.is_primary() || present.epoch == counts.supported;

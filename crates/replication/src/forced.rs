@@ -103,6 +103,7 @@ impl Group {
 
     pub(crate) fn stop_forcing(&mut self) {
         if let Some(configuration) = self.recovery.displaced.take() {
+            self.count_own_word();
             self.configuration = configuration;
             self.track_copies();
         }

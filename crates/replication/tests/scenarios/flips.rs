@@ -4,7 +4,8 @@ use reprise_disk::Entry;
 use reprise_replication::Log;
 use reprise_types::LogIndex;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, node};
+use crate::losses::accept_loss;
 
 /// Changes the primary's last entry, and then uses its log.
 fn flip_and(change: impl FnOnce(&mut Entry), read: impl FnOnce(&Log, LogIndex)) {
@@ -107,4 +108,39 @@ fn a_candidate_does_not_lead_by_a_vote_that_never_came() {
     raft.become_candidate();
     raft.become_leader();
     cluster.step();
+}
+
+/// It commits by its own word, and in the same turn goes back to a configuration under which it could not.
+#[test]
+fn a_lone_forced_primary_that_gives_way_is_not_taken_for_corrupted() {
+    for steps in 0..6 {
+        let mut cluster = Cluster::founded_by("a");
+        // The two rivals have different histories.
+        cluster.has_liars = true;
+        "de".chars().for_each(|name| cluster.wipe(name));
+        cluster.connect("ade");
+        cluster.commit("ore");
+        cluster.connect("ae");
+        cluster.commit("gem");
+        cluster.declare_lost('a', "de");
+        cluster.connect("d e");
+
+        cluster.listed = "e".to_owned();
+        cluster.run();
+        assert!(accept_loss(&mut cluster, 'e'));
+        cluster.step();
+        cluster['e'].node.flush();
+        cluster.restart('e');
+
+        cluster.listed = "d".to_owned();
+        cluster.run();
+        assert!(accept_loss(&mut cluster, 'd'));
+        (0..steps).for_each(|_| cluster.step());
+        cluster.split("de");
+        let rival = &mut cluster['e'];
+        rival.group.introduce_to(node('d'), &mut rival.node);
+        let (_, hello) = rival.node.outbox.pop().unwrap();
+        cluster['d'].receive(hello);
+        cluster.run();
+    }
 }
