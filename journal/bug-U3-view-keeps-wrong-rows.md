@@ -12,7 +12,7 @@ one itself, of each new primary, until it has seen it. Meanwhile an empty file, 
 ends before it is caught, or that never comes back to ask, is not doubted: that is N7.
 
 **Test.** `a_view_that_a_wrong_copy_served_is_loaded_again` and `a_view_is_loaded_again_even_if_the_wrong_copy_dies_before_it_is_caught`, in
-`cluster/divergence.rs`.
+`cluster/divergence.rs`. They wait for a reload that a node has forced, since a client's own refresh would mend the rows too.
 The scenario `flipped_module` shows the doubt that follows an audit, and `doubt_outlives_the_process` one that is owed across a power cut.
 
 **Cost.** A new kind of input. After any rebuild, every client of that world that has ever resumed on its present connection reconnects,

@@ -3,9 +3,10 @@
 use std::fs;
 use std::time::Instant;
 
+use reprise_client::Event;
 use serde_json::{Value as Json, json};
 
-use crate::rig::files::files;
+use crate::rig::files::{files, proven_snapshots};
 use crate::rig::{NODES, Player, Stage, assert_says, others, wait_until};
 
 fn stage() -> Stage {
@@ -92,10 +93,53 @@ fn a_view_is_loaded_again_even_if_the_wrong_copy_dies_before_it_is_caught() {
     wait_to_see(&watcher, &text);
 }
 
+/// The client would put its rows right in the end by itself, so it must also have been made to.
 fn wait_to_see(watcher: &Player, text: &str) {
+    wait_until("a node to refuse to resume the view", || {
+        let is_reload =
+            |it: &Event| matches!(it, Event::Updated { missed_events, .. } if *missed_events);
+        watcher.events().iter().any(is_reload)
+    });
     wait_until("the view to have the right row", || {
         (watcher.sees::<(u64, String)>("note").iter()).any(|(_, it)| it == text)
     });
+}
+
+#[test]
+fn a_copy_that_has_been_rebuilt_too_often_trims_its_log_and_still_holds_the_world() {
+    let mut stage = Stage::start("mischief", &["split"], &[]);
+    let [odd, sound] = others(stage.leader());
+    stage.terminate(odd).unwrap();
+    stage.set_variable(odd, "REPRISE_SABOTAGE", "panic");
+    (stage.restart_with(odd, &["--snapshot-log-bytes=10000"])).unwrap();
+    let note = json!({"text": "{panic}"});
+    let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(10_000)});
+    let play = |stage: &Stage| {
+        for (reducer, arguments) in [("write", &note), ("post", &letter)] {
+            let call = |node| stage.call(node, "split", reducer, arguments, None);
+            stage.insist(others(odd), call).success().unwrap();
+        }
+    };
+    wait_until("more than 16 faults", || {
+        play(&stage);
+        let log = stage.log(odd).unwrap();
+        log.matches(": rebuilding: ").count() + log.matches(": stopped: ").count() > 16
+    });
+
+    // It fetches another only once it has trimmed up to the last.
+    for _ in 0..4 {
+        let before = proven_snapshots(stage.data(odd));
+        wait_until("a snapshot to replace the last", || {
+            play(&stage);
+            let now = proven_snapshots(stage.data(odd));
+            now.last() > before.last() && before.iter().all(|it| !now.contains(it))
+        });
+    }
+    assert_eq!(stage.copy(odd, "split")["role"], "stopped");
+
+    stage.upgrade(odd);
+    stage.settle();
+    assert_eq!(stage.notes(odd), stage.notes(sound));
 }
 
 #[test]

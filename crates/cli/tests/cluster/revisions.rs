@@ -94,13 +94,24 @@ fn a_copy_that_cannot_run_its_world_trims_its_log_and_still_holds_the_world() {
     let mut stage = Stage::start("mischief", &["mischief"], &["--snapshot-log-bytes=100000"]);
     wait_until("the switch", || revisions(&stage) == [NEWEST; 3]);
     let tallies = Crowd::gather(&stage).disperse();
-    install(&mut stage, 0, 1);
     let snapshots = |stage: &Stage| proven_snapshots(stage.data(0));
     let post = |stage: &Stage| {
         let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
         let post = |node| stage.call(node, "mischief", "post", &letter, None);
         stage.insist([1, 2], post).success().unwrap();
     };
+
+    // It begins too far behind for the others' logs.
+    stage.terminate(0).unwrap();
+    for _ in 0..5 {
+        let newest = |node| proven_snapshots(stage.data(node)).pop();
+        let before = [1, 2].map(|node| (node, newest(node)));
+        wait_until("later snapshots", || {
+            post(&stage);
+            before.iter().all(|(node, old)| newest(*node) > *old)
+        });
+    }
+    stage.restart_with(0, &["--max-revision=1"]).unwrap();
 
     // It fetches another only once it has trimmed up to the last.
     for _ in 0..3 {

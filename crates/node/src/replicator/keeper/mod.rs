@@ -208,7 +208,9 @@ impl Keeper {
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) {
-        if !self.restore.as_mut().is_some_and(|it| it.aim_at(base)) {
+        if self.has_given_up() {
+            self.storing.on_behind(base, turn);
+        } else if !self.restore.as_mut().is_some_and(|it| it.aim_at(base)) {
             reached("node: a copy is too far behind for the log");
             self.rebuild(Need::behind(base), delivery, turn);
         }

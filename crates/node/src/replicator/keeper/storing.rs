@@ -2,6 +2,7 @@
 //!
 //! It still logs and votes, since the others may need it to. So when its log grows too long it stores a peer's
 //! proven snapshot, without loading it, and trims up to that. Its disk then holds the whole world, as before.
+//! It does the same when it is too far behind for the primary's log, since it could otherwise never log again.
 
 use reprise_actor::{Pending, Report};
 use reprise_disk::snapshot::{self, Label, Proof, SnapshotError};
@@ -14,9 +15,16 @@ use super::shelf::Shelf;
 use crate::replicator::message::SnapshotMessage;
 use crate::replicator::turn::Turn;
 
+#[derive(Default)]
+pub(super) struct Storing {
+    step: Step,
+    /// Where a primary's log begins, if this copy's does not reach it.
+    behind: Option<LogIndex>,
+}
+
 /// One thing at a time, since tidying would remove what is being fetched.
 #[derive(Default)]
-pub(super) enum Storing {
+enum Step {
     #[default]
     Idle,
     Fetching(Box<Fetch>),
@@ -24,13 +32,18 @@ pub(super) enum Storing {
 }
 
 impl Storing {
+    pub(super) fn on_behind(&mut self, base: LogIndex, turn: &mut Turn<'_>) {
+        self.behind = Some(base);
+        turn.again();
+    }
+
     pub(super) fn on_message(
         &mut self,
         from: NodeId,
         message: SnapshotMessage,
         turn: &mut Turn<'_>,
     ) {
-        if let Self::Fetching(fetch) = self {
+        if let Step::Fetching(fetch) = &mut self.step {
             fetch.on_message(from, message, turn);
         }
     }
@@ -43,33 +56,35 @@ impl Storing {
         shelf: &mut Shelf,
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
-        match self {
-            Self::Idle => {
+        let terms = terms(sources, shelf, self.behind);
+        match &mut self.step {
+            Step::Idle => {
                 let base = sources.log.base().index;
                 if let Some(kept) = shelf.take_clutter() {
                     let (folder, world) = (turn.folder(), turn.world);
                     let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
-                    *self = Self::Tidying(turn.spawn("remove old snapshots", tidy));
-                } else if is_too_long && shelf.dispensable() <= Some(base) {
-                    *self = Self::Fetching(Box::new(Fetch::new(terms(sources, shelf), turn)));
+                    self.step = Step::Tidying(turn.spawn("remove old snapshots", tidy));
+                } else if self.behind.is_some() || is_too_long && shelf.dispensable() <= Some(base)
+                {
+                    self.step = Step::Fetching(Box::new(Fetch::new(terms, turn)));
                     turn.again();
                 }
             }
-            Self::Fetching(fetch) => {
-                let snapshot = fetch.advance(terms(sources, shelf), turn)?;
+            Step::Fetching(fetch) => {
+                let snapshot = fetch.advance(terms, turn)?;
                 reached("node: a stopped copy stores a snapshot that it cannot run");
                 let label = snapshot.label();
                 shelf.anchor_at(snapshot);
-                *self = Self::Idle;
+                *self = Self::default();
                 turn.again();
                 return Some(label);
             }
-            Self::Tidying(tidied) => {
+            Step::Tidying(tidied) => {
                 if let Err(error) = tidied.take()? {
                     let (world, problem) = (turn.world, error.to_string());
                     turn.report(Report::SnapshotFailed { world, problem });
                 }
-                *self = Self::Idle;
+                self.step = Step::Idle;
                 turn.again();
             }
         }
@@ -77,11 +92,11 @@ impl Storing {
     }
 }
 
-fn terms(sources: Sources<'_>, shelf: &Shelf) -> Terms {
+fn terms(sources: Sources<'_>, shelf: &Shelf, behind: Option<LogIndex>) -> Terms {
     let own = shelf.all_proven().map(|it| it.label().index);
     let own = own.fold(sources.log.base().index, Ord::max);
     Terms {
-        first: LogIndex(own.0 + 1),
+        first: LogIndex(own.0 + 1).max(behind.unwrap_or_default()),
         proof: Proof::Proven,
         commit: sources.commit,
         recall: None,
