@@ -10,3 +10,4 @@ after a wipe, and the log still refuses any other owner. Of the other small file
 **Test.** `folders::small_files_that_cannot_be_read_keep_no_node_from_starting`.
 
 **Cost.** A poison input can take the process down again before it is quarantined. A start without `node.json` needs a node in `--join` to be up.
+If the file then gives another id than the log's, from an old listing or from damage that leaves it well formed, the node does not start until it is removed.

@@ -22,10 +22,12 @@ new primary sent its first snapshot.
 **Cause.** A survey took a manifest for a snapshot, and knew nothing of the survey before it.
 
 **Fix.** A survey looks for every piece of the newest snapshot, and the primary sends its own in place of a broken one. Each copy also checks
-that what its last survey found is still there, unless the retention has passed it. An archive that is emptied while no running copy has looked
-at it is, file for file, one that has just been turned on, and is treated as one.
+that what its last survey found is still there, unless the retention has passed it.
 
 **Test.** The last two tests of `cluster/archive_losses.rs`, and the last of `upload.rs`.
 
 **Cost.** Each survey reads up to two manifests, and makes about six more listings, two of them of a period's pieces. Nodes that are given
 different retentions may ring the alarm for a round when one of them prunes.
+
+**Still open.** What a copy last found is only in its memory. So an archive that is emptied while every voter is down passes for one that has just been
+turned on. A copy would have to keep its last survey on disk, which has not been tried. `tests/known-bugs/storage/n17_archive_emptied_unseen.py` shows it.
