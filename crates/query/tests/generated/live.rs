@@ -1,16 +1,20 @@
 //! Views that are loaded and then kept up to date, against running their queries afresh.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 
-use rand::Rng;
 use rand::seq::IndexedRandom;
-use reprise_query::{Budget, ChangeLog, Event, FeedId, Feeds, History, merge_delta};
+use rand::{Rng, SeedableRng};
+use reprise_query::{
+    Budget, ChangeLog, Event, FeedId, Feeds, History, Lease, Memory, Passage, Watcher, merge_delta,
+};
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{ErrorCode, Position, QueryId, Table};
+use reprise_types::upgrade::Plan;
+use reprise_types::{ErrorCode, Identity, Position, QueryId, Table, TableId};
 
 use crate::watch::Watch;
-use crate::world::{EVENTS, World, key_of, unpack};
+use crate::world::{EVENTS, VIEWERS, World, key_of, unpack};
 use crate::{Dice, for_each_seed};
 
 #[test]
@@ -38,6 +42,66 @@ fn a_view_kept_by_advancing_equals_its_query_run_afresh() {
             );
         }
         watching.iter().for_each(|(feed, ..)| feeds.close(*feed));
+        assert!(feeds.is_empty() && feeds.tables().next().is_none());
+    });
+}
+
+/// Memory that is refused now and then.
+struct Fickle(Mutex<Dice>);
+
+impl Memory for Fickle {
+    fn take(&self, _: Watcher, _: usize, _: bool) -> Option<Lease> {
+        (self.0.lock().unwrap().random_bool(0.9)).then(|| Box::new(()) as Lease)
+    }
+}
+
+#[test]
+fn giving_up_on_some_feeds_leaves_the_others_exact() {
+    for_each_seed(|dice| {
+        let mut story = Story::new(dice, usize::MAX);
+        let memory = Fickle(Mutex::new(Dice::seed_from_u64(dice.random())));
+        let max_bytes = *[usize::MAX, 5000, 500].choose(dice).unwrap();
+        let mut feeds = Feeds::new(0, max_bytes).with_memory(memory);
+        let (mut watching, mut ended) = (Vec::new(), Vec::new());
+        for _ in 0..15 {
+            // Several players have each query, so that they share feeds and have kin.
+            for watch in [(); 2].map(|()| Watch::generate(dice, &story.world)) {
+                for viewer in VIEWERS {
+                    let (connection, watch) =
+                        (dice.random_range(0..8), watch.of(viewer, &story.world));
+                    let watcher = Watcher {
+                        connection,
+                        identity: Identity::guest(connection.into()),
+                        address: Some([192, 0, 2, connection as u8 % 3].into()),
+                    };
+                    if let Ok(feed) = feeds.open_for(watcher, watch.query.clone()) {
+                        let view = story.expected(&watch, story.events.len());
+                        watching.push((connection, feed, watch, view));
+                    }
+                }
+            }
+
+            let (changes, events) = story.run_entries(dice);
+            feeds.set_behind(dice.random());
+            let changed = feeds.advance(story.tables(), &changes, as_events(&events));
+            let is_over = |feed| changed.overrun().contains(&feed);
+            ended.extend(watching.extract_if(.., |it| is_over(it.1) || dice.random_bool(0.1)));
+            for (_, feed, watch, view) in &mut watching {
+                view.apply_exactly(story.table(watch), changed.get(*feed).unwrap_or_default());
+                assert_eq!(*view, story.expected(watch, view.since), "{}", watch.sql);
+            }
+            // A gateway may be some batches late in letting go, and an upgrade may come first.
+            for (connection, feed, ..) in ended.extract_if(.., |_| dice.random()) {
+                feeds.close_for(connection, feed);
+            }
+            if dice.random_bool(0.1) {
+                let (schema, written) = (&story.world.schema, TableId(dice.random_range(0..8)));
+                let plan = Plan::new(schema.clone(), schema.clone(), &[]).unwrap();
+                let lost = feeds.carry_over(&Passage::new(&plan, |it| it == written));
+                ended.extend(watching.extract_if(.., |it| lost.contains(&it.1)));
+            }
+        }
+        (watching.iter().chain(&ended)).for_each(|it| feeds.close_for(it.0, it.1));
         assert!(feeds.is_empty() && feeds.tables().next().is_none());
     });
 }

@@ -15,6 +15,7 @@ use crate::world::{EVENTS, Row, STORED_TABLES, VIEWERS, World, key_of, pack, val
 
 const NAMES: [&str; 2] = ["x", "l"];
 
+#[derive(Clone)]
 pub(crate) struct Watch {
     pub(crate) sql: String,
     pub(crate) query: LiveQuery,
@@ -25,6 +26,7 @@ pub(crate) struct Watch {
     form: Form,
 }
 
+#[derive(Clone)]
 enum Form {
     Whole,
     Columns(Vec<usize>),
@@ -88,6 +90,15 @@ impl Watch {
             condition,
             top,
             form,
+        }
+    }
+
+    /// The same text, from another viewer.
+    pub(crate) fn of(&self, viewer: Identity, world: &World) -> Self {
+        Self {
+            query: world.catalog.live(&self.sql, viewer).unwrap(),
+            viewer,
+            ..self.clone()
         }
     }
 
