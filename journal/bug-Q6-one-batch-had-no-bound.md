@@ -7,7 +7,7 @@ The bounds on a view's plans have since refused the first, so it was run again s
 
 **The fix.** Every charge looks at its ration (`live/rations.rs`), and updates have one too. A feed that is given up on is taken out of the indexes before the next change, and what had been
 found for it is dropped (`live/batch.rs`). It stays so until it is closed. All the feeds of whoever is blamed go at once, so each cannot use up a ration in turn. A batch that still runs out again and again
-blames whole addresses, and in the end everyone, so it does at most 33 rations of work.
+blames whole addresses, and in the end everyone, so it does at most 49 rations of work.
 
 **The test.** `one_batch_does_not_fill_memory_with_updates` in `tenants/watching.rs`, and `costly_queries_are_given_up_on_within_the_batch_whatever_comes_of_them` in `blame.rs`.
 

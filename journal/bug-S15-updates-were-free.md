@@ -12,3 +12,6 @@ oldest, and then the rest of the mail. A round of resumes counts large views for
 
 **What it cost.** In a rush, a change of view may wait behind changes that came after it. An honest crowd that is too much for its view actor is closed for five seconds, where it was sent to other nodes.
 Guests who come straight back can still slow a world: the player's longest wait was 2.5 s, and 4.2 s on a machine that was overloaded fourfold.
+
+**On a second reading.** A move within a range counted twice, for the row before and after. So a crowd with 4 million updates a second was closed whole by one late batch. It now counts once:
+`a_move_within_a_players_range_counts_as_one_update`.

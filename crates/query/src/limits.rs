@@ -109,8 +109,12 @@ pub(crate) const BLAMED_ONE_IN: usize = 4;
 pub(crate) const PICKS_PER_BLAMING: usize = 4;
 /// This many times in a batch, a ration that runs out costs the costliest players their feeds...
 pub(crate) const BLAMINGS_OF_PLAYERS: usize = 16;
-/// ...and up to this many times the costliest addresses. After that it costs everyone.
-pub(crate) const BLAMINGS_OF_ADDRESSES: usize = 32;
+/// ...and up to this many times the costliest addresses. After that it costs everyone...
+pub(crate) const BLAMINGS_OF_ADDRESSES: usize = 48;
+/// ...so the time after this many, it costs all whose views are not light.
+pub(crate) const BLAMINGS_BEFORE_THE_HEAVY: usize = 32;
+/// A player whose queries make no more comparisons than this cannot use up a ration alone.
+pub(crate) const LIGHT_VIEW_COMPARISONS: usize = IDLE_COMPARISONS_PER_CHANGE / 4;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 /// The room that is kept for the next batch's updates, and for their bytes.

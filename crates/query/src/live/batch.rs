@@ -89,6 +89,7 @@ impl Feeds {
                 // Most updates, such as a move within a chunk, alter nothing that a filter reads.
                 if step.touches(table, watched.tested.columns()) {
                     watched.find(table, step.before, open, &mut had);
+                    open.rations.count_once(&had, &have);
                     self.outbox.send_step(table, step, &had, &have);
                 } else {
                     self.outbox.send_step(table, step, &have, &have);

@@ -224,6 +224,7 @@ impl<'a> Pass<'a> {
                     self.find(row, &partners[moment], &mut members[moment])?;
                 }
             }
+            self.open.rations.count_once(&members[0], &members[1]);
             outbox.send_step(table, step, &members[0], &members[1]);
             let unclaimed = self.charge_recipients(start, outbox);
             let side = match self.join.feeds[PARTNER].is_empty() {

@@ -7,7 +7,9 @@ use super::anchor::Anchors;
 use super::query::PARTNER;
 use super::rations::Rations;
 use super::watchers::{Lease, Watchers};
-use crate::limits::{COMPARISONS_PER_UPDATE, FEED_BYTES, PATTERN_BYTES_PER_COMPARISON};
+use crate::limits::{
+    COMPARISONS_PER_UPDATE, FEED_BYTES, LIGHT_VIEW_COMPARISONS, PATTERN_BYTES_PER_COMPARISON,
+};
 use crate::plan::{Datum, Filter, RowRef};
 
 /// One distinct live query that is open. Ids are small, and are used again once closed.
@@ -124,6 +126,11 @@ impl Feed {
         let filters: usize = self.query.sides().map(|side| side.filter.bytes()).sum();
         let anchors = self.anchors.as_ref().map_or(0, Anchors::bytes);
         FEED_BYTES + filters.max(self.query.footprint()) + anchors
+    }
+
+    /// The most that a change could cost it, in comparisons. That of a pattern has no bound.
+    pub(super) fn weight(&self) -> usize {
+        self.comparisons + self.patterns * LIGHT_VIEW_COMPARISONS
     }
 
     /// It never changes, so what was charged for the feed is what is given back.

@@ -5,11 +5,12 @@
 //! the rows that a join reads in vain. Work that does lead to output has a far larger ration.
 
 use super::FeedId;
-use super::open::OpenFeeds;
+use super::open::{Feed, OpenFeeds};
 use super::watchers::Scope;
 use crate::limits::{
-    BLAMED_ONE_IN, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS, IDLE_COMPARISONS_PER_CHANGE,
-    IDLE_WINDOW_CHANGES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND, PICKS_PER_BLAMING,
+    BLAMED_ONE_IN, BLAMINGS_BEFORE_THE_HEAVY, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS,
+    IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND,
+    PICKS_PER_BLAMING,
 };
 
 #[derive(Default)]
@@ -113,6 +114,16 @@ impl Rations {
         self.idle.by_feed[id.place()]
     }
 
+    /// A feed that had a row and has it still has been charged for both, and gets one update. Both
+    /// lists are sorted.
+    pub(super) fn count_once(&mut self, had: &[FeedId], have: &[FeedId]) {
+        let is_same = had == have;
+        for &id in (had.iter()).filter(|id| is_same || have.binary_search(id).is_ok()) {
+            let refunded = self.updates.take(id, 1);
+            self.batch.updates = self.batch.updates.saturating_sub(refunded);
+        }
+    }
+
     pub(super) fn refund(&mut self, id: FeedId, work: usize) {
         self.idle.take(id, work);
     }
@@ -157,11 +168,15 @@ impl OpenFeeds {
     pub(super) fn blame(&mut self, costs: &[usize]) {
         self.rations.batch.blamings += 1;
         self.rations.batch.is_purge_due = true;
-        let scope = match self.rations.batch.blamings {
+        let times = self.rations.batch.blamings;
+        let scope = match times {
             ..=BLAMINGS_OF_PLAYERS => Scope::Players,
-            times if times <= BLAMINGS_OF_ADDRESSES => Scope::Addresses,
+            _ if times <= BLAMINGS_OF_ADDRESSES => Scope::Addresses,
             _ => Scope::Everyone,
         };
+        if times == BLAMINGS_BEFORE_THE_HEAVY + 1 {
+            self.give_up_on_heavy_views();
+        }
         // Otherwise one decoy, a little worse than the rest, would buy them all a new ration.
         let mut owed = costs.iter().sum::<usize>() / BLAMED_ONE_IN;
         for _ in 0..PICKS_PER_BLAMING {
@@ -172,6 +187,16 @@ impl OpenFeeds {
             if owed == 0 {
                 break;
             }
+        }
+    }
+
+    /// Players are taking turns, and each has cost nothing until theirs comes. So this goes by what
+    /// their queries could cost.
+    fn give_up_on_heavy_views(&mut self) {
+        let weight = |feed: &Option<Feed>| feed.as_ref().map_or(0, Feed::weight);
+        let weights = Vec::from_iter(self.feeds.iter().map(weight));
+        for id in (self.watchers).most_to_blame(&self.feeds, &weights, Scope::Heavy) {
+            self.give_up_on(id);
         }
     }
 }

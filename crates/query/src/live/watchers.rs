@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::FeedId;
 use super::open::Feed;
-use crate::limits::MODEST_VIEW_BYTES;
+use crate::limits::{LIGHT_VIEW_COMPARISONS, MODEST_VIEW_BYTES};
 
 /// A connection that holds feeds.
 #[derive(Clone, Copy, Debug)]
@@ -56,9 +56,11 @@ enum Account {
 #[derive(Clone, Copy)]
 pub(super) enum Scope {
     /// To the costliest addresses, and then to the costliest players among those.
-    Players = 2,
-    Addresses = 1,
-    Everyone = 0,
+    Players,
+    Addresses,
+    /// To all the players whose views are not light.
+    Heavy,
+    Everyone,
 }
 
 impl Watcher {
@@ -112,7 +114,7 @@ impl Watchers {
     }
 
     /// The feeds that are watched only by whoever has cost most, and by those who are nearly as bad.
-    /// There is at least one, if any has a cost. `feeds` and `costs` are by id.
+    /// There is at least one, if any has a cost, unless only the heavy are sought. `feeds` and `costs` are by id.
     pub(super) fn most_to_blame(
         &self,
         feeds: &[Option<Feed>],
@@ -138,7 +140,13 @@ impl Watchers {
         };
 
         let mut suspects = open.clone();
-        for level in 0..scope as usize {
+        let levels = match scope {
+            Scope::Players => 0..2,
+            Scope::Addresses => 0..1,
+            Scope::Heavy => 1..2,
+            Scope::Everyone => 0..0,
+        };
+        for level in levels {
             let mut totals = FxHashMap::<Account, usize>::default();
             for &id in open.iter().filter(|id| costs[id.place()] > 0) {
                 let share = costs[id.place()].div_ceil(payers(id).count());
@@ -148,7 +156,11 @@ impl Watchers {
             let guilt = |id: FeedId| payers(id).map(total).min().unwrap_or(0);
             let costly = suspects.iter().filter(|id| costs[id.place()] > 0);
             let worst = costly.map(|&id| guilt(id)).max().unwrap_or(usize::MAX);
-            suspects.retain(|&id| guilt(id) > worst / 2);
+            let excused = match scope {
+                Scope::Heavy => LIGHT_VIEW_COMPARISONS,
+                _ => worst / 2,
+            };
+            suspects.retain(|&id| guilt(id) > excused);
         }
         suspects
     }

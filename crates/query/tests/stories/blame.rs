@@ -91,6 +91,57 @@ fn costly_queries_are_given_up_on_within_the_batch_whatever_comes_of_them() {
 }
 
 #[test]
+fn guests_who_take_turns_to_use_up_a_ration_in_one_batch_do_not_have_everyone_closed() {
+    let mut game = Game::new();
+    let honest = [LEADERBOARD, "SELECT * FROM avatar WHERE entity = 99"];
+    let honest = honest.map(|sql| watch(&mut game, guest(0, 0), sql));
+    let patterns = Vec::from_iter((0..14).map(|it| format!("name LIKE '%{it}_z'"))).join(" OR ");
+    let mut costly = Vec::new();
+    for (turn, copy) in (1..100).flat_map(|turn| (0..4).map(move |copy| (turn, copy))) {
+        let sql = format!("SELECT * FROM avatar WHERE entity = {turn} AND name <> '{copy}'");
+        let sql = format!("{sql} AND ({patterns})");
+        costly.push(watch(&mut game, guest(turn.into(), turn), &sql));
+    }
+
+    (1..100).for_each(|entity| game.put("avatar", json!([entity, "a".repeat(200_000)])));
+    let changes = tick(&mut game, 1);
+
+    assert_eq!(changes.overrun(), costly);
+    assert_eq!(honest.map(|it| told(&changes, it).len()), [10, 1]);
+}
+
+/// What is left of Q10.
+#[test]
+#[should_panic = "the honest player is closed"]
+fn cheap_guests_behind_a_proxy_do_not_have_a_costlier_player_closed() {
+    let mut game = Game::new();
+    let proxied = |number| Watcher {
+        address: None,
+        ..guest(number, 0)
+    };
+    let honest = watch(&mut game, proxied(0), LEADERBOARD);
+    for it in 1..=6000 {
+        let sql = format!("SELECT * FROM monster WHERE id = {} AND x < y", it % 20);
+        watch(&mut game, proxied(it), &format!("{sql} AND y <> {it}"));
+    }
+
+    let is_closed = (1..1000).any(|turn| tick(&mut game, turn).overrun().contains(&honest));
+    assert!(!is_closed, "the honest player is closed");
+}
+
+#[test]
+fn a_move_within_a_players_range_counts_as_one_update() {
+    let mut game = Game::new();
+    let around = |n| format!("SELECT * FROM monster WHERE x BETWEEN 0 AND {}", 99_999 + n);
+    let players = crowd(&mut game, 5000, 1, around).len();
+
+    for turn in 0..(MAX_UPDATES_WHEN_BEHIND / players / 20 * 2 / 3) as u32 {
+        game.feeds.set_behind(true);
+        assert_eq!(tick(&mut game, turn).overrun(), []);
+    }
+}
+
+#[test]
 fn updates_are_rationed_only_while_changes_are_waiting() {
     let mut game = Game::new();
     let honest = watch(&mut game, guest(0, 1), "SELECT * FROM monster");
