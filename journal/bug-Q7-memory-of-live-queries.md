@@ -8,6 +8,9 @@
 a derived one comes to, each time that it does. Memory is in the name of whoever first needed it, so equal queries count once, and a shared query grows as long as any of its watchers has room. Small views have a
 second room, which large ones cannot take. The text that a subquery finds is paid for before it is copied.
 
-**The test.** `the_live_queries_of_an_address_have_a_share_of_memory_and_a_small_view_still_fits` in `tenants/watching.rs`, and `what_subqueries_find_takes_memory_too_and_all_of_it_is_given_back` in `blame.rs`.
+**The test.** `the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fits` in `tenants/watching.rs`, and `what_subqueries_find_takes_memory_too_and_all_of_it_is_given_back` in `blame.rs`.
 
 **What it cost.** A lock for each feed that is opened or closed. One address or player may have about 140 MiB of queries, and twice that in small views. Many addresses can still have new queries refused, as LIMITS.md says.
+
+**On a second reading.** Both rooms were 1 GiB on any machine, which is all that a small one has, and too little for a large one's honest players. They now go by its memory:
+`small_views_cannot_fill_a_small_machine_and_have_more_room_on_a_large_one`.

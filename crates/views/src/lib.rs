@@ -61,7 +61,7 @@ struct Place {
 impl ViewActors {
     /// The seed must be secret.
     pub fn new(process: Arc<Process>, seed: u64) -> Self {
-        let rooms = FeedRooms::new();
+        let rooms = FeedRooms::new(process.config.machine.memory_bytes);
         Self {
             process,
             rooms,

@@ -9,10 +9,12 @@ pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
 /// ...so that a small, busy world does not keep copying its leaves.
 pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
 
-/// The memory of all of a node's live queries...
-pub(crate) const FEED_ROOM_BYTES: usize = 1 << 30;
-/// ...and what those of small views may take besides.
-pub(crate) const MODEST_FEED_ROOM_BYTES: usize = 1 << 30;
+/// All of a node's live queries have one part in this many of its memory...
+pub(crate) const FEED_ROOM_ONE_IN: u64 = 8;
+/// ...within these bounds.
+pub(crate) const FEED_ROOM_BYTES: (u64, u64) = (256 << 20, 1 << 30);
+/// Those of small views may take as much again, or one part in this many if that is more.
+pub(crate) const MODEST_FEED_ROOM_ONE_IN: u64 = 16;
 
 /// Live queries are judged by the work that they have caused for nothing in at most this long.
 pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
