@@ -14,3 +14,6 @@ them is charged to no one. So nothing is closed for a guess, but each such query
 
 **What it cost.** One more look-up for a change to a table with a rule, and a query's anchors are kept once for each way, of which there are up to eight. A resume reads all the changes that a narrow rule
 shows its player. Under a wide rule that differs for each player it may read all of that table's changes, and so falls back on a reload sooner.
+
+**What is left.** Identities are free, so those nanoseconds add up, and no ration bounds them. To charge them would close the right guess again, and a gate for each player would have every change
+try 5,000 of them. The expected failure is in `live/matcher.rs`.

@@ -11,3 +11,5 @@ client names no position, so those two failures are `throttled` in any connectio
 
 **What it cost.** A first view with such a query gets `throttled` where it got `bad_query` or `query_too_costly`, with the same message. While the row is there the whole view waits, since a view stands at
 one position and the protocol cannot end one query of it.
+
+**What is left.** That wait is a known issue, shown by `a_query_that_one_row_has_spoilt_does_not_hold_up_the_rest_of_its_view`. It needs a message that ends one query, and clients that understand it.

@@ -159,3 +159,46 @@ impl Matcher {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{
+        Field, Identity, Schema, Table, TableId, TableKind, Type, Value, Visibility,
+    };
+
+    use super::*;
+    use crate::{Catalog, Feeds};
+
+    /// What is left of N5.
+    #[test]
+    #[should_panic = "a hidden row finds feeds"]
+    fn a_hidden_row_finds_no_feed_under_a_wide_rule_that_differs_for_each_player() {
+        let columns = [
+            ("x", Type::U8),
+            ("cloak", Type::U8),
+            ("owner", Type::Identity),
+        ];
+        let table = Table {
+            name: "step".to_owned(),
+            kind: TableKind::Events,
+            visibility: Visibility::Rule("cloak <> 1 AND owner <> :caller".to_owned()),
+            columns: columns.map(|(name, ty)| Field::new(name, ty)).into(),
+            indexes: Vec::new(),
+            auto_increment: None,
+        };
+        let (tables, reducers) = (vec![table.clone()], Vec::new());
+        let catalog = Catalog::new(Schema { tables, reducers }.into()).unwrap();
+        let mut feeds = Feeds::default();
+        for guest in 0..100 {
+            let guess = catalog.live("SELECT * FROM step WHERE x = 7", Identity::guest(guest));
+            feeds.open(guess.unwrap()).unwrap();
+        }
+
+        let (mut hidden, owner) = (vec![7, 1], Value::Identity(Identity::OWNER));
+        owner.pack(&Type::Identity, &mut hidden).unwrap();
+        let direct = &feeds.tables[&TableId(0)].plain.direct;
+        direct.candidates(RowRef::new(&table, &hidden), |_| {
+            panic!("a hidden row finds feeds")
+        });
+    }
+}

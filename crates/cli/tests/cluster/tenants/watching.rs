@@ -73,6 +73,17 @@ fn open_accounts(stage: &Stage, count: u32) {
     imported.success().unwrap();
 }
 
+fn set_balance(stage: &Stage, id: u32, balance: i64) {
+    let row = json!({"id": id, "balance": balance}).to_string();
+    let imported = stage.post(0, "import/account", &stage.token, row.as_bytes());
+    imported.success().unwrap();
+}
+
+fn refusals(stage: &Stage) -> u64 {
+    let throttled = &stage.copy(0, "bank")["refused"]["throttled"];
+    throttled.as_u64().unwrap_or(0)
+}
+
 #[test]
 fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fits() {
     let stage = Stage::with("bank");
@@ -142,20 +153,10 @@ fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_quer
 #[test]
 fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
     let stage = Stage::with("bank");
-    let set = |id: u32, balance: i64| {
-        let row = json!({"id": id, "balance": balance}).to_string();
-        (stage.post(0, "import/account", &stage.token, row.as_bytes()))
-            .success()
-            .unwrap();
-    };
+    let set = |id, balance| set_balance(&stage, id, balance);
     stage.run("open", json!({"first": 1, "count": 1025, "balance": 1}));
     set(1025, 0);
     let watcher = Player::bound_to(&stage, 0);
-    let refusals = || {
-        stage.copy(0, "bank")["refused"]["throttled"]
-            .as_u64()
-            .unwrap_or(0)
-    };
 
     for (round, (spoilt, balance)) in (2..).zip([
         ("SELECT SUM(balance) FROM account", i64::MAX),
@@ -168,9 +169,9 @@ fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
         let is_lost = || (watcher.events().iter()).any(|it| matches!(it, Event::ViewLost(_)));
         set(1025, balance);
         // It is barred for a while, and then refused for the row over and over.
-        let before = refusals();
+        let before = refusals(&stage);
         wait_until("the view to be asked for again", || {
-            refusals() >= before + 4 || is_lost()
+            refusals(&stage) >= before + 4 || is_lost()
         });
         assert!(!is_lost(), "{spoilt}");
 
@@ -180,4 +181,26 @@ fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
             watcher.sees::<(u32, i64)>("account") == [(1, round)]
         });
     }
+}
+
+/// What is left of Q9.
+#[test]
+#[should_panic = "the rest of the view waits"]
+fn a_query_that_one_row_has_spoilt_does_not_hold_up_the_rest_of_its_view() {
+    let stage = Stage::with("bank");
+    stage.run("open", json!({"first": 1, "count": 2, "balance": 1}));
+    let watcher = Player::bound_to(&stage, 0);
+    watcher.watch(&[
+        "SELECT * FROM account WHERE id = 1",
+        "SELECT SUM(balance) FROM account",
+    ]);
+
+    set_balance(&stage, 1, i64::MAX);
+
+    let is_current = || watcher.sees::<(u32, i64)>("account") == [(1, i64::MAX)];
+    let before = refusals(&stage);
+    wait_until("the view to be asked for again", || {
+        refusals(&stage) >= before + 4 || is_current()
+    });
+    assert!(is_current(), "the rest of the view waits");
 }
