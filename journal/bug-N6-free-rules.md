@@ -1,14 +1,13 @@
-# N6. A costly rule was tried for nothing on hidden rows that are looked up
+# N6. A costly rule is tried for nothing on hidden rows that are looked up
 
-**How it showed.** By reading Q2's fix. If a game's own rule has a pattern, or tests a column that follows a list, a query for a thousand keys of long hidden rows read them all, on the world's own thread,
-and counted as a thousand short ones.
+**How it showed.** By reading Q2's fix. If a game's own rule has a pattern, or tests a column that follows a list, a query for a thousand keys of long hidden rows reads them all, and counts as a thousand short ones.
 
-**The cause.** A lookup must cost the same whether or not a hidden row is there, so the rule's work on that row was not charged at all.
+**The cause.** A lookup must cost the same whether or not a hidden row is there, so the rule's work on that row cannot be charged. A join does it only once for each row.
 
-**The fix.** That work has a budget of its own (`Budget::hidden_rows`), as large as the read's. So a read that does much of it moves to a job, can be stopped, and is in the end refused. Nothing that
-the player's own conditions spend comes out of it, so they cannot be tuned to fail only if a row is there, and it does not depend on what they ask of the row (Q3). Beyond 128 rows it is charged to the allowance.
+**The fix.** None yet. Charging each lookup for the longest row that there could be would refuse honest joins.
 
-**The test.** `a_rules_work_on_hidden_rows_has_a_bound_that_no_other_work_brings_nearer` in `prying.rs`, and `much_work_on_hidden_rows_is_charged_and_a_little_is_not` in `quotas.rs`.
+**What was tried.** That work was given a budget of its own, and was charged to the player's allowance beyond 128 rows. It was undone, since a refusal or a throttle then showed that a long hidden row
+was there, and [SQL.md](../docs/SQL.md#who-sees-what) promises that it costs what a missing one does. Only moving such a read to a job shows it too, as a player may have four jobs and is refused a fifth.
+What is left to try is to send every read under such a rule to a job, whatever it finds. There it can be stopped, and has only its party's share of the threads (S16), but honest reads would wait for one too.
 
-**What it cost.** Under such a rule, a throttle or a refusal can now show that long hidden rows were looked up, as the time taken always did. Charging every lookup for the longest row would hide that from
-the bill, though not from the clock, and would refuse honest joins.
+**The test.** `execution/n6_free_rule.py` in `tests/known-bugs`, which is expected to fail.

@@ -39,8 +39,6 @@ pub(crate) const MAX_READER_JOBS: usize = 4;
 pub(crate) const ADDRESS_JOBS_ONE_IN: usize = 4;
 /// ...and may read as fast as this many players.
 pub(crate) const READERS_PER_ADDRESS: u64 = 2;
-/// The work of rules on hidden rows that a read is not charged for, in rows. More shows on a clock.
-pub(crate) const FREE_HIDDEN_ROWS: usize = 128;
 /// How far ahead of their allowance a player may read.
 pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
 /// How often a player who is further ahead may still load a first view. The largest there can be,

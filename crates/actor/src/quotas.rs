@@ -18,8 +18,8 @@ use reprise_types::probe::reached;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, WorldId};
 
 use crate::limits::{
-    ADDRESS_JOBS_ONE_IN, BYTES_PER_ROW, FIRST_VIEW_GAP, FREE_HIDDEN_ROWS, MAX_QUERY_JOBS,
-    MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST, READERS_PER_ADDRESS, ROWS_PER_QUERY,
+    ADDRESS_JOBS_ONE_IN, BYTES_PER_ROW, FIRST_VIEW_GAP, MAX_QUERY_JOBS, MAX_READER_JOBS,
+    OVERRUN_PENALTY, READER_BURST, READERS_PER_ADDRESS, ROWS_PER_QUERY,
 };
 use crate::metrics::CopyMeter;
 use crate::{Effect, Offenders, Party, Purpose, Recipient, Tuning};
@@ -200,14 +200,12 @@ impl Permit {
     /// Reads within a budget, and charges for what is used of it.
     pub fn spend<T>(&self, budget: Budget, read: impl FnOnce(&mut Budget) -> T) -> T {
         let mut left = Budget {
-            hidden_rows: budget.rows,
             stop: self.recipient.as_ref().map(|it| it.is_gone.clone()),
             ..budget
         };
         let result = read(&mut left);
         let (rows, bytes) = (budget.rows - left.rows, budget.bytes - left.bytes);
-        let hidden_rows = (budget.rows - left.hidden_rows).saturating_sub(FREE_HIDDEN_ROWS);
-        self.charge(ROWS_PER_QUERY + rows + hidden_rows + bytes / BYTES_PER_ROW);
+        self.charge(ROWS_PER_QUERY + rows + bytes / BYTES_PER_ROW);
         result
     }
 
@@ -310,24 +308,5 @@ mod tests {
 
         assert!(running.len() < MAX_QUERY_JOBS / 4);
         assert!(begin(999, 2).is_some());
-    }
-
-    #[test]
-    fn much_work_on_hidden_rows_is_charged_and_a_little_is_not() {
-        let charge = |hidden_rows: usize| {
-            let permit = ask(&mut Debts::default(), 1, None).unwrap();
-            let budget = Budget {
-                rows: 2000,
-                ..Budget::UNLIMITED
-            };
-            permit.spend(budget, |left| {
-                assert_eq!(left.hidden_rows, 2000);
-                left.hidden_rows -= hidden_rows;
-            });
-            permit.rows.load(Relaxed) as usize
-        };
-
-        assert_eq!(charge(FREE_HIDDEN_ROWS), charge(0));
-        assert_eq!(charge(FREE_HIDDEN_ROWS + 1000), charge(0) + 1000);
     }
 }

@@ -14,9 +14,6 @@ pub struct Budget {
     pub rows: usize,
     /// Bytes of memory: the result, and whatever is held on the way to it.
     pub bytes: usize,
-    /// The work of rules on hidden rows that are looked up, in rows. It is kept apart from `rows`, so
-    /// that no query can be made to run out of those only if some hidden row is there.
-    pub hidden_rows: usize,
     /// Once this is set, the read fails at its next row.
     pub stop: Option<Arc<AtomicBool>>,
 }
@@ -26,7 +23,6 @@ impl Budget {
     pub const UNLIMITED: Self = Self {
         rows: usize::MAX,
         bytes: usize::MAX,
-        hidden_rows: usize::MAX,
         stop: None,
     };
 
@@ -45,12 +41,6 @@ impl Budget {
         }
         let problem = "the query reads too many rows; filter on an indexed column";
         spend(&mut self.rows, rows, problem)
-    }
-
-    /// The work has been done by now, so it takes what is left if that is too little.
-    pub(crate) fn spend_hidden_rows(&mut self, rows: usize) -> Result<(), Error> {
-        let problem = "the table's visibility rule takes too long on these rows; look fewer up";
-        spend(&mut self.hidden_rows, rows, problem).inspect_err(|_| self.hidden_rows = 0)
     }
 
     pub(crate) fn spend_on_reading(&mut self, row: &[u8]) -> Result<(), Error> {

@@ -38,7 +38,7 @@ struct Metered<'a> {
     is_hidden: bool,
 }
 
-/// The addresses of the hidden rows on which a read has done costly work. A join may look
+/// The addresses of the hidden rows on which a read has done costly work for nothing. A join may look
 /// one up any number of times, and does that work once.
 #[derive(Default)]
 pub(crate) struct Hidden(FxHashSet<usize>);
@@ -63,15 +63,15 @@ impl<'a> Metered<'a> {
         }
     }
 
-    /// Pays for the rules. If a seek found a hidden row, that must not show in what is left for the
-    /// rest of the query. Returns whether anything was paid in that way.
+    /// Pays for the rules, unless that would show that a seek found a hidden row. Returns whether a
+    /// charge was waived.
     fn settle(self, row: RowRef<'_>) -> Result<bool, Error> {
         let rows = self
             .rule_work
             .saturating_sub(RULE_WORK)
             .div_ceil(WORK_PER_ROW_CHARGE);
         match self.is_hidden && row.is_sought {
-            true => self.budget.spend_hidden_rows(rows).map(|()| rows > 0),
+            true => Ok(rows > 0),
             false => self.budget.spend_rows(rows).map(|()| false),
         }
     }

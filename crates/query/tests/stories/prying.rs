@@ -227,33 +227,6 @@ fn a_hidden_row_costs_what_a_missing_one_does_however_much_of_it_the_rule_reads(
     }
 }
 
-#[test]
-fn a_rules_work_on_hidden_rows_has_a_bound_that_no_other_work_brings_nearer() {
-    let game = notice_board(1);
-    let ask = |sql: &str, hidden_rows| {
-        let budget = Budget {
-            hidden_rows,
-            ..Budget::UNLIMITED
-        };
-        let query = game.catalog.query(sql, ANN).unwrap();
-        query
-            .run(game.store.tables(), budget)
-            .err()
-            .map(|it| it.code)
-    };
-    let (join, one_note) = (
-        "SELECT p.* FROM pin p JOIN note n ON n.id = p.note",
-        6 * TEXT_BYTES / 400,
-    );
-
-    assert_eq!(ask(join, one_note / 2), Some(ErrorCode::QueryTooCostly));
-    assert_eq!(ask(join, one_note), None);
-    assert_eq!(
-        ask("SELECT * FROM note WHERE id = 2 AND text LIKE '%a_a'", 0),
-        None
-    );
-}
-
 /// It would take hours if the rule were tried for each pin.
 #[test]
 fn a_join_tries_the_rule_on_such_a_row_only_once() {
