@@ -10,4 +10,9 @@ resident memory, which a guest's passing load could raise and the allocator is s
 
 **The test.** `a_world_stops_growing_while_its_nodes_are_nearly_full` in `tenants/fullness.rs`, and `a_cap_stops_growth_whatever_the_quota_and_outlasts_a_snapshot_until_it_is_lifted` in `quota.rs`.
 
-**What it cost.** A new input, a field in a snapshot's header and one in each ping. A lone world stops at about 70% of its smallest node, be that only a read copy.
+**What it cost.** A new input, a field in a snapshot's header and one in each ping. A lone world stops at about 70% of its smallest node.
+
+**On a second reading.** A small node that only reads stopped every world that it held, although nothing is to wait for a read copy. Now only nodes that may vote count: `a_full_node_that_never_votes_stops_no_world`.
+
+**Still open.** An upgrade is held to the world's quota, and to no cap. One that adds a wide column or many indexes can take a world from small to its whole quota before any node says that it is full.
+To heed a cap would not be enough, since such a world has none yet: the primary would have to log the room that its nodes have with each upgrade.

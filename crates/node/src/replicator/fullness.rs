@@ -6,6 +6,7 @@
 use reprise_actor::Progress;
 use reprise_types::input::Input;
 use reprise_types::{Moment, Revision, WorldId};
+use reprise_world::directory::{self, Duty};
 
 use super::Replicator;
 use super::turn::Turn;
@@ -63,7 +64,12 @@ fn least_free_bytes(turn: &Turn<'_>) -> Option<u64> {
         true => turn.host.fullness.free_bytes,
         false => turn.host.peers.free_bytes(node),
     };
-    turn.holders().into_iter().filter_map(free_bytes).min()
+    // Nothing waits for a node that never votes, and no world needs it.
+    let may_vote = |&node: &_| {
+        directory::node(turn.host.listing.tables(), node).is_none_or(|it| it.duty == Duty::Votes)
+    };
+    let holders = turn.holders().into_iter().filter(may_vote);
+    holders.filter_map(free_bytes).min()
 }
 
 /// A cap never rises, since timers may go beyond it. It follows a world down, since others take what is freed.

@@ -419,6 +419,21 @@ fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
     assert!(stage.world.room().used_bytes < used_bytes / 2);
 }
 
+/// K32.
+#[test]
+#[should_panic(expected = "it has grown past its cap")]
+fn an_upgrade_cannot_add_indexes_that_its_nodes_have_no_room_for() {
+    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    assert_eq!(fill(&mut stage, 20), 20);
+    let cap = stage.world.room().used_bytes;
+    stage.apply([Input::DefaultQuota(1 << 30), Input::Cap(Some(cap))]);
+
+    _ = stage.upgrade(indexed(16), None);
+
+    let used_bytes = stage.world.room().used_bytes;
+    assert!(used_bytes <= cap, "it has grown past its cap");
+}
+
 #[test]
 fn a_migration_function_has_the_room_and_the_time_for_the_largest_row() {
     let old = [Field::new("id", Type::U8), Field::new("map", Type::Bytes)];
