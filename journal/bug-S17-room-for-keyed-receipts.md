@@ -14,3 +14,5 @@ Guests together have half of it, and at most 256 MiB. Tokens together have one r
 
 **Still open.** Guests who fill their room have other guests refused until receipts expire. A world sees no addresses, so to it the next hoarder is just
 like a newcomer. The gateway would have to charge the size of results to the address that asked for them.
+That has not been tried, and would narrow this without closing it. A receipt cannot be given up early, as an unread answer can ([S6](bug-S6-unread-views.md)), so a few dozen addresses would still fill the room.
+Each node would count alone and forget at a restart, and sessions would need a count of their own.
