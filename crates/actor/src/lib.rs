@@ -56,7 +56,7 @@ pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
 };
-pub use room::{Holding, Party, Room};
+pub use room::{Holding, Leaving, Party, Room};
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{Stopwatch, Timing, Timings};

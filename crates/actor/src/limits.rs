@@ -10,6 +10,8 @@ pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
 /// A party may hold one part in this many of what is free in a [`Room`](crate::Room).
 pub(crate) const ROOM_SHARE_ONE_IN: usize = 6;
+/// What closed connections still hold puts no one else in the way, up to one part in this many of the room.
+pub(crate) const LEAVING_ONE_IN: usize = 8;
 /// The room for all that waits to be sent to clients is one part in this many of a node's memory...
 pub(crate) const UNSENT_ONE_IN: u64 = 8;
 /// ...within these bounds. A share of the first holds the largest view.

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use reprise_types::Identity;
 
-use crate::limits::{ROOM_SHARE_ONE_IN, UNSENT_BYTES, UNSENT_ONE_IN};
+use crate::limits::{LEAVING_ONE_IN, ROOM_SHARE_ONE_IN, UNSENT_BYTES, UNSENT_ONE_IN};
 
 /// Those who have one share between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +27,8 @@ pub struct Room(Arc<Mutex<Book>>);
 struct Book {
     size: usize,
     total: usize,
+    /// The part of that which is about to be given up.
+    leaving: usize,
     held: BTreeMap<Party, usize>,
 }
 
@@ -36,6 +38,9 @@ pub struct Holding {
     party: Party,
     bytes: usize,
 }
+
+/// A holding that is about to be given up.
+pub struct Leaving(Holding);
 
 impl Party {
     /// A trusted proxy has no address.
@@ -52,8 +57,13 @@ impl Party {
 impl Room {
     /// Of so many bytes.
     pub fn new(size: usize) -> Self {
-        let (total, held) = Default::default();
-        Self(Arc::new(Mutex::new(Book { size, total, held })))
+        let (total, leaving, held) = Default::default();
+        Self(Arc::new(Mutex::new(Book {
+            size,
+            total,
+            leaving,
+            held,
+        })))
     }
 
     /// The room for what waits to be sent, on a machine with so much memory.
@@ -86,6 +96,11 @@ impl Room {
 impl Book {
     fn free(&self) -> usize {
         self.size.saturating_sub(self.total)
+    }
+
+    /// Without this, making room for one would close all who came next until the first had gone.
+    fn soon_free(&self) -> usize {
+        (self.size + self.leaving.min(self.size / LEAVING_ONE_IN)).saturating_sub(self.total)
     }
 
     fn held_by(&self, party: Party) -> usize {
@@ -149,8 +164,18 @@ impl Holding {
     pub fn is_in_the_way(&self) -> bool {
         self.bytes > 0 && {
             let book = self.room.lock();
-            book.held_by(self.party) > book.free()
+            book.held_by(self.party) > book.soon_free()
         }
+    }
+
+    /// It still takes room that others might ask for, but no one need be closed for its sake.
+    pub fn leave(self) -> Leaving {
+        self.room.lock().leaving += self.counted();
+        Leaving(self)
+    }
+
+    fn counted(&self) -> usize {
+        if self.is_exempt() { 0 } else { self.bytes }
     }
 
     /// The cluster's owner has no bound, and takes nothing from anyone's share.
@@ -162,6 +187,15 @@ impl Holding {
 impl Drop for Holding {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        // In this order, what is soon free never seems less for a moment.
+        let bytes = self.0.counted();
+        self.0.resize(0);
+        self.0.room.lock().leaving -= bytes;
     }
 }
 
@@ -208,5 +242,28 @@ mod tests {
         }
 
         assert!(room.lock().free() >= 6000 / 100);
+    }
+
+    #[test]
+    fn a_crowd_that_overfills_the_room_loses_only_as_many_as_it_must() {
+        let room = Room::new(100_000);
+        let player = |it| take(&room, Party::One(Identity::guest(it)), 100);
+        let mut crowd = Vec::from_iter((0..5000).map_while(player));
+        // An update comes for each.
+        crowd.iter_mut().for_each(|it| it.resize(101));
+
+        let close = |it: Holding| {
+            if it.is_in_the_way() {
+                Err(it.leave())
+            } else {
+                Ok(it)
+            }
+        };
+        let crowd = Vec::from_iter(crowd.into_iter().map(close));
+
+        assert_eq!(crowd.iter().filter(|it| it.is_err()).count(), 6);
+        assert!(player(5000).is_none());
+        drop(crowd);
+        assert_eq!((room.taken(), room.lock().leaving), (0, 0));
     }
 }

@@ -25,6 +25,13 @@ pub(super) struct Query {
     pub freshness: Freshness,
 }
 
+impl Queries {
+    /// The text of those that wait for as long as their client takes to read.
+    pub(super) fn postponed_bytes(&self) -> usize {
+        self.postponed.iter().map(|it| it.sql.len()).sum()
+    }
+}
+
 impl Gateway {
     pub(super) fn run_query(&mut self, slot: usize, query: Query) {
         let (request, sql, freshness) = (query.request, query.sql.clone(), query.freshness);

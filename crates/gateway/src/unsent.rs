@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
-use reprise_actor::{Holding, Ticket};
+use reprise_actor::{Holding, Leaving, Ticket};
 use reprise_types::Moment;
 
 use super::Gateway;
@@ -26,7 +26,7 @@ pub(super) struct InSockets {
     /// Those with a large frame. By the next turn it is known whether their sockets are full.
     written: Vec<Ticket>,
     /// Of connections that have been closed, and until when.
-    closed: VecDeque<(Moment, Holding)>,
+    closed: VecDeque<(Moment, Leaving)>,
 }
 
 impl Unsent {
@@ -45,7 +45,8 @@ impl Connection {
         let Stage::Playing(player) = &mut self.stage else {
             return false;
         };
-        let bytes = self.outbox.len() + player.unsent.frame_bytes + player.view.waiting_bytes();
+        let asked_bytes = player.view.waiting_bytes() + player.queries.postponed_bytes();
+        let bytes = self.outbox.len() + player.unsent.frame_bytes + asked_bytes;
         let (holding, counted) = (
             &mut player.unsent.holding,
             bytes - bytes % SMALL_UNSENT_BYTES,
@@ -91,7 +92,7 @@ impl Gateway {
 
     pub(super) fn count_closed(&mut self, Unsent { holding, .. }: Unsent) {
         if holding.bytes() > 0 {
-            (self.in_sockets.closed).push_back((self.now + CLOSED_SOCKET_TIME, holding));
+            (self.in_sockets.closed).push_back((self.now + CLOSED_SOCKET_TIME, holding.leave()));
             self.keep_sweeping();
         }
     }
@@ -105,7 +106,10 @@ impl Gateway {
 
         let hoarders = self.connections.iter().filter(|(_, it)| it.is_in_the_way());
         for slot in hoarders.map(|(slot, _)| slot).collect::<Vec<_>>() {
-            self.overflow(slot);
+            // Those before it may have made room enough.
+            if self.connections[slot].is_in_the_way() {
+                self.overflow(slot);
+            }
         }
         !self.in_sockets.closed.is_empty()
     }

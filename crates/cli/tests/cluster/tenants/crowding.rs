@@ -21,12 +21,19 @@ const ENDLESS_QUERIES: u64 = 12;
 fn small_nodes() -> Stage {
     let flags = ["--trusted-networks=127.0.0.1/32", "--memory-mb=4096"];
     let stage = Stage::start("mischief", &["mischief"], &flags);
+    fill_level(&stage, 0);
+    stage
+}
+
+fn fill_level(stage: &Stage, level: u32) {
     let player = "a".repeat(500);
-    let row = |it| json!({"player": player, "level": it, "points": 0, "ticket": it}).to_string();
+    let row = |it: u32| {
+        let (player, ticket) = (format!("{it}{player}"), level * 200 + it);
+        json!({"player": player, "level": level, "points": 0, "ticket": ticket}).to_string()
+    };
     let rows = String::from_iter((0..200).map(row));
     let imported = stage.post(0, "import/score", &stage.token, rows.as_bytes());
     imported.success().unwrap();
-    stage
 }
 
 fn sign_in(stage: &Stage, host: u8, token: Option<&str>) -> (Socket, TcpStream) {
@@ -40,15 +47,19 @@ fn sign_in(stage: &Stage, host: u8, token: Option<&str>) -> (Socket, TcpStream) 
 
 /// As a new guest at 127.0.0.`host`.
 fn ask_for_a_large_view(stage: &Stage, host: u8) -> TcpStream {
+    watch_many_times(stage, host, "SELECT * FROM score").1
+}
+
+fn watch_many_times(stage: &Stage, host: u8, sql: &str) -> (Socket, TcpStream) {
     let (mut socket, stream) = sign_in(stage, host, None);
-    let add = (0..100).map(|id| (QueryId(id), "SELECT * FROM score".to_owned()));
+    let add = (0..100).map(|id| (QueryId(id), sql.to_owned()));
     socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
         request: RequestId(1),
         add: add.collect(),
         remove: Vec::new(),
         resume_from: None,
     })));
-    stream
+    (socket, stream)
 }
 
 fn ask_for_a_large_answer(stage: &Stage, host: u8) -> TcpStream {
@@ -119,6 +130,35 @@ fn guests_behind_a_trusted_proxy_have_a_share_each() {
     assert!(
         !refusals.iter().any(|it| it.contains(NO_ROOM)),
         "{refusals:?}"
+    );
+}
+
+/// Each is sent one update of 10 MB, which is within a connection's own bounds.
+#[test]
+fn an_address_that_hoards_updates_has_connections_closed_and_another_has_not() {
+    let stage = small_nodes();
+    let sql = "SELECT * FROM score WHERE level = 1";
+    let mut sockets = Vec::<(Socket, TcpStream)>::new();
+    for host in [3].into_iter().chain([2; 2 * MORE_THAN_A_SHARE]) {
+        let (mut socket, stream) = watch_many_times(&stage, host, sql);
+        let is_loaded =
+            |it: &ServerMessage| matches!(it, ServerMessage::Subscribed { result: Ok(_), .. });
+        wait_until("an empty view", || socket.receive().iter().any(is_loaded));
+        sockets.push((socket, stream));
+        // None may fall silent, however long this takes.
+        for (socket, _) in &mut sockets {
+            socket.send(tungstenite::Message::Pong(Default::default()));
+        }
+    }
+
+    fill_level(&stage, 1);
+
+    let heard = Vec::from_iter(sockets.iter().map(|(_, stream)| look_at(stream)));
+    assert_eq!(heard[0], Ok(()));
+    let mut reasons = heard.iter().filter_map(|it| it.as_ref().err());
+    assert!(
+        reasons.any(|it| it.contains("not reading its updates")),
+        "{heard:?}"
     );
 }
 
