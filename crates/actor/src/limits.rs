@@ -10,6 +10,8 @@ pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
 /// A party may hold one part in this many of what is free in a [`Room`](crate::Room).
 pub(crate) const ROOM_SHARE_ONE_IN: usize = 6;
+/// What closed connections still hold puts no one else in the way, up to one part in this many of the room.
+pub(crate) const LEAVING_ONE_IN: usize = 8;
 /// The room for all that waits to be sent to clients is one part in this many of a node's memory...
 pub(crate) const UNSENT_ONE_IN: u64 = 8;
 /// ...within these bounds. A share of the first holds the largest view.
@@ -39,8 +41,6 @@ pub(crate) const MAX_READER_JOBS: usize = 4;
 pub(crate) const ADDRESS_JOBS_ONE_IN: usize = 4;
 /// ...and may read as fast as this many players.
 pub(crate) const READERS_PER_ADDRESS: u64 = 2;
-/// The work of rules on hidden rows that a read is not charged for, in rows. More shows on a clock.
-pub(crate) const FREE_HIDDEN_ROWS: usize = 128;
 /// How far ahead of their allowance a player may read.
 pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
 /// How often a player who is further ahead may still load a first view. The largest there can be,
