@@ -8,7 +8,10 @@
 was loaded from a snapshot agrees. From revision 5, whatever that adds to the rows counts towards the quota beyond its first MiB: in a call, an import, a
 restore and an upgrade. It is in `used_bytes`, and so in placement too.
 
-**Tests.** The last two in `world/tests/scenarios/bulk.rs`. The store's model checks the sum after every step.
+At first that took old worlds past their quotas when the revision rose, some by several times, and there timers and disconnects fail and are consumed.
+So what the indexes use at that moment is added to the world's quota, until one is next set. It is in snapshots and in the hash.
 
-**Cost.** A world's `used_bytes` rises when it reaches revision 5, and one that was near its quota may then be over it. Deletes still work. The simulator's worlds
+**Tests.** The three about indexes in `world/tests/scenarios/bulk.rs`. The store's model checks the sum after every step.
+
+**Cost.** A world's `used_bytes` rises when it reaches revision 5, and a restore or a fork of it may need a larger quota. The simulator's worlds
 stay within the free MiB, so its model knows nothing of this.

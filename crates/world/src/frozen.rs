@@ -59,6 +59,7 @@ struct Additions {
     session_offset: u64,
     service: Service,
     relapses: Relapses,
+    allowance_bytes: u64,
 }
 
 impl Header {
@@ -121,6 +122,7 @@ impl World {
                 session_offset: self.clock.session_offset,
                 service: self.service.clone(),
                 relapses: self.game.relapses.clone(),
+                allowance_bytes: self.game.limits.allowance_bytes,
             },
         };
         header.checksums = Some(Checksums::of(self, &header));
@@ -154,6 +156,7 @@ impl World {
             is_carrying: header.additions.is_carrying,
         };
         world.game.relapses = header.additions.relapses;
+        world.game.limits.allowance_bytes = header.additions.allowance_bytes;
         world.clock.era = header.additions.era;
         world.clock.session_offset = header.additions.session_offset;
         world.game.limits.cap_bytes = header.additions.cap_bytes;

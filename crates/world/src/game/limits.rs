@@ -15,18 +15,23 @@ pub(crate) struct Limits {
     /// A snapshot has it apart from the rest, which is as earlier releases wrote it.
     #[serde(skip)]
     pub(crate) cap_bytes: Option<u64>,
+    /// Likewise. What its indexes used when they began to count, which is added until a quota is set.
+    #[serde(skip)]
+    pub(crate) allowance_bytes: u64,
 }
 
 impl Limits {
     pub(crate) fn quota_bytes(&self) -> Option<u64> {
-        self.own_quota_bytes.or(self.default_quota_bytes)
+        let quota = self.own_quota_bytes.or(self.default_quota_bytes)?;
+        Some(quota.saturating_add(self.allowance_bytes))
     }
 
     pub(crate) fn hash(&self) -> u128 {
         let cap = (self.cap_bytes).map_or(0, |it| xxh3_128(&it.to_le_bytes()));
+        let additions = cap.wrapping_add(self.allowance_bytes.into());
         match *self == Self::default() {
             true => 0,
-            false => xxh3_128(&wire::encode(self)).wrapping_add(cap),
+            false => xxh3_128(&wire::encode(self)).wrapping_add(additions),
         }
     }
 }

@@ -34,8 +34,14 @@ impl Game {
         self.tables().logical_bytes() + counted(self.tables().index_bytes(), revision)
     }
 
+    /// No one chooses when the revision rises. So it must not take a world past its quota, where timers
+    /// and disconnects would fail and what they hold be lost.
+    pub(crate) fn allow_for_indexes(&mut self, before: Revision, after: Revision) {
+        self.limits.allowance_bytes += self.used_bytes(after) - self.used_bytes(before);
+    }
+
     pub(crate) fn set_quota(&mut self, bytes: Option<u64>, clock: &Clock) -> Answer {
-        self.limits.own_quota_bytes = bytes;
+        (self.limits.own_quota_bytes, self.limits.allowance_bytes) = (bytes, 0);
         let (position, result) = (clock.position, Ok(Bytes::new()));
         Answer::Ran(Outcome { position, result })
     }

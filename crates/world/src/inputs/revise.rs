@@ -24,7 +24,9 @@ impl World {
             reached("world: a node has joined since the pledges were gathered");
             return Ok(());
         }
-        self.clock.revision = Revision::common_to(pledges).max(self.revision());
+        let before = self.revision();
+        self.clock.revision = Revision::common_to(pledges).max(before);
+        self.game.allow_for_indexes(before, self.clock.revision);
         known(self.revision()).map(drop)
     }
 

@@ -451,3 +451,26 @@ fn a_migration_function_has_the_room_and_the_time_for_the_largest_row() {
     assert_eq!(upgrade(Revision::CORRECTIONS), Ok(()));
     assert!(upgrade(BEFORE).is_err());
 }
+
+#[test]
+fn a_world_has_as_much_room_as_before_once_its_indexes_count() {
+    let mut stage = published(indexed(16), BEFORE);
+    assert_eq!(fill(&mut stage, 20), 20);
+    let spare = |stage: &Stage| {
+        let room = stage.world.room();
+        room.quota_bytes.unwrap().saturating_sub(room.used_bytes)
+    };
+    let before = spare(&stage);
+
+    revise(&mut stage, Revision::CORRECTIONS);
+
+    let mut twin = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+    for stage in [&mut stage, &mut twin] {
+        assert_eq!(spare(stage), before);
+        assert!((21..30).contains(&fill(stage, 30)));
+        revise(stage, Revision::CORRECTIONS);
+        assert!(spare(stage) < before / 2, "it is given only once");
+        value(stage.ask(Action::SetQuota(Some(1 << 30))));
+        assert_eq!(stage.world.room().quota_bytes, Some(1 << 30));
+    }
+}
