@@ -15,7 +15,16 @@ pub(crate) struct Relapses {
 }
 
 impl Relapses {
-    /// An overdue timer of `table` has set one in each of `targets` for no later than it was `due`.
+    /// The latest time at which a timer in `target` gains no ground, if one of `table` that was `due` sets it.
+    /// A circle may climb for a while before it falls back, so it is measured against where it last fell from.
+    pub(super) fn bound(&self, table: TableId, due: Timestamp, target: TableId) -> Timestamp {
+        match target != table && self.tables.contains(&target) {
+            true => due.max(self.due),
+            false => due,
+        }
+    }
+
+    /// An overdue timer of `table` has set one in each of `targets` for no later than [its bound](Self::bound).
     /// Says whether that closes a circle.
     pub(super) fn note(
         &mut self,

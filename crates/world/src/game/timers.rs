@@ -164,7 +164,8 @@ impl Game {
                 return false;
             };
             let column = table.indexes[usize::from(index.0)].columns[0];
-            let is_due = |row: &[u8]| read::<Timestamp>(table, row, column) <= due;
+            let bound = self.relapses.bound(id, due, change.table);
+            let is_due = |row: &[u8]| read::<Timestamp>(table, row, column) <= bound;
             change.after.as_deref().is_some_and(is_due)
                 && !change.before.as_deref().is_some_and(is_due)
         };

@@ -474,3 +474,56 @@ fn a_world_has_as_much_room_as_before_once_its_indexes_count() {
         assert_eq!(stage.world.room().quota_bytes, Some(1 << 30));
     }
 }
+
+/// A timer in each table sets one in the next. The last sets one in the first, which `begin` does too.
+/// Each is due `gap_us` after the one before, but for that.
+fn with_a_chain_of_timers(tables: u16, gap_us: u64, is_circle: bool) -> Stage {
+    let columns = [
+        Field::new("id", Type::U8),
+        Field::new("due", Type::Timestamp),
+    ];
+    let row = Field::new("row", Type::Struct(columns.to_vec()));
+    let (mut schema, mut rows, mut bodies) = (Schema::default(), Vec::new(), Vec::new());
+    let set = |it| {
+        let start = it * 9;
+        format!("(drop (call $upsert (i32.const {it}) (i32.const {start}) (i32.const 9)))")
+    };
+    for it in 0..tables {
+        let mut timers = table(&format!("timer_{it}"), &columns);
+        timers.indexes.push(index(1, false));
+        timers.kind = TableKind::Timers {
+            reducer: ReducerId(it),
+            due: IndexId(1),
+            every: None,
+        };
+        schema.tables.push(timers);
+        let fire = reducer(&format!("fire_{it}"), Trigger::Timer, vec![row.clone()]);
+        schema.reducers.push(fire);
+        let due = START + std::time::Duration::from_micros(gap_us * u64::from(it));
+        rows.extend((0_u8, due).to_packed());
+        let has_sequel = it + 1 < tables || is_circle;
+        bodies.push(String::from_iter(
+            has_sequel.then(|| set((it + 1) % tables)),
+        ));
+    }
+    (schema.reducers).push(reducer("begin", Trigger::Anyone, Vec::new()));
+    bodies.push(set(0));
+    published(module(&schema, &[], &rows, &bodies), Revision::CORRECTIONS)
+}
+
+#[test]
+fn overdue_timers_are_paused_if_they_go_round_whatever_their_times_and_only_then() {
+    for (tables, gap_us) in [(2, 0), (2, 1), (3, 0), (3, 1000)] {
+        for is_circle in [false, true] {
+            let mut stage = with_a_chain_of_timers(tables, gap_us, is_circle);
+            value(stage.ask(invoke("begin", ())));
+            stage.now = stage.now + 10 * SECOND;
+
+            stage.apply([Input::Tick]);
+
+            let is_paused = !stage.out.pauses.is_empty();
+            assert_eq!(is_paused, is_circle, "{tables} tables, {gap_us} µs apart");
+            assert!(stage.out.timers_fired < 10);
+        }
+    }
+}
