@@ -8,7 +8,7 @@ every 3 s, and only when the world changed, so one that fell quiet kept up to 32
 **Fix.** A segment is sized by what the history holds, and ageing closes any that is large beside the world's limit. That is done twice a second, and at
 each audit. The same worlds now take 1.8 GB, and stay there.
 
-The rest is no leak, and cannot come under 1.2 times the rows. A heap profile has 7 MB for each such world: 2 of rows, 3 of the last seconds' changes, which are
+**Still open.** 40 such worlds grow a node by 470 MB, which is five times the old allowance, where it was over ten. That is no leak. A heap profile has 7 MB for each such world: 2 of rows, 3 of the last seconds' changes, which are
 promised to views that resume, and 2 of buffers and log. The allocator keeps the rest for its threads, and that grows little with the number of worlds.
 [The table](../docs/OPERATIONS.md) now has those, and 1.3 for a large world's rows, where 1.26 was measured.
 

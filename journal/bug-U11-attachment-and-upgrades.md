@@ -8,7 +8,8 @@ upgrade, while UPGRADES.md said that one fails if its rows would pass it, which 
 **Fix.** It is a `u64`. Its encoding is the same for every value that was taken before, and so is the session's hash.
 
 The other promise cannot be kept whole. A default of 1 MiB for a million rows of two bytes turns 2 MB into a terabyte, which no node has, and a token is
-promised not to get beyond its quota. What can be kept is kept: an upgrade that leaves the world no larger is never refused, even far over the quota.
+promised not to get beyond its quota. Keeping a default once, and converting rows only as they are read, would save the rows. But it would not save a new
+index, which must hold every key, and 16 of those can take 16 KB for a row of four bytes. What can be kept is kept: an upgrade that leaves the world no larger is never refused, even far over the quota.
 
 **Tests.** `a_hellos_attachment_may_be_the_time_in_milliseconds`, in `cluster/security/players.rs`, and `an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them`.
 

@@ -357,4 +357,26 @@ mod tests {
         assert_eq!((counts[0], counts[499]), (121, 1));
         assert_eq!(hoard(&mut keys, Identity::administrator(1)), 1024);
     }
+
+    /// The known issue N31.
+    #[test]
+    #[should_panic(expected = "an honest guest is throttled")]
+    fn five_thousand_guests_can_make_six_calls_a_second_for_a_receipts_lifetime() {
+        let (position, result) = (Position(1), Ok(Bytes::new()));
+        let receipt = KeyedReceipt {
+            action: u128::MAX,
+            answer: Answer::Ran(Outcome { position, result }),
+            sent: None,
+        };
+        let mut keys = Keys::new();
+
+        for guest in (0..5_000).map(Identity::guest) {
+            for key in 0..6 * 600 {
+                let has_room = keys.has_room_for(guest, Some(32 << 30), Revision::NEWEST);
+                let count = keys.tables().len(RECEIPTS);
+                assert!(has_room, "an honest guest is throttled after {count} calls");
+                keys.keep(guest, key, Timestamp(0), &receipt);
+            }
+        }
+    }
 }

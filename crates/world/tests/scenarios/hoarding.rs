@@ -116,6 +116,22 @@ fn five_thousand_guests_who_each_hold_a_large_answer_all_come_back_at_once() {
     }
 }
 
+/// Each has three seconds of play unacknowledged when it is cut off, and then starts afresh.
+#[test]
+fn five_thousand_busy_guests_can_abandon_their_sessions_again_and_again() {
+    let mut stage = stage();
+    for nonce in 0..3 {
+        for guest in (0..5_000).map(guest) {
+            let session = claim(&mut stage, guest, Claim::Open { nonce }, 1).unwrap();
+            for sequence in 1..=18 {
+                let next = call(session, sequence, invocation("act", 1_u8));
+                value(stage.answer(Input::Call(next)));
+            }
+            stage.apply([detach(session, 1, false)]);
+        }
+    }
+}
+
 /// Whether a keyed call ran, and was not throttled.
 fn asks(stage: &mut Stage, caller: Identity, key: u128) -> bool {
     match stage.answer(keyed(caller, key, invoke("hoard", ()))) {
