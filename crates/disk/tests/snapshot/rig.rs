@@ -192,6 +192,8 @@ pub(crate) fn assert_same(found: &Tables, expected: &Tables) {
         (found.schema(), found.hash()),
         (expected.schema(), expected.hash())
     );
+    // A quota goes by it, so a copy that was loaded must agree.
+    assert_eq!(found.index_bytes(), expected.index_bytes());
     for (id, table) in (0..).map(TableId).zip(&expected.schema().tables) {
         for index in (0..table.indexes.len() as u16).map(IndexId) {
             let [found, expected] = [found, expected]
