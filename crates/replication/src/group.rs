@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::{self, MessageType};
-use raft::{RaftState, RawNode, StateRole};
+use raft::{RawNode, StateRole};
 use reprise_disk::{Entry, HardState, RecordBody, WorldLog};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::{planted, reached};
@@ -11,9 +11,10 @@ use reprise_types::{Epoch, LogIndex, NodeId};
 
 use crate::counts::Counts;
 use crate::election::Election;
-use crate::membership::{conf_state, latest_committed};
+use crate::membership::latest_committed;
 use crate::message::{Body, RaftMessage, asks_for_vote};
 use crate::primary::Leadership;
+use crate::raw::{at_least, empty_append, speaks_for_disk, start_raft};
 use crate::recovery::Recovery;
 use crate::storage::{Storage, from_raft_entry};
 use crate::{Host, Log, Message, Settings};
@@ -441,62 +442,5 @@ impl Group {
         let seat = self.configuration.voters.of(node).filter(|_| is_real);
         let seat = seat.map(Life::id);
         host.send(node, Message { from, seat, body });
-    }
-}
-
-fn start_raft(
-    life: Life,
-    log: Log,
-    hard_state: HardState,
-    commit: LogIndex,
-    configuration: &Configuration,
-    settings: &Settings,
-) -> RawNode<Storage> {
-    let config = raft::Config {
-        id: life.id(),
-        applied: commit.0,
-        pre_vote: true,
-        max_size_per_msg: settings.message_bytes as u64,
-        max_inflight_msgs: settings.messages_in_flight,
-        max_uncommitted_size: settings.uncommitted_bytes as u64,
-        ..raft::Config::default()
-    };
-    let hard_state = eraftpb::HardState {
-        term: hard_state.epoch.0,
-        vote: hard_state.vote.unwrap_or(raft::INVALID_ID),
-        commit: commit.0,
-        ..Default::default()
-    };
-    let initial = RaftState::new(hard_state, conf_state(configuration));
-    let silence = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, Storage { log, initial }, &silence).expect("the settings are valid")
-}
-
-fn at_least(hard_state: HardState, epoch: Epoch) -> HardState {
-    match hard_state.epoch < epoch {
-        true => HardState { epoch, vote: None },
-        false => hard_state,
-    }
-}
-
-/// What the primary would send if Raft knew that its log begins after an entry that ours has.
-fn empty_append(primary: Life, epoch: Epoch, base: EntryId) -> eraftpb::Message {
-    eraftpb::Message {
-        msg_type: MessageType::MsgAppend,
-        from: primary.id(),
-        term: epoch.0,
-        index: base.index.0,
-        log_term: base.epoch.0,
-        commit: base.index.0,
-        ..Default::default()
-    }
-}
-
-/// Votes and acknowledgements, which must not leave before what they promise is durable.
-fn speaks_for_disk(message: &eraftpb::Message) -> bool {
-    match message.msg_type {
-        MessageType::MsgRequestVote | MessageType::MsgRequestVoteResponse => true,
-        MessageType::MsgAppendResponse => !message.reject && !planted("ack-before-replica-flush"),
-        _ => false,
     }
 }

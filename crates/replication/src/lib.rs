@@ -30,6 +30,7 @@ mod membership;
 mod message;
 mod obstacle;
 mod primary;
+mod raw;
 mod recovery;
 pub mod rules;
 mod storage;
