@@ -71,15 +71,38 @@ impl Backups {
                 odds: *dice.pick(&[0, 1, 1, 3, 10]),
             }
         });
-        Some(Self {
-            outages: outages.collect(),
+        let outages = outages.collect();
+        Some(Self::new(store, settings, outages, dice))
+    }
+
+    /// One that keeps everything, and fails one in two of every node's requests for a while.
+    pub(crate) fn unreliable(during: Range<Moment>, mut dice: Dice) -> Self {
+        let store = Arc::new(Store::new(dice.fork()));
+        let settings = Archiving {
+            bucket: store.clone(),
+            interval: Duration::from_millis(20),
+            policy: Policy {
+                snapshot_interval: Duration::from_secs(3600),
+                retention: Duration::from_secs(3600),
+            },
+            backlog_bytes: 1 << 30,
+            entries_per_turn: 512,
+            pieces_per_job: 16,
+        };
+        let (node, odds) = (None, 2);
+        Self::new(store, settings, vec![Outage { during, node, odds }], dice)
+    }
+
+    fn new(store: Arc<Store>, settings: Archiving, outages: Vec<Outage>, dice: Dice) -> Self {
+        Self {
             forgetful: BTreeSet::new(),
             holed: BTreeSet::new(),
             restorer: None,
             store,
             settings,
+            outages,
             dice,
-        })
+        }
     }
 
     pub(crate) fn settings(&self) -> Archiving {

@@ -17,6 +17,7 @@ const HUNTS_AT_ONCE: usize = 4;
 
 /// The bugs that storms seldom bring out, and the scenario that each is hunted in instead.
 const DIRECTED: &[(&str, &str)] = &[
+    ("archive-ignores-failure", "unreliable_archive"),
     ("audit-only-tables", "flipped_module"),
     ("keep-wrong-listing", "wrong_listing"),
     ("trust-any-entry", "flipped_entry"),
@@ -31,6 +32,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ),
     ("rewind-past-silent-copy", "one_copy_has_shown_the_poison"),
     ("shut-out-in-silence", "removed_copy_is_wanted_again"),
+    ("stay-with-stalled-source", "stalled_lender"),
     ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),
 ];
 

@@ -95,6 +95,11 @@ impl Caller {
         self.has_got_through = is_idle;
     }
 
+    /// The first module that it publishes is to be its last.
+    pub(crate) fn forgo_upgrades(&mut self) {
+        self.modules.truncate(usize::from(!self.has_published));
+    }
+
     /// What the caller is still waiting for, now that the storm is over.
     pub(crate) fn is_owed(&self) -> Option<&'static str> {
         match self.task {

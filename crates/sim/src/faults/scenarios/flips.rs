@@ -44,7 +44,7 @@ impl Simulation {
 
     /// No other copy can tell, so it must catch itself, and say so.
     pub(super) fn flipped_module(&mut self) -> Checked {
-        let world = self.play()?;
+        let world = self.play_one_module()?;
         let [primary, ..] = self.cast(world);
         self.choose_stray(primary, world);
         (self.flip_part(primary, world, Part::Module)).expect("it has a module");
@@ -55,7 +55,7 @@ impl Simulation {
 
     /// A copy catches itself while no one can hear it, and then loses its power.
     pub(super) fn doubt_outlives_the_process(&mut self) -> Checked {
-        let world = self.play()?;
+        let world = self.play_one_module()?;
         let [primary, odd, other] = self.cast(world);
         self.sever(odd, &[primary, other]);
         self.choose_stray(odd, world);
@@ -69,6 +69,12 @@ impl Simulation {
         self.switch_on(odd)?;
         self.until_settled()?;
         self.finish_with_a_doubt(world)
+    }
+
+    /// An upgrade would replace a flipped module, and leave the audit nothing to find.
+    fn play_one_module(&mut self) -> Checked<WorldId> {
+        self.callers.iter_mut().for_each(|it| it.forgo_upgrades());
+        self.play()
     }
 
     fn finish_with_a_doubt(&mut self, world: WorldId) -> Checked {

@@ -6,6 +6,7 @@ use reprise_types::{NodeId, WorldId};
 use reprise_world::directory;
 
 use super::script::ms;
+use crate::backups::Backups;
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Ending, proven_snapshots};
 use crate::faults::Fault;
@@ -94,6 +95,33 @@ impl Simulation {
             "no snapshot has been proven since entry {before}"
         );
         self.callers.iter_mut().for_each(|it| it.set_idle(false));
+        self.finish()
+    }
+
+    /// Many of the archive's writes fail, for every node at once. It must be left with no gap.
+    pub(super) fn unreliable_archive(&mut self) -> Checked {
+        let outage = self.now()..self.now() + ms(15_000);
+        self.backups = Some(Backups::unreliable(outage.clone(), self.dice.fork()));
+        self.play()?;
+        self.until("the outage to end", |it| it.now() >= outage.end)?;
+        self.finish()
+    }
+
+    /// A replica needs a snapshot, and the first to offer one has a disk that has stalled for good. Nothing
+    /// can be committed until it has turned to the primary.
+    pub(super) fn stalled_lender(&mut self) -> Checked {
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        let world = self.play()?;
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
+        self.run_for(ms(1000))?;
+        let [primary, lender, behind] = self.cast(world);
+        self.sever(behind, &[primary, lender]);
+        self.run_for(ms(8000))?;
+
+        self.doom(Fault::DiskStall, lender);
+        self.run_for(ms(500))?;
+        self.mend(behind, &[primary, lender]);
+        self.until_served(world)?;
         self.finish()
     }
 
