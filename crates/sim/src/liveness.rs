@@ -50,9 +50,14 @@ impl Simulation {
         Ok(false)
     }
 
-    /// A world that has been deleted owes nothing, and nor does one that has lost two voters.
+    /// A world that has been deleted owes nothing, and nor does one that has lost two voters. One that has
+    /// ended is owed the rest of its deletion, but only by a directory that is up.
     pub(crate) fn owes_service(&self, realm: Realm) -> bool {
-        let is_stranded = |world| self.storm.is_stranded(world) || self.is_stillborn(world);
+        let is_stranded = |world| {
+            self.storm.is_stranded(world)
+                || self.is_stillborn(world)
+                || self.storm.has_felled_directory && self.fleet.deletions.has_ended(world)
+        };
         !self.is_deleted(realm) && !self.checker.world(realm).is_ok_and(is_stranded)
     }
 

@@ -20,6 +20,12 @@ impl Gateway {
             self.fail(errand.asker, error);
         }
     }
+
+    /// Whether this node's copy has been removed and runs no more, so that no outcome can come of waiting.
+    pub(super) fn has_let_go_of(&self, world: WorldId) -> bool {
+        let status = (self.venues.by_world.get(&world)).and_then(|it| it.status.as_ref());
+        !status.is_some_and(|it| it.has_state) && !self.listing.is_here(world, &self.process.config)
+    }
 }
 
 impl Errand {

@@ -357,12 +357,13 @@ impl Gateway {
     fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
         self.check_asker(ticket)?;
         let (tuning, now) = (&self.process.config.tuning, self.now);
+        let has_left = (self.errands[&ticket].world).is_some_and(|it| self.has_let_go_of(it));
         let errand = self
             .errands
             .get_mut(&ticket)
             .expect("only errands are prodded");
         let timeout = match errand.kind {
-            RequestKind::Publish(_) | RequestKind::Restore { .. } => PUBLISH_TIMEOUT,
+            RequestKind::Publish(_) | RequestKind::Restore { .. } if !has_left => PUBLISH_TIMEOUT,
             RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => tuning.request_timeout * 2,
             _ => tuning.request_timeout,
         };

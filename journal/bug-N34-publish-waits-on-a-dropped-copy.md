@@ -1,0 +1,12 @@
+# N34. A publish waited a minute on a node that had dropped its copy of the world
+
+**How it showed.** In about one seed of 700, once the simulator owed an answer to every request: "20s after the storm, node 3 has not answered request 7".
+
+**Cause.** A copy that is removed follows the log until every request that it took must have been answered. But a publish, or a step of a restore, may take a minute.
+So one that was under way during a move went on waiting for a copy that no longer existed.
+
+**Fix.** It has that minute only while the node has a copy. After that it is answered as any other request is, with `unknown` if it may have been logged.
+
+**Test.** Seeds 91000576, 91001279 and 92000450, in `failed-seeds.txt`.
+
+**Cost.** None.
