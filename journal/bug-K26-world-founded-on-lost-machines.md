@@ -10,7 +10,9 @@
 The cluster does not do that by itself. Two voters that are silent may only be cut off, and may have started the world and acknowledged a publish. Only an operator
 can say that they are gone.
 
-**Test.** `repairs::a_creation_is_acknowledged_only_if_its_world_has_started`. The simulator checks every acknowledged creation of its operator's, so the worlds that it excuses
+A listed size was at first taken to show that a world had started, but a creator may announce one, as a restore does.
+
+**Test.** `repairs::a_creation_is_acknowledged_only_if_its_world_has_started` and `a_size_that_was_only_announced_does_not_show_that_a_world_has_started`. The simulator checks every acknowledged creation of its operator's, so the worlds that it excuses
 for never having started are now only those that no one was promised.
 
-**Cost.** A creation takes an election and a commit longer, and two new messages between nodes. Creating a small world that exists already needs one of its voters to answer.
+**Cost.** A creation takes an election and a commit longer, and two new messages between nodes. Creating a quiet world that exists already needs one of its voters to answer.

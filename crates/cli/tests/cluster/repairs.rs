@@ -69,12 +69,17 @@ fn a_repair_passes_over_a_stalled_disk() {
 
 #[test]
 fn a_creation_is_acknowledged_only_if_its_world_has_started() {
+    create_on_lost_machines("worlds/ash");
+}
+
+#[test]
+fn a_size_that_was_only_announced_does_not_show_that_a_world_has_started() {
+    create_on_lost_machines("worlds/ash?bytes=1000000");
+}
+
+fn create_on_lost_machines(path: &str) {
     let mut stage = Stage::fleet(5, &[], &[], GRACE_MS);
-    let create = |stage: &Stage| {
-        stage
-            .http(0, "PUT", "worlds/ash", &stage.token, b"")
-            .unwrap()
-    };
+    let create = |stage: &Stage| stage.http(0, "PUT", path, &stage.token, b"").unwrap();
 
     // The two have no seat in the directory, and so are the first choice until they are missed.
     stage.kill_together(&[3, 4]);

@@ -62,7 +62,8 @@ impl Gateway {
         let Placement {
             seating, weight, ..
         } = self.placement(row.id);
-        if seating.index > 0 || weight.bytes > 0 {
+        // Only a world that has served is seen to work. Its size may have been announced by its creator.
+        if seating.index > 0 || weight.work_us_per_s > 0 {
             return Ok(Step::Respond(self.describe_world(&row)));
         }
         if self.now.since(errand.began_at) >= self.process.config.tuning.request_timeout {
