@@ -20,3 +20,4 @@ all, and no more are tried once four are stuck.
 lasting fault. Either end of one cut link may keep a seat.
 
 **Cost.** A byte in each ping, and a list in each census, which is usually empty. A node that cannot write is listed as not up.
+So if it still runs, `reprise node lost` is refused only by the nodes that have a link to it, as for a machine that is cut off from the rest.
