@@ -5,7 +5,7 @@
 **Cause.** A creation was acknowledged when the directory had its row, and the directory learns of a loss two seconds late.
 
 **Fix.** It is acknowledged once a voter says that the world has committed an entry, and has seated any founder whose disk had been replaced. Otherwise the answer is
-`unknown`, names the voters, and says to delete the world with `--force` and create it again.
+`unknown`, names the voters, and says to declare them lost, delete the world with `--force` and create it again.
 
 The cluster does not do that by itself. Two voters that are silent may only be cut off, and may have started the world and acknowledged a publish. Only an operator
 can say that they are gone.

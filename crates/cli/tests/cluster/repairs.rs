@@ -107,6 +107,11 @@ fn create_on_lost_machines(path: &str) {
         wait_until("the two to be missed", || {
             stage.nodes()[3..].iter().all(|it| it["up"] == false)
         });
+        for name in ["d", "e"] {
+            let mut lost = stage.command();
+            lost.args(["node", "lost", name]);
+            wait_until("its loss", || output(&mut lost).is_ok());
+        }
         stage.order("world delete --force --yes ash");
     }
     wait_until("the world to start", || create(&stage).status == 200);

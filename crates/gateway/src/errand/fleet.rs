@@ -70,7 +70,8 @@ impl Gateway {
             let (name, voters) = (&row.name, self.names(seating.voters));
             return Err(ErrorCode::Unknown.because(format!(
                 "`{name}` is listed, but has not been seen to start on {voters}. If it is new, and two of \
-                 those are gone for good, run `reprise world delete --force {name}` and create it again"
+                 those are gone for good, run `reprise node lost` for each, then \
+                 `reprise world delete --force {name}`, and create it again"
             )));
         }
         self.tell_replicator(row.id, ToReplicator::AwaitStart(ticket));

@@ -94,6 +94,7 @@ enum Wait {
         world: WorldId,
         input: Proposal,
         returns: Type,
+        first_at: Moment,
         proposed_at: Moment,
         /// Whether the log may hold it more than once.
         is_repeated: bool,
@@ -399,12 +400,13 @@ impl Gateway {
             Wait::Answer {
                 world,
                 input,
+                first_at,
                 proposed_at,
                 is_repeated,
                 ..
             } => {
                 // Waiting as long again as it has so far keeps a slow publish from being logged often.
-                let wait = tuning.input_retry.max(proposed_at.since(errand.began_at));
+                let wait = tuning.input_retry.max(proposed_at.since(*first_at));
                 if now >= *proposed_at + wait {
                     (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());

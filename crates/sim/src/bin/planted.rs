@@ -33,6 +33,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("rewind-past-silent-copy", "one_copy_has_shown_the_poison"),
     ("shut-out-in-silence", "removed_copy_is_wanted_again"),
     ("stay-with-stalled-source", "stalled_lender"),
+    ("trust-old-listing", "log_lost_far_from_the_directory"),
     ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),
 ];
 

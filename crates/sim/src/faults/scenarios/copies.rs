@@ -6,7 +6,8 @@ use reprise_types::{NodeId, WorldId};
 use reprise_world::directory;
 
 use super::script::ms;
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::proven_snapshots;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -55,6 +56,27 @@ impl Simulation {
 
         self.until_served(world)?;
         self.mend(wiped, &[primary]);
+        self.finish()
+    }
+
+    /// A voter loses its log, and starts where no one can tell it which worlds it has. Its snapshots must stay.
+    pub(super) fn log_lost_far_from_the_directory(&mut self) -> Checked {
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        let world = self.play()?;
+        let [a, b, node] = self.cast(world);
+        let disk = self.machine(node).disk.clone();
+        let has_snapshot = || proven_snapshots(&disk, world).last().is_some();
+        self.until("a snapshot", |_| has_snapshot())?;
+
+        self.sever(node, &[a, b]);
+        self.inflict(Fault::LostLog, node, self.now() + ms(100));
+        self.run_for(ms(3000))?;
+        require!(
+            Promise::Survival,
+            has_snapshot(),
+            "node {node} gives up its snapshots of world {world}, and has not been told to"
+        );
+        self.mend(node, &[a, b]);
         self.finish()
     }
 
