@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind, Until};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
+use reprise_types::{
+    Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, WorldId, probe,
+};
 use serde_json::Value as Json;
 
 use super::errands::Errand;
@@ -382,9 +384,13 @@ impl Simulation {
 
     /// A caller may have moved on, but a node that has taken a request must answer it.
     pub(crate) fn owed_to_requests(&self) -> Option<String> {
+        // One that is not listed, and has never had the directory, refuses a publish only after 12 s.
+        let (ledger, directory) = (&self.checker.ledger, WorldId::DIRECTORY);
+        let is_stranger = |it| !self.is_placed(it, directory) && !ledger.has_entries(it, directory);
         self.requests.open.iter().find_map(|(id, taken)| {
             let Taken { node, caller, .. } = *taken;
-            (self.owes_service(self.callers[caller].realm) && !self.storm.is_casualty(node))
+            let is_excused = self.storm.is_casualty(node) || is_stranger(node);
+            (self.owes_service(self.callers[caller].realm) && !is_excused)
                 .then(|| format!("node {node} has not answered request {id} of caller {caller}"))
         })
     }
