@@ -7,8 +7,8 @@ So one that was under way during a move went on waiting for a copy that no longe
 
 **Fix.** It has that minute only while the node has a copy. After that it is answered as any other request is, with `unknown` if it may have been logged.
 
-A publish that had waited long for its world to serve was also slow to be proposed again, since the pause grew with that wait too. It now grows from the first proposal.
+A publish that had waited long for its world to serve was also slow to be proposed again, since the pause grew with that wait too. It is now at most the time that any other request is given.
 
 **Test.** Seeds 91000576, 91001279, 92000450 and 93001524, in `failed-seeds.txt`.
 
-**Cost.** None.
+**Cost.** A publish that takes its whole minute may be logged a few more times.

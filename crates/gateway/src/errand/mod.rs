@@ -94,7 +94,6 @@ enum Wait {
         world: WorldId,
         input: Proposal,
         returns: Type,
-        first_at: Moment,
         proposed_at: Moment,
         /// Whether the log may hold it more than once.
         is_repeated: bool,
@@ -400,13 +399,14 @@ impl Gateway {
             Wait::Answer {
                 world,
                 input,
-                first_at,
                 proposed_at,
                 is_repeated,
                 ..
             } => {
                 // Waiting as long again as it has so far keeps a slow publish from being logged often.
-                let wait = tuning.input_retry.max(proposed_at.since(*first_at));
+                // But a primary drops what it has no room for, so the wait must not grow without bound.
+                let so_far = proposed_at.since(errand.began_at);
+                let wait = tuning.input_retry.max(so_far.min(tuning.request_timeout));
                 if now >= *proposed_at + wait {
                     (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());

@@ -325,7 +325,6 @@ impl Gateway {
             world,
             input,
             returns,
-            first_at: self.now,
             proposed_at: self.now,
             is_repeated: false,
             _counted: self.venues.get(world).requests.clone(),
