@@ -357,12 +357,13 @@ impl Gateway {
     fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
         self.check_asker(ticket)?;
         let (tuning, now) = (&self.process.config.tuning, self.now);
+        let has_left = (self.errands[&ticket].world).is_some_and(|it| self.has_let_go_of(it));
         let errand = self
             .errands
             .get_mut(&ticket)
             .expect("only errands are prodded");
         let timeout = match errand.kind {
-            RequestKind::Publish(_) | RequestKind::Restore { .. } => PUBLISH_TIMEOUT,
+            RequestKind::Publish(_) | RequestKind::Restore { .. } if !has_left => PUBLISH_TIMEOUT,
             RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => tuning.request_timeout * 2,
             _ => tuning.request_timeout,
         };
@@ -403,7 +404,9 @@ impl Gateway {
                 ..
             } => {
                 // Waiting as long again as it has so far keeps a slow publish from being logged often.
-                let wait = tuning.input_retry.max(proposed_at.since(errand.began_at));
+                // But a primary drops what it has no room for, so the wait must not grow without bound.
+                let so_far = proposed_at.since(errand.began_at);
+                let wait = tuning.input_retry.max(so_far.min(tuning.request_timeout));
                 if now >= *proposed_at + wait {
                     (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());
