@@ -15,7 +15,7 @@ Most were written on a machine that was busy with other work, and say so. The fi
 | The fleet | [Changing voters](changing-voters.md), [placement and scale](placement.md), [simulating one](simulating-a-fleet.md), [running one](real-fleets.md) |
 | Too much work | [The scheduler](scheduler.md), [the throttling that it replaced](throttling.md), [overload](overload.md), [deep pipelines](deep-pipelines.md), [a share for timers](timers-share.md), [neighbours and idle worlds](neighbours.md), [players and tenants who spoil it for others](tenants.md), [ten more attacks](ten-attacks.md) |
 | Running it | [Security](security.md), [metrics](metrics.md), [the console](console.md), [the archive](archive.md), [time travel](time-travel.md), [upgrading Reprise](rolling-upgrades.md), [PostgreSQL's protocol](postgres.md) |
-| Proof | [The simulator](simulator.md), [what it found](simulator-bugs.md), [checking lives](checking-lives.md), [auditing the directory](auditing-the-directory.md), [the fault test](fault-test.md), [real processes](real-processes.md), [fuzzing](fuzzing.md), [the peers](peers.md) |
+| Proof | [The simulator](simulator.md), [what it found](simulator-bugs.md), [checking lives](checking-lives.md), [auditing the directory](auditing-the-directory.md), [the fault test](fault-test.md), [refuting the limits](refuting-the-limits.md), [real processes](real-processes.md), [fuzzing](fuzzing.md), [the peers](peers.md) |
 
 ## Bugs
 
