@@ -75,7 +75,12 @@ impl DataFolder {
             .write(self.shredder.is_some())
             .mode(0o600);
         options.create(afresh).truncate(afresh);
-        Ok(Box::new(DataFile(options.open(self.path.join(name))?)))
+        let file = options.open(self.path.join(name))?;
+        if self.shredder.is_none() {
+            // This keeps a running node's shredder from cutting it short.
+            file.lock_shared()?;
+        }
+        Ok(Box::new(DataFile(file)))
     }
 }
 
@@ -166,7 +171,24 @@ impl File for DataFile {
 
 #[cfg(test)]
 mod tests {
+    use super::super::shredder::shred;
     use super::*;
+    use crate::limits::SHRED_BYTES;
+
+    #[test]
+    fn a_file_that_is_being_read_behind_a_nodes_back_is_not_cut_short() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("segment");
+        let file = fs::File::create(&path).unwrap();
+        file.set_len(2 * SHRED_BYTES).unwrap();
+
+        let reader = DataFolder::unlocked(folder.path()).unwrap();
+        let segment = reader.open("segment").unwrap();
+        fs::remove_file(path).unwrap();
+        shred(&file, &fs::File::open(&folder).unwrap()).unwrap();
+
+        segment.read_at(SHRED_BYTES, &mut [0]).unwrap();
+    }
 
     #[test]
     fn a_folder_has_one_holder_at_a_time() {
