@@ -15,7 +15,6 @@ use crate::rig::game::{LIVE_QUERIES, PLAYER, SCHEMA, new_world, play_round};
 const BUDGET: Budget = Budget {
     rows: 100_000,
     bytes: 1 << 20,
-    hidden_rows: 100_000,
     stop: None,
 };
 
