@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{Progress, Proposal};
+use reprise_actor::{Progress, Proposal, Tuning};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
@@ -77,7 +77,7 @@ impl Intake {
             return self.log(group, delivery, turn);
         }
         while !self.is_empty() {
-            let count = batch_length(self.inputs.iter().map(|it| &it.input), turn);
+            let count = batch_length(self.inputs.iter().map(|it| &it.input), turn.tuning());
             let inputs = self.inputs.drain(..count).collect();
             let checks = std::mem::take(&mut self.checks);
             turn.send(primary, Message::Forward { inputs, checks });
@@ -105,7 +105,7 @@ impl Intake {
 
         let mut has_room = true;
         while !ready.is_empty() || !self.checks.is_empty() {
-            let count = batch_length(within_budget(&ready), turn);
+            let count = batch_length(within_budget(&ready), turn.tuning());
             let (inputs, grants) = scheduling.encode(ready.drain(..count), turn);
             let checks = std::mem::take(&mut self.checks);
             let entry = stamp_encoded((grants.len(), &inputs), checks, turn);
@@ -135,13 +135,15 @@ impl Intake {
     }
 }
 
-/// How many of these fit in one entry or message.
-fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, turn: &Turn<'_>) -> usize {
-    let (tuning, mut bytes) = (turn.tuning(), 0);
+/// How many of these fit in one entry or message. The first always does.
+///
+/// An entry that there is no room for is dropped whole, so large inputs must not share one.
+fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, tuning: &Tuning) -> usize {
+    let (most, mut bytes) = (tuning.message_bytes.min(tuning.uncommitted_bytes / 2), 0);
     let fitting = inputs.take(tuning.entry_inputs).take_while(|input| {
-        let has_room = bytes <= tuning.message_bytes;
+        let is_first = bytes == 0;
         bytes += payload_bytes(input);
-        has_room
+        is_first || bytes <= most
     });
     fitting.count()
 }
@@ -195,4 +197,23 @@ fn stamp_encoded(
 
 fn payload_bytes(input: &Input) -> usize {
     wire::Size::of(input).bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_share_an_entry_only_while_it_is_at_most_half_of_the_primarys_room() {
+        let input = Input::Served(u64::MAX);
+        let sharing = |room_for: usize| {
+            let tuning = Tuning {
+                uncommitted_bytes: room_for * payload_bytes(&input),
+                ..Tuning::default()
+            };
+            batch_length([&input; 10].into_iter(), &tuning)
+        };
+
+        assert_eq!([1, 3, 4, 9, 100].map(sharing), [1, 1, 2, 4, 10]);
+    }
 }
