@@ -7,9 +7,9 @@ use std::io;
 use std::sync::Arc;
 
 use reprise_types::membership::EntryId;
-use reprise_types::{LogIndex, WorldId};
+use reprise_types::{Epoch, LogIndex, WorldId};
 
-use crate::snapshot::{self, Snapshot};
+use crate::snapshot::{self, Label, Snapshot, SnapshotError};
 use crate::{File, Folder, Log, LogOptions, Owner, Record, RecordBody, Run, WorldLog, sectors};
 
 /// About how much is written at once.
@@ -58,15 +58,58 @@ impl Aside {
             configuration: label.configuration,
             ..WorldLog::default()
         })?;
-        for pack in snapshot.pack_names() {
+        self.take_files(snapshot.pack_names(), [snapshot.name()])
+    }
+
+    /// Takes each of the world's snapshots that may be of use, as a history of its own. Returns the prefixes.
+    pub fn take_strays(mut self, is_needless: impl Fn(Label) -> bool) -> io::Result<Vec<String>> {
+        let mut listed = snapshot::list(&*self.folder).map_err(io::Error::other)?;
+        let mut kept = Vec::new();
+        for index in listed.remove(&self.world).unwrap_or_default() {
+            match Snapshot::open(&*self.folder, self.world, index) {
+                Ok(snapshot) if is_needless(snapshot.label()) => continue,
+                Ok(snapshot) => {
+                    self.last = snapshot.label().into();
+                    self.take_snapshot(&snapshot)?;
+                }
+                Err(SnapshotError::Damaged { .. }) => continue,
+                Err(SnapshotError::Unreadable { .. }) => {
+                    let epoch = Epoch::default();
+                    self.last = EntryId { epoch, index };
+                    self.take_unreadable()?;
+                }
+                Err(error) => return Err(io::Error::other(error)),
+            }
+            kept.push(prefix(self.world, self.last));
+        }
+        Ok(kept)
+    }
+
+    /// Its manifest may yet be read again, and may name any of the packs.
+    fn take_unreadable(&self) -> io::Result<()> {
+        let mut names = self.folder.list()?;
+        names.retain(|it| it.starts_with(&snapshot::file_prefix(self.world)));
+        let (mut manifests, packs): (Vec<_>, _) =
+            names.into_iter().partition(|it| snapshot::is_manifest(it));
+        manifests.retain(|it| it.starts_with(&snapshot::stem(self.world, self.last.index)));
+        self.take_files(packs, manifests)
+    }
+
+    fn take_files(
+        &self,
+        packs: impl IntoIterator<Item = String>,
+        manifests: impl IntoIterator<Item = String>,
+    ) -> io::Result<()> {
+        for pack in packs {
             match self.folder.open(&pack) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 from => _ = sectors::copy(self, &*from?, &*self.create(&pack)?)?,
             }
         }
         self.folder.sync()?;
-        let manifest = snapshot.name();
-        self.folder.rename(&manifest, &self.name(&manifest))?;
+        for manifest in manifests {
+            self.folder.rename(&manifest, &self.name(&manifest))?;
+        }
         self.folder.sync()
     }
 

@@ -21,7 +21,7 @@ pub fn file_prefix(world: WorldId) -> String {
     format!("snapshot-{world}-")
 }
 
-fn stem(world: WorldId, index: LogIndex) -> String {
+pub(crate) fn stem(world: WorldId, index: LogIndex) -> String {
     format!("{}{:020}", file_prefix(world), index.0)
 }
 

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use reprise_disk::aside::Aside;
+use reprise_disk::aside::{Aside, prefix};
 use reprise_disk::snapshot::*;
 use reprise_disk::{Folder, Owner};
+use reprise_types::membership::EntryId;
 use reprise_types::{ClusterId, NodeId, probe};
 
 use crate::disk::{Disk, EIO, SECTOR};
@@ -193,19 +194,43 @@ fn a_burst_of_failed_reads_does_not_condemn_a_snapshot() {
     }
 }
 
-#[test]
-fn a_burst_of_failed_reads_puts_no_zeros_in_a_snapshot_that_is_set_aside() {
-    let mut rig = Rig::with_items(50);
-    let snapshot = rig.snapshot();
-    let place = Aside {
-        folder: folder(&rig.disk),
+fn aside(disk: &Disk, last: EntryId) -> Aside {
+    Aside {
+        folder: folder(disk),
         owner: Owner {
             cluster: ClusterId(7),
             node: NodeId(1),
         },
         world: WORLD,
-        last: snapshot.label().into(),
-    };
+        last,
+    }
+}
+
+#[test]
+fn a_stray_whose_manifest_cannot_be_read_is_set_aside_whole() {
+    let mut rig = seasoned(1);
+    let snapshot = rig.snapshot();
+    let files = rig.disk.files("snapshot-");
+    let (manifest, _) = files.iter().rfind(|it| it.0.ends_with("manifest")).unwrap();
+    rig.disk.wear_out(manifest, 0);
+
+    let mut place = aside(&rig.disk, EntryId::default());
+    let kept = place.clone().take_strays(|_| true).unwrap();
+    remove_unused(&rig.disk, WORLD, &[]).unwrap();
+
+    place.last.index = snapshot.label().index;
+    assert_eq!(kept, [prefix(WORLD, place.last)]);
+    assert_eq!(rig.disk.files("snapshot-"), []);
+    rig.disk.cut_power(0);
+    assert_eq!(list(&place).unwrap()[&WORLD], [place.last.index]);
+    Check::run(Arc::new(place), snapshot).unwrap();
+}
+
+#[test]
+fn a_burst_of_failed_reads_puts_no_zeros_in_a_snapshot_that_is_set_aside() {
+    let mut rig = Rig::with_items(50);
+    let snapshot = rig.snapshot();
+    let place = aside(&rig.disk, snapshot.label().into());
     rig.disk.state().failing_reads = (4, EIO);
     if place.take_snapshot(&snapshot).is_err() {
         place.take_snapshot(&snapshot).unwrap();

@@ -2,8 +2,8 @@
 //! world goes on without it.
 
 use reprise_actor::survey::{Condition, Holding};
-use reprise_disk::aside::{self, Aside};
-use reprise_disk::snapshot::{self, Snapshot, SnapshotError};
+use reprise_disk::aside::Aside;
+use reprise_disk::snapshot::Label;
 use reprise_disk::{RecordBody, Run, WorldLog};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
@@ -139,25 +139,12 @@ impl Strays {
     }
 
     /// Keeps each that the listed voters are not known to have gone on from, and returns the prefixes.
-    pub(in crate::replicator) fn set_aside(mut self) -> Result<Vec<String>, String> {
-        let (folder, world) = (self.place.folder.clone(), self.place.world);
-        let mut listed = snapshot::list(&*folder).map_err(|it| it.to_string())?;
-        let mut kept = Vec::new();
-        for index in listed.remove(&world).unwrap_or_default() {
-            let snapshot = match Snapshot::open(&*folder, world, index) {
-                Err(SnapshotError::Damaged { .. }) => continue,
-                opened => opened.map_err(|it| it.to_string())?,
-            };
-            let label = snapshot.label();
-            let is_succeeded =
-                |it: EntryId| era(it.epoch) == era(label.epoch) && it >= label.configuration.at;
-            if !self.seating.is_some_and(is_succeeded) {
-                self.place.last = label.into();
-                (self.place.take_snapshot(&snapshot)).map_err(|it| it.to_string())?;
-                kept.push(aside::prefix(world, self.place.last));
-            }
-        }
-        Ok(kept)
+    pub(in crate::replicator) fn set_aside(self) -> Result<Vec<String>, String> {
+        let is_needless = |label: Label| {
+            (self.seating)
+                .is_some_and(|it| era(it.epoch) == era(label.epoch) && it >= label.configuration.at)
+        };
+        (self.place.take_strays(is_needless)).map_err(|it| it.to_string())
     }
 }
 
