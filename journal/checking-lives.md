@@ -77,6 +77,9 @@ Eleven planted bugs of replication were tried on 250 seeds. Seven were caught wi
 We looked at the last two again, and could remove neither. Each excuses a limit that the documents state, and no promise. A retired node that has lost its
 disk knows no address, so only calling it for ever could reach it. And the archive could be spared its gap only by stopping worlds while it is down.
 
+Two came later. A world that has ended owes nothing while the directory is down for good: its clients are told that it is being deleted, and only a directory can finish that.
+And a machine that is not listed, and has never had the directory, need not have answered every request: it refuses a publish after 12 s, and a caller may send one at any time.
+
 ## How often an operator is needed
 
 | Seeds 4000 to 5499 | Needed an operator | Failed |
