@@ -108,9 +108,14 @@ impl Ledger {
             self.removed.contains_key(&(name, world)) || self.is_deleted(world),
             "node {node} drops its copy of world {world}, and has not been told to"
         );
+        // A seat that another machine of its name has taken up is not this one's.
+        let twins = (self.copies.keys()).filter(|&&(it, of)| it != node && of == world);
+        let mut theirs = BTreeSet::from_iter(twins.map(|&(it, _)| self.life(it, world)));
+        theirs.remove(&self.life(node, world));
+        let mut seats = self.open(world).flat_map(|it| it.lives());
         require!(
             ThreeCopies,
-            !self.open(world).any(|it| it.names(name)),
+            !seats.any(|it| it.node == name && !theirs.contains(&it)),
             "node {node} drops its copy of world {world}, where it has a seat"
         );
         Ok(())
