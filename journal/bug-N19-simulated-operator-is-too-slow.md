@@ -8,3 +8,5 @@ six nodes, of which three have a copy, and one that brings no answer waits for t
 **Fix.** In the calm the operator keeps to a node that has answered. In a storm each step still goes to any node. The check and its 20 s are as they were.
 
 **Test.** The scenario `rewind_in_many_steps`.
+
+**Cost.** None. Only the simulator changed.
