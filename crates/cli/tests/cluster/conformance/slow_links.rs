@@ -197,6 +197,8 @@ fn large_queries_and_a_large_view_that_are_asked_for_together_are_all_answered()
     };
     tell(&stage, link, "patient", |player| {
         player.ask("fetch 4");
+        // A player may have four large reads running, so the view is asked for behind the other three.
+        player.wait_for(1, "fetched");
         player.ask("view samples");
         assert_eq!(player.wait_for(4, "fetched"), ["90"; 4]);
         assert_eq!(player.reported("disconnected"), [""; 0]);
