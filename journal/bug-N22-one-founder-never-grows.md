@@ -25,12 +25,16 @@ after a reboot, which must serve. The model shows this as `rollback-to-one-seat`
 
 **Test.** In `seats`: `a_cluster_of_one_founder_grows_to_three_voters_and_outlives_it`, the same for two, `a_lone_founder_that_loses_its_disk_comes_back_to_the_cluster_that_has_grown` and
 `a_founder_that_is_put_back_to_when_it_was_alone_undoes_nothing_that_three_acknowledged`. For the three holes, `growth` in the replication crate and
-`seats::it_takes_no_empty_directory_for_its_own_once_it_has_been_called`. The model has `second-seat`, `second-seat-with-harm` and `third-seat`. It does not have the word to start again,
+`seats::it_takes_no_empty_directory_for_its_own_once_it_has_been_called`. The model has `second-seat`, `second-seat-with-harm`, `third-seat` and `founder-put-back`. It does not have the word to start again,
 and the simulator always has three founders.
 
 **Cost.** With two nodes both must run, where the founder alone was enough, and neither can be drained until three others can vote ([N47](bug-N47-drain-to-one-voter.md)). If one of the two is gone for good, its replacement must have its name and addresses.
 Going from one seat straight to three would avoid that, but leave a cluster of two with its writes on one disk. A lone founder starts half a second later the first time, and after a reboot.
 Each message about a log has one more byte.
 
-**Not yet explained.** In 11 of 1,500 random histories of growth with reboots, the scenarios' harness saw two lives of the lone founder lead in one epoch. By reading, the first led before its epoch was
-flushed, and so had sent and acknowledged nothing. That has not been proved.
+**What random histories of growth showed.** They are kept as `histories` in the replication crate. `HISTORIES=1500` runs more of them.
+
+- *Two lives of the lone founder led in one epoch.* Raft elects a seated lone voter before its epoch is flushed, and after a reboot the next life stood for the same one. It had committed nothing, and Raft's
+  messages were held back, but it could name that epoch in telling a learner where its log begins. It now waits with that too, and the next life draws another epoch ([N56](bug-N56-learner-keeps-twin-entries.md)).
+- *A learner kept following a deposed primary.* That was the harness. A machine that is off there sees no link go down, and the harness did not report the gap in its primary's messages, as a node does.
+  `a_learner_that_sleeps_through_a_change_of_primary_goes_by_the_gap` has it both ways. Nor does a learner that is behind find a primary that neither its log nor the harness's directory names.

@@ -7,11 +7,12 @@ out of the reach of b and c, and seated d. When all four could talk, a and d had
 
 **Fix.** Every configuration names its growth: the change that first gave the world two seats. A copy takes nothing from one whose growth is another of the same era. The two histories also give
 the same ids to other nodes and worlds, so pings carry the directory's growth, and it is the whole node that stops. It passes the word on, erases nothing, and says
-[what to do](../docs/RECOVERY.md#two-histories). A confined reader's word for any of this is not taken, but see [N55](bug-N55-reader-forges-two-histories.md). No quorum rule has changed.
+[what to do](../docs/RECOVERY.md#two-histories). A confined reader's word for any of this is not taken, and if the directories agree only the one world stops ([N55](bug-N55-reader-forges-two-histories.md)). No quorum rule has changed.
 
 Until they meet, no fix is possible: a is just what a cluster of one is after a reboot, which must be able to grow.
 
 **Test.** `rivals` on real nodes, which follows the advice for either choice. `growth::a_founder_that_is_put_back_and_seats_another_node_stops_once_it_meets_the_voters` in the replication crate, where `no_wipe_or_accepted_loss_stops_a_world_that_has_one_history` looks for false stops.
+The model has `two-histories`, which fails with `growth-ignored`.
 
 **Cost.** The whole cluster is down until an operator has chosen, and again if a forgotten node of the other history comes back. The stop is not on disk: nodes that are started again go on until they meet again.
 In a world that has grown, each configuration and each message about the log has about 11 more bytes. Any other configuration is written as before, and any other message has one more byte.

@@ -3,12 +3,16 @@
 **How it showed.** In an attack on the fix for [N46](bug-N46-two-histories-from-one-founder.md), in the replication crate. A lone founder was rebooted, committed an entry and grew. It was put back to before the reboot,
 and committed another entry with the same epoch and index, which a learner took. The learner then followed the real voters on top of that.
 
-**Cause.** The founder leads the same epoch twice, and logs are matched by ids alone.
+**Cause.** The founder led the same epoch twice, and logs are matched by ids alone.
 
-**Fix.** In part. A learner that knows of one seat sends the seal of its last committed entry, and is told to start again if the real one's differs. That cannot be told if either has trimmed
-just that far, and comes too late if the primary already knows the learner and sends first. Only the comparison of hashes is left then. To try: name each lone epoch by the life that led it, and keep that in the log's base.
+**Fix.** A new life that needs no vote draws its epoch (`rules::lone_epoch`), also after an accepted loss. The two histories then have different ids, in every log, base and snapshot, and the
+ordinary comparisons tell them apart. Two lives draw alike about once in two million times. For that case a learner still sends the seal of its last entry, and hashes are still compared.
 
-**Test.** `growth::a_learner_whose_entries_have_the_ids_of_the_real_ones_starts_again_too` in the replication crate, and
-`known_bugs::a_learner_that_has_trimmed_what_it_took_from_a_founder_put_back_starts_again`, which is expected to fail.
+The epoch of the other history may now be far beyond the world's, and the voters take none from a confined reader. So a copy that starts again for this reason forgets its epoch, and
+a confined reader that is ahead of the directory's primary is told to start again.
 
-**Cost.** 17 more bytes in each message from a learner that knows of one seat.
+**Test.** In `lone`, in the replication crate: `a_learner_that_has_trimmed_what_it_took_from_a_founder_put_back_starts_again` and the four after it.
+`growth::a_learner_whose_entries_have_the_ids_of_the_real_ones_starts_again_too` has two lives draw alike. The model has `founder-put-back`, which fails with `lone-epoch-repeats`.
+
+**Cost.** The epochs of a world that has had one seat are large numbers. The room to draw from shrinks so that no era is used up: by calculation it halves with every 1,400 reboots alone.
+17 more bytes in each message from a learner that knows of one seat.

@@ -190,6 +190,10 @@ impl Report {
 pub const TWO_HISTORIES: &str = "the cluster has two histories, since its founder was put back to when it was alone \
     and then took on other nodes. Each node's log says which it holds. Choose one, stop every node, move aside the \
     data folders of the other, and start the nodes that are kept; the rest can then join on empty folders";
+/// Why a copy has stopped, if the directory has only one history.
+pub const WORLD_HAS_TWO_HISTORIES: &str = "this world has two histories, since its first voter was put back to when it was \
+    alone, or a reader of it has been broken into. Other worlds go on, so read `Two histories` in RECOVERY.md before \
+    you move any folder";
 const OUTGROWN: &str =
     "this disk is from when the cluster had one node; setting it aside, and starting again";
 const RESTORED: &str = "this machine has been restored; starting again as after a reboot";
@@ -201,6 +205,12 @@ const CORRUPT_INPUT: &str =
 const DISPUTED: &str = "stopped: its copies have different hashes, and no two agree";
 
 fn two_histories(out: &mut fmt::Formatter<'_>, voters: &[String]) -> fmt::Result {
+    if voters.is_empty() {
+        return write!(
+            out,
+            "stopped: {TWO_HISTORIES}. This node has too little of either to keep"
+        );
+    }
     let voters = voters.join(", ");
     write!(
         out,
@@ -242,7 +252,9 @@ impl fmt::Display for Report {
             Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
             Self::DeclaredLost => out.write_str(DECLARED_LOST),
             Self::TwoHistories { voters } => two_histories(out, voters),
-            Self::RivalCopy { peer, .. } => write!(out, "node {peer} has another history of it"),
+            Self::RivalCopy { peer, .. } => {
+                write!(out, "node {peer} has, or has met, another history of it")
+            }
             Self::Outgrown => out.write_str(OUTGROWN),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),

@@ -4,7 +4,7 @@ use raft::eraftpb::MessageType;
 use reprise_types::NodeId;
 use reprise_types::membership::EntryId;
 
-use crate::message::{Body, Hello};
+use crate::message::{Body, Hello, Lone};
 use crate::{Group, Message};
 
 impl Group {
@@ -19,6 +19,15 @@ impl Group {
         let is_its_own = from.node == node
             && !self.configuration.names(node)
             && self.find(from.id()).is_none_or(|it| it.node == node);
+        // It has that epoch from a founder that was put back, and would never take the log in an earlier one.
+        let lone = match (lone, &body) {
+            (Some(Lone::Learner(..)), Body::Hello(it))
+                if it.epoch > self.epoch() && self.is_primary() =>
+            {
+                Some(Lone::Ahead(it.epoch))
+            }
+            _ => lone,
+        };
         let body = match body {
             Body::Raft(it) if it.term <= self.epoch().0 => match it.kind()? {
                 MsgAppendResponse | MsgHeartbeatResponse | MsgReadIndex => Body::Raft(it),
@@ -46,7 +55,7 @@ impl Group {
 }
 
 impl Message {
-    /// For one from a node that is trusted in this world alone. A second history stops every world.
+    /// For one from a node that is trusted in this world alone. Its word for a second history is not taken.
     pub fn disown_growth(&mut self) {
         self.growth = None;
     }

@@ -82,8 +82,12 @@ impl Group {
     /// for, though this copy enters it only once every seat has granted a pre-vote.
     pub(crate) fn choose_era(&mut self) {
         let epochs = self.recovery.hellos.values().map(|(_, hello)| hello.epoch);
+        let first = rules::next_era(epochs.fold(self.epoch(), Ord::max));
         self.configuration.at = EntryId {
-            epoch: rules::next_era(epochs.fold(self.epoch(), Ord::max)),
+            epoch: match self.configuration.voters.len() {
+                1 => rules::lone_epoch(first, self.life),
+                _ => first,
+            },
             index: self.last_index(),
         };
     }

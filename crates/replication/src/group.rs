@@ -17,7 +17,7 @@ use crate::primary::Leadership;
 use crate::raw::{at_least, empty_append, speaks_for_disk, start_raft};
 use crate::recovery::Recovery;
 use crate::storage::{Storage, from_raft_entry};
-use crate::{Host, Log, Message, Settings};
+use crate::{Host, Log, Message, Settings, rules};
 
 /// One copy's part in its world's Raft group.
 ///
@@ -177,7 +177,7 @@ impl Group {
         let entries = self.log().between(after, self.commit, usize::MAX);
         let configurations = entries.filter_map(|it| Configuration::from_entry(&it.data));
         if let Some(last) = configurations.last()
-            && last.at >= self.configuration.at
+            && (last.at == self.configuration.at || rules::supersedes(&last, &self.configuration))
         {
             host.write(RecordBody::Configuration(Box::new(last)));
         }
@@ -228,7 +228,7 @@ impl Group {
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
         let was_stand_in = self.is_stand_in();
-        if configuration.at > self.configuration.at {
+        if rules::supersedes(&configuration, &self.configuration) {
             self.configuration = configuration;
         }
         host.write(RecordBody::HardState(hard_state));
@@ -261,7 +261,7 @@ impl Group {
             reached("replication: a malformed message is dropped");
             return None;
         }
-        if self.stops_for(&message) {
+        if self.stops_for(&message, host) {
             return Some(Need::Choice);
         }
         if self.is_left_behind_by(&message) {
@@ -271,6 +271,10 @@ impl Group {
             self.send(message.from.node, Body::Outgrown(lone), host);
             return None;
         }
+        if self.would_change_growth(&message) {
+            return None;
+        }
+        self.note_growth(&message, host);
         let Message { from, body, .. } = message;
         self.meet(from);
         match body {
@@ -283,7 +287,7 @@ impl Group {
             Body::Transfer(successor) if self.is_primary() => self.transfer(successor, host),
             Body::AcceptLoss(last) if last == self.log().last() => _ = self.accept_loss(host),
             Body::Outgrown(lone) if self.is_still(lone) => return Some(Need::Company),
-            Body::Transfer(_) | Body::AcceptLoss(_) | Body::Outgrown(_) => {}
+            Body::Transfer(_) | Body::AcceptLoss(_) | Body::Outgrown(_) | Body::Rival => {}
         }
         None
     }

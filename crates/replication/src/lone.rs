@@ -7,20 +7,23 @@
 //!
 //! If it has seated another node by then, two disks hold each history, and only an operator can choose.
 //! Every configuration names the [`Growth`] that it comes from, and copies that differ in that stop.
+//!
+//! Each life of a lone voter leads an epoch of its own, so that what one has logged cannot pass for another's.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use reprise_types::membership::{Configuration, EntryId, Growth, Life, Seats};
+use raft::INVALID_ID;
+use reprise_disk::RecordBody;
+use reprise_types::membership::{Configuration, EntryId, Growth, Life};
 use reprise_types::{LogIndex, seal};
 
-use crate::message::Lone;
+use crate::message::{Body, Lone};
 use crate::rules::{self, era};
-use crate::{Group, Message};
+use crate::{Group, Host, Message};
 
 /// A node that has a seat beside this one dials it more often than this.
 const TIME_TO_BE_CALLED: Duration = Duration::from_millis(500);
-/// Multiplying by it spreads a number's bits, and loses none.
-const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Group {
     /// What to tell the others, if it knows of only one seat.
@@ -37,7 +40,7 @@ impl Group {
         }
     }
 
-    /// A lone voter that is put back leads the same epochs again, so an id alone may name two entries.
+    /// Two lives of a lone voter may, very rarely, draw one epoch. An id alone then names two entries.
     fn seal_of(&self, entry: EntryId) -> Option<[u8; seal::BYTES]> {
         let (log, index) = (self.log(), entry.index);
         (log.contains(entry) && index > log.base().index).then_some(())?;
@@ -66,25 +69,62 @@ impl Group {
         self.configuration.growth.or_else(unapplied)
     }
 
-    /// That of the configuration which gives these lives the seats.
-    pub(crate) fn growth_with(&self, voters: &Seats, at: EntryId) -> Option<Growth> {
-        let is_growing = self.configuration.voters.len() == 1 && voters.len() > 1;
-        let mix = |id: u64, part: u64| (id.rotate_left(29) ^ part).wrapping_mul(ODD);
-        let parts = voters.lives().map(Life::id).chain([at.epoch.0, at.index.0]);
-        let new = is_growing.then(|| Growth {
-            era: era(at.epoch),
-            id: parts.fold(0, mix),
-        });
-        new.or(self.configuration.growth)
+    /// A copy that knows of no seat learns them from the log, which begins with the time alone. So it first puts
+    /// on disk that this time is over. It then knows of no seat until it has come to the second.
+    pub(crate) fn note_growth(&mut self, message: &Message, host: &mut impl Host) {
+        let knows_nothing = self.configuration == Configuration::default();
+        if knows_nothing && message.growth.is_some() && message.leads().is_some() {
+            self.configuration.growth = message.growth;
+            host.write(RecordBody::Configuration(Box::new(self.configuration)));
+        }
     }
 
-    /// Whether this message, or any before it, has come from another history.
-    pub(crate) fn stops_for(&mut self, message: &Message) -> bool {
-        if message.growth.is_some() && Growth::are_rivals(self.growth(), message.growth) {
+    /// Whether it has met a copy of another history, or has been told by one that has.
+    pub fn has_rival(&self) -> bool {
+        self.recovery.has_rival
+    }
+
+    /// Whether this message, or any before it, has shown another history. It passes the word on.
+    pub(crate) fn stops_for(&mut self, message: &Message, host: &mut impl Host) -> bool {
+        let is_told = matches!(message.body, Body::Rival);
+        let is_news = message.growth.is_some()
+            && !self.has_rival()
+            && (is_told || Growth::are_rivals(self.growth(), message.growth));
+        let mut nodes = BTreeSet::new();
+        if is_news {
             self.recovery.has_rival = true;
             self.disbelieve();
+            nodes.extend(self.copies().chain(host.likely_voters()));
         }
-        self.recovery.has_rival
+        if self.has_rival() && !is_told {
+            nodes.insert(message.from.node);
+        }
+        nodes.remove(&self.life.node);
+        (nodes.into_iter()).for_each(|node| self.send(node, Body::Rival, host));
+        self.has_rival()
+    }
+
+    /// Whether a message has a configuration that would change the growth that this copy has applied. Within
+    /// an era no primary of its own history logs one, and one of another history has said so.
+    pub(crate) fn would_change_growth(&self, message: &Message) -> bool {
+        let (own, Body::Raft(raft)) = (&self.configuration, &message.body) else {
+            return false;
+        };
+        let mut changes =
+            (raft.entries.iter()).filter_map(|it| Configuration::from_entry(&it.data));
+        own.growth.is_some()
+            && !own.voters.is_empty()
+            && changes.any(|it| {
+                it.at > own.at && era(it.at.epoch) == era(own.at.epoch) && it.growth != own.growth
+            })
+    }
+
+    /// Has its next campaign be for [an epoch of its own](rules::lone_epoch), if it is a new life and needs no vote.
+    pub(crate) fn choose_lone_epoch(&mut self) {
+        if self.only_seat().is_some() && self.is_stand_in() {
+            let before = rules::lone_epoch(self.epoch(), self.life).0 - 1;
+            self.raft.raft.become_follower(before, INVALID_ID);
+        }
     }
 
     fn committed_change(&self, seat: Life) -> Option<Configuration> {
@@ -119,6 +159,10 @@ impl Group {
     pub(crate) fn has_outgrown(&self, other: Lone) -> bool {
         let at = self.configuration.at;
         let is_astray = match other {
+            Lone::Voter(epoch) if self.configuration.voters.is_empty() => {
+                return self.growth().is_some_and(|it| era(epoch) <= it.era);
+            }
+            Lone::Ahead(epoch) => return era(epoch) == era(self.epoch()),
             Lone::Voter(epoch) => era(epoch) <= era(at.epoch),
             // One that is only behind has committed nothing that came after the world had one seat.
             Lone::Learner(commit, seal) => {
@@ -136,6 +180,7 @@ impl Group {
     pub(crate) fn is_still(&self, said: Lone) -> bool {
         match (said, self.lone()) {
             (Lone::Voter(_), _) => self.is_alone(),
+            (Lone::Ahead(epoch), Some(Lone::Learner(..))) => self.epoch() == epoch,
             (Lone::Learner(commit, seal), Some(Lone::Learner(..))) => {
                 let own = self.seal_of(commit);
                 self.log().reaches(commit) && seal.zip(own).is_none_or(|(a, b)| a == b)

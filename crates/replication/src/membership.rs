@@ -237,7 +237,7 @@ impl Group {
             order,
             voters,
             outgoing,
-            growth: self.growth_with(&voters, at),
+            growth: rules::next_growth(&self.configuration, &voters, at),
         };
         let context = Entry::sealed(at.epoch, &next.to_entry()).data.into();
         self.raft
@@ -253,7 +253,7 @@ impl Group {
         let next =
             Configuration::from_entry(&entry.context).expect("that is what gave it its type");
         // A log that was cut short by damage meets again those that it had applied.
-        if next.at <= self.configuration.at {
+        if !rules::supersedes(&next, &self.configuration) {
             return;
         }
         let was_stand_in = self.has_another_life_seated();
@@ -300,7 +300,7 @@ pub(crate) fn latest_committed(stored: &WorldLog) -> (Configuration, LogIndex) {
         .iter()
         .rev()
         .find_map(|it| Configuration::from_entry(&it.data));
-    let later = logged.filter(|it| it.at > stored.configuration.at);
+    let later = logged.filter(|it| rules::supersedes(it, &stored.configuration));
     (later.unwrap_or(stored.configuration), commit)
 }
 

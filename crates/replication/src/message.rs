@@ -27,6 +27,8 @@ pub(crate) enum Lone {
     Voter(Epoch),
     /// It only follows, and this is the last entry that it takes for committed, with its seal if that is at hand.
     Learner(EntryId, Option<[u8; seal::BYTES]>),
+    /// It only follows, and has this epoch, which is beyond the addressee's. It is not trusted to begin one.
+    Ahead(Epoch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub(crate) enum Body {
     AcceptLoss(EntryId),
     /// What the addressee has said of itself comes from a lone voter that went on after the world had others.
     Outgrown(Lone),
+    /// The world has two histories, and the sender has stopped.
+    Rival,
 }
 
 /// The sender exists, wants the log, and is not the primary.
@@ -102,7 +106,11 @@ impl Message {
                 _ => None,
             },
             Body::Trimmed { epoch, .. } => Some(*epoch),
-            Body::Hello(_) | Body::Transfer(_) | Body::AcceptLoss(_) | Body::Outgrown(_) => None,
+            Body::Hello(_)
+            | Body::Transfer(_)
+            | Body::AcceptLoss(_)
+            | Body::Outgrown(_)
+            | Body::Rival => None,
         }
     }
 

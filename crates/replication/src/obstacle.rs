@@ -21,7 +21,7 @@ pub enum Obstacle {
 impl Group {
     /// What stands in the way, if this copy has no primary and can see why.
     pub fn obstacle(&self, host: &impl Host) -> Option<Obstacle> {
-        if self.primary().is_some() || self.configuration.voters.is_empty() {
+        if self.primary().is_some() || self.configuration.voters.is_empty() || self.has_rival() {
             return None;
         }
         match self

@@ -138,6 +138,7 @@ impl Group {
                 self.raft.raft.become_follower(before, INVALID_ID);
             }
         }
+        self.choose_lone_epoch();
         // A primary must know of itself, even if it has no seat.
         self.track_copies();
         self.recovery.votes.clear();

@@ -3,11 +3,15 @@
 //! A *stand-in* is a life that answers for its node while an earlier life has the seat. It is *harmed*
 //! if it does not [continue](Life::continues) that one, and so may lack what that one acknowledged.
 
-use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, Life, MAX_SEATS, Seats};
+use reprise_types::membership::{
+    Configuration, EntryId, Growth, LEAST_SEATS, Life, MAX_SEATS, Seats,
+};
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
 /// Epochs are counted in *eras* of this many. Only an accepted loss begins a new one.
 const EPOCHS_PER_ERA: u64 = 1 << 32;
+/// Multiplying by it spreads a number's bits, and loses none.
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Whether those who agree are enough to elect a primary or to commit an entry. `agrees` gives the
 /// life of a node that does, if any. A `lost` disk counts as a harmed stand-in that agrees to anything.
@@ -81,6 +85,35 @@ pub fn next_seats(
 /// Whether no later configuration of this era has a lone voter, since no change goes back to one seat.
 pub fn has_grown(configuration: &Configuration) -> bool {
     configuration.voters.len() >= LEAST_SEATS
+}
+
+/// Whether a copy that goes by `own` takes a committed configuration in its place. Once it knows that the world
+/// has grown it takes none from the time alone, in which it might find its node the only voter.
+pub fn supersedes(next: &Configuration, own: &Configuration) -> bool {
+    let is_outgrown = |growth: Growth| next.growth.is_none() && era(next.at.epoch) <= growth.era;
+    next.at > own.at && !own.growth.is_some_and(is_outgrown)
+}
+
+/// The epoch that a new life stands for after `last`, if it needs no one's vote. No one remembers for it which
+/// epochs a later state of its disk has led, so it draws one, and an id still names only one entry.
+///
+/// It takes at most a thousandth of what is left of the era's first half, and so never uses an era up.
+pub fn lone_epoch(last: Epoch, life: Life) -> Epoch {
+    let room = (EPOCHS_PER_ERA / 2).saturating_sub(last.0 % EPOCHS_PER_ERA) / 1024;
+    let share = life.id().wrapping_mul(ODD) >> 32;
+    Epoch(last.0 + 1 + ((share * room) >> 32))
+}
+
+/// The growth of the configuration at `at`, which follows `last` and gives these lives the seats.
+pub fn next_growth(last: &Configuration, voters: &Seats, at: EntryId) -> Option<Growth> {
+    let is_growing = last.voters.len() == 1 && voters.len() > 1;
+    let mix = |id: u64, part: u64| (id.rotate_left(29) ^ part).wrapping_mul(ODD);
+    let parts = voters.lives().map(Life::id).chain([at.epoch.0, at.index.0]);
+    let new = is_growing.then(|| Growth {
+        era: era(at.epoch),
+        id: parts.fold(0, mix),
+    });
+    new.or(last.growth)
 }
 
 /// How many times the world has been forced to go on, at most, by `epoch`.

@@ -20,7 +20,7 @@ impl Group {
                 Body::Raft(ref message) => self.is_fit_for_raft(message),
                 Body::Hello(ref hello) => hello.epoch.0 < LIMIT && could_exist(hello.commit),
                 Body::Trimmed { epoch, base } => (1..LIMIT).contains(&epoch.0) && could_exist(base),
-                Body::Transfer(_) | Body::AcceptLoss(_) | Body::Outgrown(_) => true,
+                Body::Transfer(_) | Body::AcceptLoss(_) | Body::Outgrown(_) | Body::Rival => true,
             }
     }
 

@@ -1,10 +1,17 @@
 //! A lone founder that is put back from an image, and takes on another node than it did before.
 
-use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
 
+use reprise_disk::{Entry, File, Folder, Log, LogOptions, Record, RecordBody};
+use reprise_harness::Cluster;
+use reprise_types::membership::{Configuration, EntryId, Growth};
+use reprise_types::{LogIndex, WorldId};
 use serde_json::{Value as Json, json};
 
-use crate::rig::{Newcomer, Stage, assert_says, wait_until};
+use crate::rig::{Newcomer, Stage, assert_says, output, wait_until};
 use crate::seats::{NO_REPAIRS, NOTES, WORLD, join, wait_for_seats, write};
 
 const A: usize = 0;
@@ -145,4 +152,122 @@ fn the_second_can_be_kept_instead() {
     first.iter_mut().for_each(rejoin_empty);
 
     goes_on_from(&notes, &stage, first.iter().chain([&d]));
+}
+
+/// A confined reader is trusted with the log of its worlds, and can leave this on a voter's disk.
+#[test]
+fn two_histories_of_one_world_stop_no_other() {
+    const OTHER: &str = "elm";
+    let stage = Stage::fleet(1, &[WORLD, OTHER], &[], NO_REPAIRS);
+    let [mut b, c] = ["b", "c"].map(|name| join(&stage, name));
+    wait_for_seats(&stage, 3);
+    write(&stage, "together");
+    b.kill();
+    forge_growth(&b.folder.path().join("data"));
+    b.restart();
+
+    let apis = [&**stage, &b.api, &c.api];
+    for api in apis {
+        wait_until("the world to stop", || {
+            api.status(0, WORLD).is_ok_and(|it| it["role"] == "stopped")
+        });
+        assert_says(
+            api.status(0, WORLD).unwrap().to_string(),
+            "this world has two histories",
+        );
+    }
+    let is_written = |api: &&Cluster, world: &str| {
+        let (path, body) = (format!("worlds/{world}/call/write"), br#"{"text": "on"}"#);
+        (api.http(0, "POST", &path, &api.token, body)).is_ok_and(|it| it.status == 200)
+    };
+    for api in &apis {
+        wait_until("a write to the other", || is_written(api, OTHER));
+    }
+    assert!(!is_written(&apis[0], WORLD));
+
+    let delete = ["world", "delete", WORLD, "--yes", "--force"];
+    wait_until("the deletion", || {
+        output(stage.command().args(delete)).is_ok() || stage.listed_worlds().len() == 1
+    });
+    assert_eq!(stage.listed_worlds().len(), 1);
+    wait_until("a write to the other", || is_written(&apis[1], OTHER));
+}
+
+/// Gives the first world's copy a later configuration, which has another growth.
+fn forge_growth(data: &Path) {
+    let folder = Arc::new(PlainFolder(data.to_owned()));
+    let (owner, _) = Log::inspect(&*folder).unwrap().unwrap();
+    let (mut log, recovered) = Log::open(folder, None, owner, LogOptions::new(7)).unwrap();
+    let mut worlds = recovered.worlds.into_iter();
+    let (world, copy) = worlds.find(|it| it.0 != WorldId::DIRECTORY).unwrap();
+    let (epoch, first) = (
+        copy.hard_state.epoch,
+        LogIndex(copy.base.0.0 + copy.entries.len() as u64 + 1),
+    );
+    let forged = Configuration {
+        at: EntryId {
+            epoch,
+            index: first,
+        },
+        growth: Some(Growth { era: 0, id: 1 }),
+        ..copy.configuration
+    };
+    let entries = vec![Entry::sealed(epoch, &forged.to_entry())];
+    let bodies = [
+        RecordBody::Entries { first, entries },
+        RecordBody::Commit(first),
+    ];
+    log.append(bodies.map(|body| Record { world, body }).into());
+    log.sync().unwrap();
+}
+
+/// Nothing here has to outlive a power cut.
+struct PlainFolder(PathBuf);
+struct PlainFile(fs::File);
+
+impl Folder for PlainFolder {
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        fs::write(self.0.join(name), [])?;
+        self.open(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let file = (fs::File::options().read(true).write(true)).open(self.0.join(name))?;
+        Ok(Box::new(PlainFile(file)))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let names = fs::read_dir(&self.0)?.map(|it| Ok(it?.file_name().display().to_string()));
+        names.collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.0.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl File for PlainFile {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -12,7 +12,7 @@ use super::Replicator;
 use super::message::Ping;
 
 /// Whether the directory shows that the cluster had several founders. No world of it has ever had one seat,
-/// so a growth there can only have been forged, as by a confined reader, and must not stop the other worlds.
+/// so a growth there can only have been forged, as by a confined reader, and is not heeded.
 pub(super) fn was_never_alone(directory: &Configuration) -> bool {
     directory.voters.len() > 1 && directory.growth.is_none()
 }

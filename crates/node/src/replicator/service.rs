@@ -9,6 +9,7 @@ use std::time::Duration;
 use reprise_actor::metrics::{CopyMeter, Headway};
 use reprise_actor::{
     ENDED, INCOMPLETE, OUT_OF_ROOM, Report, Role, Status, TWO_HISTORIES, ToGateway,
+    WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
 use reprise_types::{Error, ErrorCode, Moment};
@@ -55,6 +56,11 @@ pub(super) struct Parts<'a> {
     pub archivist: &'a Archivist,
 }
 
+fn second_history(group: &Group, turn: &Turn<'_>) -> Option<&'static str> {
+    let own = group.has_rival().then_some(WORLD_HAS_TWO_HISTORIES);
+    turn.host.has_rival.then_some(TWO_HISTORIES).or(own)
+}
+
 impl Service {
     pub(super) fn review(&mut self, parts: Parts<'_>, reads: &mut Reads, turn: &mut Turn<'_>) {
         let Parts {
@@ -68,7 +74,7 @@ impl Service {
         } = parts;
         let stop = poison::stop(keeper, fence, group, turn);
         let cut_off = (self.cut_off(group, turn)).filter(|_| lifecycle.is_following());
-        let stopped = turn.host.has_rival.then_some(TWO_HISTORIES);
+        let stopped = second_history(group, turn);
         let stopped = (stopped.or(keeper.stopped())).or(self.dispute(delivery, turn));
         let stopped = stopped.or(self.is_incomplete.then_some(INCOMPLETE));
         let role = match stopped {
@@ -158,8 +164,8 @@ impl Service {
 
     /// Why nothing that this node is asked can get to the world and back, if it cannot.
     fn cut_off(&mut self, group: &Group, turn: &mut Turn<'_>) -> Option<String> {
-        if turn.host.has_rival {
-            return Some(TWO_HISTORIES.to_owned());
+        if let Some(reason) = second_history(group, turn) {
+            return Some(reason.to_owned());
         }
         let since = self.leaderless_since.unwrap_or(turn.now());
         self.leaderless_since = group.primary().is_none().then_some(since);

@@ -40,6 +40,8 @@ pub(crate) struct Cluster {
     /// Nothing is promised then, but that no copy panics.
     pub has_liars: bool,
     pub messages_sent: usize,
+    /// If set, the pairs whose next ping will show that messages from the first were lost, as a node's would.
+    pub gaps: Option<BTreeSet<(char, NodeId)>>,
 }
 
 pub(crate) fn node(name: char) -> NodeId {
@@ -183,7 +185,12 @@ impl Cluster {
                     .find(|&it| node(it) == addressee);
                 match to.filter(|&to| !self.lossy.contains(&(name, to))) {
                     Some(to) => self[to].receive(change(message)),
-                    None => self.undelivered.push((name, addressee, message)),
+                    None => {
+                        self.gaps
+                            .iter_mut()
+                            .for_each(|it| _ = it.insert((name, addressee)));
+                        self.undelivered.push((name, addressee, message));
+                    }
                 }
             }
         }
@@ -209,6 +216,10 @@ impl Cluster {
             let process = self.processes[&peer];
             if self.met.insert((name, node(peer)), process) != Some(process) {
                 self[name].group.forget(node(peer));
+            }
+            if (self.gaps.as_mut()).is_some_and(|it| it.remove(&(peer, node(name)))) {
+                let now = self.now;
+                self[name].group.on_messages_lost(node(peer), now);
             }
         }
         let stalled = peers.iter().filter(|&&it| self[it].node.is_stalled);

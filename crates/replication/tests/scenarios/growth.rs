@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reprise_disk::WorldLog;
 use reprise_replication::Need;
+use reprise_types::membership::EntryId;
 
 use crate::cluster::Cluster;
 use crate::losses::accept_loss;
@@ -173,13 +174,7 @@ fn no_cut_or_reboot_has_a_sound_copy_start_again_or_stop() {
             let sides = [
                 "abcd", "abcd", "ab cd", "ac bd", "a bcd", "ab bc cd", "ad ac",
             ];
-            // A lone voter leads at once, and says nothing until its epoch is flushed. Every step checks
-            // that no epoch is led twice, even in silence.
-            let group = &cluster[name].group;
-            let is_silent =
-                group.is_primary() && cluster[name].node.disk.hard_state.epoch < group.epoch();
             match random.random_range(0..12) {
-                0 | 1 if is_silent => {}
                 0 => cluster.reboot(name),
                 1 => cluster.restart(name),
                 2..5 => cluster.split(sides[random.random_range(0..sides.len())]),
@@ -204,25 +199,40 @@ fn no_cut_or_reboot_has_a_sound_copy_start_again_or_stop() {
 }
 
 /// The last entry that d has committed has the id of another that b and c have.
-pub(crate) fn with_a_twin_entry() -> Cluster {
+fn with_a_twin_entry() -> Cluster {
+    // Two lives that draw one epoch are too rare to wait for.
+    let (cluster, real) = parted_after(Cluster::reboot, |cluster, image| {
+        cluster.start('a', cluster['a'].node.life, image)
+    });
+    assert_eq!(cluster['d'].group.log().last(), real);
+    cluster
+}
+
+/// Node d has followed a founder that was put back, for just as many entries as the real one logged alone.
+pub(crate) fn parted_after(
+    first: impl Fn(&mut Cluster, char),
+    second: impl Fn(&mut Cluster, WorldLog),
+) -> (Cluster, EntryId) {
     let mut cluster = Cluster::founded_by("a");
     cluster.has_liars = true;
     cluster.wipe('d');
     cluster.connect("ad");
     cluster.commit("alone");
     let image = cluster.image('a');
-    cluster.reboot('a');
+    cluster.split("a");
+    first(&mut cluster, 'a');
     "bc".chars().for_each(|name| cluster.wipe(name));
     cluster.connect("abc");
     cluster.commit("together");
     let real = cluster['a'].group.log().last();
     cluster.change("ab");
     cluster.change("abc");
-    cluster.roll_back('a', image);
+    cluster.split("a");
+    second(&mut cluster, image);
     cluster.connect("ad");
     cluster.commit("astray");
-    assert_eq!(cluster['d'].group.log().last(), real);
-    cluster
+    assert_eq!(cluster['d'].group.log().last().index, real.index);
+    (cluster, real)
 }
 
 #[test]
@@ -267,7 +277,9 @@ fn no_wipe_or_accepted_loss_stops_a_world_that_has_one_history() {
                 cluster.step();
                 let groups = "abcd".chars().map(|it| &cluster[it].group);
                 for it in groups.filter(|it| it.is_primary() && it.epoch().0 >> 32 > 0) {
-                    has_two |= *leaders.entry(it.epoch()).or_insert(it.life()) != it.life();
+                    // A forced voter that is alone draws its epoch, so those of one era count as one.
+                    let epoch = it.epoch().0 >> (32 * u32::from(it.is_forced()));
+                    has_two |= *leaders.entry(epoch).or_insert(it.life()) != it.life();
                 }
             }
             if has_two {

@@ -1,4 +1,4 @@
-//! Stories of a few copies of one log, each aimed at one rule of the protocol. Only `hostile` is random, from fixed seeds.
+//! Stories of a few copies of one log, each aimed at one rule of the protocol. Those that are random have fixed seeds.
 
 mod cluster;
 mod commits;
@@ -6,9 +6,11 @@ mod elections;
 mod flips;
 mod forced;
 mod growth;
+mod histories;
 mod hostile;
 mod known_bugs;
 mod logs;
+mod lone;
 mod losses;
 mod machine;
 mod membership;

@@ -1,7 +1,7 @@
 //! The beginning and the end of a copy's log.
 
 use reprise_actor::Report;
-use reprise_disk::{RecordBody, Run, WorldLog};
+use reprise_disk::{HardState, RecordBody, Run, WorldLog};
 use reprise_replication::{Group, Settings};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
@@ -91,7 +91,13 @@ impl WorldCopy {
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
         (self.beginner, self.skips) = Default::default();
 
-        let group = start_group(self.empty_log(1), turn);
+        let mut log = self.empty_log(1);
+        // Its epoch is of the other history too, and may be far beyond the world's.
+        if self.is_outgrown {
+            log.hard_state = HardState::default();
+            turn.write(RecordBody::HardState(log.hard_state));
+        }
+        let group = start_group(log, turn);
         let group = std::mem::replace(&mut self.group, group);
         let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
         turn.discard((group, keeper));

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use reprise_actor::{Report, ToGateway};
 use reprise_replication::Need;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use super::WorldCopy;
 use crate::replicator::keeper::Sources;
@@ -85,6 +85,7 @@ impl WorldCopy {
         } else if self.departures.shuts_out(from, &self.group, turn) {
             return;
         }
+        let had_rival = self.group.has_rival();
         match self.group.on_message(message, turn) {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
@@ -98,10 +99,12 @@ impl WorldCopy {
                 self.is_outgrown = true;
                 self.lifecycle.give_up(turn.now());
             }
+            Some(Need::Choice) if had_rival => {}
             Some(Need::Choice) => {
                 let (world, peer) = (turn.world, turn.host.listing.name(from, turn.config()));
                 turn.report(Report::RivalCopy { world, peer });
-                turn.host.has_rival = true;
+                // A confined reader has a say in its own worlds' logs, and none in the directory's.
+                turn.host.has_rival |= world == WorldId::DIRECTORY;
             }
             None => {}
         }

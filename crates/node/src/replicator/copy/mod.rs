@@ -126,7 +126,7 @@ impl WorldCopy {
             // A gateway hears of a new copy a moment before it is made.
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
             _ if !self.is_held() || self.has_abandoned() => {}
-            ToReplicator::Propose(_) | ToReplicator::Failover if turn.host.has_rival => {}
+            ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(turn) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::Failover => self.group.transfer(None, turn),
@@ -169,8 +169,13 @@ impl WorldCopy {
         self.keeper.on_fault(fault, &mut self.delivery, turn);
     }
 
+    /// Whether it has stopped for a second history. If only its own world has one, that can still be deleted.
+    fn is_split(&self, turn: &Turn<'_>) -> bool {
+        turn.host.has_rival || self.group.has_rival() && self.is_held() && !self.has_abandoned()
+    }
+
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
-        if turn.host.has_rival {
+        if self.is_split(turn) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {
                 self.fence.review(&self.group);

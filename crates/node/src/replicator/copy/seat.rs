@@ -160,6 +160,7 @@ impl WorldCopy {
     pub(in crate::replicator) fn is_dispensable(&self, peers: &Peers) -> bool {
         peers.best_flush_time(self.configuration()).is_none()
             || self.group.is_stand_in()
+            || self.group.has_rival()
             || self.primary().is_some() && !self.group.is_primary()
     }
 }
