@@ -61,6 +61,9 @@ The other properties are checked in every state:
 
 Scenarios that allow two noticed harms at once have the same checks, so there the world stops or loses nothing.
 
+A lone founder that is put back does lose entries. There the checks are that a copy which has grown heeds no one who has committed something else, and that an id names one entry.
+The model gives each such life an epoch that no other has, where the product draws one. It has no word to start again or to stop, and no copy that knows of no seat.
+
 ## What was searched
 
 `scenarios.rs` has each budget. They are small: one to four elections, and up to two changes, three reboots and two harms.
@@ -76,9 +79,10 @@ Scenarios that allow two noticed harms at once have the same checks, so there th
 | A copy left behind, and dropped copies | 7 | 2,073,243 | 5,184,231, in 5 of them |
 | `node lost` | 4 | 494,279 | 780,270 |
 | A cluster of one founder | 2 | 15,461 | Not searched |
-| A world that grows from one seat or two | 4 | 123,659 | Not searched |
+| A world that grows from one seat or two | 4 | 119,547 | Not searched |
+| A lone founder that is put back | 2 | 1,893,903 | Not searched |
 
-A holds in all 68 million of those states, and in 50 million steps of random walks with everything together. Progress is checked
+A holds in all 70 million of those states, and in 50 million steps of random walks with everything together. Progress is checked
 in ten of the scenarios and in half a million further steps. The whole run took 8 minutes on eight threads of a machine that was
 four times overloaded, most of it in `slow-apply-move`. The tests take a part that needs half a minute of one core.
 

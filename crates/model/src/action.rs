@@ -162,7 +162,10 @@ impl State {
                 self.restart(host);
                 self.obey(host, Listing::first(self.directory.reported));
             }
-            Action::Restart(host) => self.restart(host),
+            Action::Restart(host) => {
+                self.restart(host);
+                self.commit_own_change(host);
+            }
             Action::Reboot(host) => self.reboot(host),
             Action::TakeImage(host) => self.take_image(host),
             Action::Harm(host, harm) => self.harm(host, harm)?,

@@ -7,6 +7,7 @@ use reprise_types::NodeId;
 use reprise_types::membership::{Configuration, Seats};
 
 use crate::flaw::Flaw;
+use crate::log::entry_id;
 use crate::names::{Host, Hosts};
 use crate::quorum::Prefer;
 use crate::state::{Role, State};
@@ -101,7 +102,10 @@ impl State {
             true => Seats::default(),
             false => present.voters,
         };
+        let copy = self.copy(host);
+        let at = entry_id(copy.epoch, copy.log.len() + 1);
         let joint = Configuration {
+            growth: rules::next_growth(present, &voters, at),
             order: order.into(),
             voters,
             outgoing,

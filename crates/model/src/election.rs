@@ -36,9 +36,9 @@ impl State {
             return None;
         }
         self.flush(host);
-        let life = self[host].life;
+        let (life, epoch) = (self[host].life, self.next_epoch(host));
         let copy = self.copy_mut(host);
-        copy.follow(copy.epoch + 1);
+        copy.follow(epoch);
         (copy.role, copy.vote) = (Role::Candidate, Some(life));
         let configuration = self.configuration(host);
         for other in self.copies().iter().filter(|&other| other != host) {

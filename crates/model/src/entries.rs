@@ -3,6 +3,7 @@
 use reprise_types::membership::Configuration;
 
 use crate::flaw::Flaw;
+use crate::log::Log;
 use crate::names::Host;
 use crate::network::Message;
 use crate::quorum::Prefer;
@@ -57,13 +58,16 @@ impl State {
         let is_durable = copy.flushed >= committed.len() && holders >= self.holders();
         self.history.has_hasty_commit |= !is_durable;
         self.copy_mut(host).commit = committed.len();
+        self.note_committed(committed, epoch);
+        Some(())
+    }
 
+    pub(crate) fn note_committed(&mut self, committed: Log, epoch: u8) {
         let history = &mut self.history;
         if !history.committed.starts_with(committed) && !history.is_void(epoch) {
             history.has_lost_entry |= !committed.starts_with(history.committed);
             (history.committed, history.committed_in) = (committed, epoch);
         }
-        Some(())
     }
 
     pub(crate) fn apply(&mut self, host: Host) {

@@ -40,6 +40,7 @@ impl State {
     pub(crate) fn reboot(&mut self, host: Host) {
         self.restart(host);
         self.draw_life(host, false);
+        self.commit_own_change(host);
         let flaw = self.setup.flaw;
         let Some(copy) = &mut self[host].copy else {
             return;
@@ -107,6 +108,7 @@ impl State {
         if is_new_disk || !self.has(Flaw::LifeSurvivesRollback) {
             self.draw_life(host, is_new_disk);
         }
+        self.commit_own_change(host);
     }
 
     /// The epoch, the vote and the snapshot are left, and the configuration serves as a floor.

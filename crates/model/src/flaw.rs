@@ -96,6 +96,15 @@ pub enum Flaw {
     OldConfigurationStands,
     /// A copy from an earlier era keeps its log, though it has no seat.
     KeepsWhatWasGivenUp,
+
+    /// A copy that knows of two seats takes messages from a lone voter.
+    LoneVoterHeeded,
+    /// A copy takes messages from one of another growth.
+    GrowthIgnored,
+    /// A lone voter that starts with its second seat's change in its log stands alone once more.
+    OwnChangeUncommitted,
+    /// A lone voter's new life stands for the next epoch, which another life may have led.
+    LoneEpochRepeats,
 }
 
 impl Flaw {

@@ -11,6 +11,7 @@ mod faults;
 mod flaw;
 mod forced;
 mod log;
+mod lone;
 mod mutants;
 mod names;
 mod network;

@@ -105,7 +105,7 @@ pub(crate) fn epoch(number: u8) -> Epoch {
     Epoch(first.0 + u64::from(number % EPOCHS_PER_ERA))
 }
 
-fn entry_id(number: u8, index: u8) -> EntryId {
+pub(crate) fn entry_id(number: u8, index: u8) -> EntryId {
     EntryId {
         epoch: epoch(number),
         index: LogIndex(index.into()),

@@ -20,6 +20,8 @@ pub(crate) struct Message {
     /// entry that two logs share is left to Raft.
     pub(crate) log: Log,
     pub(crate) commit: u8,
+    /// All that the sender has committed. The addressee learns only its growth, and whether it has one seat.
+    pub(crate) known: Log,
     pub(crate) kind: Kind,
     /// Whether the sender knows the addressee to have a seat. A forced one counts once it has been won.
     pub(crate) is_to_seat: bool,
@@ -65,6 +67,7 @@ impl State {
             epoch: copy.epoch,
             log: copy.log.prefix(len),
             commit: copy.commit.min(len),
+            known: copy.committed(),
             kind,
             is_to_seat: self.configuration(from).voters.of(to_node) == Some(addressee.life())
                 && (kind == Kind::Append || copy.forced.is_none()),
@@ -108,7 +111,7 @@ impl State {
         if machine.copy.is_none() || machine.life != message.addressee {
             return None;
         }
-        if self.leave_behind(&message) {
+        if self.refuses(&message) || self.leave_behind(&message) {
             return Some(());
         }
         let copy = self.copy_mut(message.to);

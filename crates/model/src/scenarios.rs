@@ -52,6 +52,7 @@ pub fn all() -> Vec<Scenario> {
         acceptances(),
         one_seat(),
         growth(),
+        put_back(),
         walks(),
     ]
     .concat()
@@ -127,6 +128,8 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         ForcedByMajority | KeepsWhatWasGivenUp => "rival-acceptances",
         OldConfigurationStands => "old-quorum-returns",
         LostDiskHolds => "two-seats-lost",
+        LoneVoterHeeded | OwnChangeUncommitted | LoneEpochRepeats => "founder-put-back",
+        GrowthIgnored => "two-histories",
         SeatBeforeCatchingUp | ChangeBeforeOwnCommit | LeaverLeadsOn => return None,
     };
     Some(named(name).expect("there is such a scenario"))
@@ -253,6 +256,50 @@ fn growth() -> Vec<Scenario> {
             hosts: hosts("ab"),
             harms: &[Wipe, Rollback],
             ..new("founding-with-two", 1, &[])
+        },
+    ]
+}
+
+/// A lone founder is put back from an image of any moment, and may then seat another node.
+fn put_back() -> Vec<Scenario> {
+    const ALONE: &[Action] = &[
+        List(A),
+        Settle(hosts("a")),
+        TakeImage(A),
+        Order(hosts("ab")),
+        List(B),
+    ];
+    const PARTED: &[Action] = &[
+        Settle(hosts("ab")),
+        Order(hosts("ad")),
+        List(D),
+        Harm(A, Rollback),
+    ];
+    let new = |name, opening| Scenario {
+        setup: Setup {
+            empty_seats: 2,
+            is_put_back: true,
+            ..PLAIN
+        },
+        hosts: hosts("a"),
+        victims: hosts("a"),
+        harms: &[Rollback],
+        ..Scenario::new(name, opening)
+    };
+    vec![
+        Scenario {
+            budget: NONE
+                .elections(2)
+                .writes(1)
+                .changes(2)
+                .reboots(1)
+                .images(1)
+                .harms(1),
+            ..new("founder-put-back", &[ALONE])
+        },
+        Scenario {
+            budget: NONE.elections(2).writes(1).changes(1).delays(1),
+            ..new("two-histories", &[ALONE, PARTED])
         },
     ]
 }

@@ -242,7 +242,8 @@ impl Model for Search {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        if state.history.has_lost_entry || state.history.has_two_primaries {
+        let is_broken = state.history.has_lost_entry || state.history.has_two_primaries;
+        if is_broken && !state.setup.is_put_back {
             return;
         }
         let mut budget = state.budget;
@@ -280,6 +281,16 @@ impl Model for Search {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.scenario.setup.is_put_back {
+            return vec![
+                Property::always("two histories stay apart", |_, it: &State| {
+                    !it.history.has_mixed
+                }),
+                Property::always("an id names one entry", |_, it: &State| {
+                    it.do_ids_name_entries()
+                }),
+            ];
+        }
         vec![
             Property::always("one primary an epoch", |_, it: &State| {
                 !it.history.has_two_primaries

@@ -38,6 +38,9 @@ pub(crate) struct Setup {
     pub(crate) is_directory: bool,
     /// How many of its three seats the world is founded without, for want of nodes.
     pub(crate) empty_seats: usize,
+    /// Whether a lone founder may be put back. That loses entries, so the search asks only that the histories
+    /// stay apart.
+    pub(crate) is_put_back: bool,
 }
 
 impl Setup {
@@ -49,6 +52,7 @@ impl Setup {
         slow_listings: false,
         is_directory: false,
         empty_seats: 0,
+        is_put_back: false,
     };
 
     pub(crate) fn founders(self) -> Hosts {
@@ -206,6 +210,8 @@ pub(crate) struct History {
     pub(crate) has_hasty_commit: bool,
     /// Whether a forced primary has been elected, after which the first era promises nothing.
     pub(crate) is_given_up: bool,
+    /// Whether a copy that has grown has heeded one that has committed something else.
+    pub(crate) has_mixed: bool,
 }
 
 impl History {
@@ -267,6 +273,7 @@ impl State {
                 has_lost_entry: false,
                 has_hasty_commit: false,
                 is_given_up: false,
+                has_mixed: false,
             },
             budget: Budget::default(),
         }

@@ -65,6 +65,11 @@ fn a_world_that_is_founded_with_fewer_seats_grows() {
 }
 
 #[test]
+fn the_histories_of_a_founder_that_is_put_back_stay_apart() {
+    assert_hold(Variant::A, &["founder-put-back", "two-histories"]);
+}
+
+#[test]
 fn changes_may_take_effect_when_they_are_appended() {
     assert_hold(Variant::B, &["move", "old-candidate"]);
 }
