@@ -66,7 +66,7 @@ The model gives each such life an epoch that no other has, where the product dra
 
 ## What was searched
 
-`scenarios.rs` has each budget. They are small: one to four elections, and up to two changes, three reboots and two harms.
+`scenarios/` has each budget. They are small: one to four elections, and up to two changes, three reboots and two harms.
 
 | Exhaustive | Scenarios | States, A | States, B |
 |---|---|---|---|

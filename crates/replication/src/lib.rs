@@ -33,6 +33,7 @@ mod message;
 mod obstacle;
 mod primary;
 mod raw;
+mod ready;
 mod recovery;
 pub mod rules;
 mod storage;
