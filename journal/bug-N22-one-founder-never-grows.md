@@ -34,7 +34,7 @@ Each message about a log has one more byte.
 
 **What random histories of growth showed.** They are kept as `histories` in the replication crate. `HISTORIES=1500` runs more of them.
 
-- *Two lives of the lone founder led in one epoch.* Raft elects a seated lone voter before its epoch is flushed, and after a reboot the next life stood for the same one. It had committed nothing, and Raft's
-  messages were held back, but it could name that epoch in telling a learner where its log begins. It now waits with that too, and the next life draws another epoch ([N56](bug-N56-learner-keeps-twin-entries.md)).
+- *Two lives of the lone founder led in one epoch.* Raft elects a seated lone voter before its epoch is flushed, and after a reboot the next life stood for the same one. That was harmless, and the harness's check too strict:
+  until the flush it commits nothing and names the epoch to no one (`lone::a_lone_voter_names_no_epoch_that_it_may_yet_forget`). The check has no exception now, since the next life draws another epoch ([N56](bug-N56-learner-keeps-twin-entries.md)).
 - *A learner kept following a deposed primary.* That was the harness. A machine that is off there sees no link go down, and the harness did not report the gap in its primary's messages, as a node does.
   `a_learner_that_sleeps_through_a_change_of_primary_goes_by_the_gap` has it both ways. Nor does a learner that is behind find a primary that neither its log nor the harness's directory names.

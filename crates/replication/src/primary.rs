@@ -153,10 +153,6 @@ impl Group {
 
     /// Raft has nothing to send to a copy whose next entry has been trimmed.
     fn tell_of_trimming(&self, host: &mut impl Host) {
-        // A lone voter leads before it is sure to remember its epoch, and must not name it until then.
-        if !self.has_flushed_hard_state(host) {
-            return;
-        }
         let (epoch, base) = (self.epoch(), self.log().base());
         let behind = (self.progress(host)).filter(|(_, it)| it.next_idx <= base.index.0);
         for node in Vec::from_iter(behind.map(|(life, _)| life.node)) {

@@ -140,9 +140,11 @@ fn a_lone_voter_names_no_epoch_that_it_may_yet_forget() {
     trim(&mut cluster, 'a');
     cluster['a'].node.is_stalled = true;
     cluster.wipe('d');
+    let commit = cluster['a'].group.commit();
     cluster.connect("ad");
 
     assert!(cluster['a'].group.is_primary());
+    assert_eq!(cluster['a'].group.commit(), commit);
     assert!(cluster['d'].group.epoch() <= cluster.image('a').hard_state.epoch);
 }
 
