@@ -171,10 +171,6 @@ fn two_histories_of_one_world_stop_no_other() {
         wait_until("the world to stop", || {
             api.status(0, WORLD).is_ok_and(|it| it["role"] == "stopped")
         });
-        assert_says(
-            api.status(0, WORLD).unwrap().to_string(),
-            "this world has two histories",
-        );
     }
     let is_written = |api: &&Cluster, world: &str| {
         let (path, body) = (format!("worlds/{world}/call/write"), br#"{"text": "on"}"#);
@@ -182,6 +178,10 @@ fn two_histories_of_one_world_stop_no_other() {
     };
     for api in &apis {
         wait_until("a write to the other", || is_written(api, OTHER));
+        assert_says(
+            api.status(0, WORLD).unwrap().to_string(),
+            "this world has two histories",
+        );
     }
     assert!(!is_written(&apis[0], WORLD));
 

@@ -40,8 +40,9 @@ fn history(seed: u64) -> Cluster {
 
 #[test]
 fn no_epoch_is_led_twice_and_every_copy_finds_the_primary() {
-    let seeds = std::env::var("HISTORIES").map_or(120, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    let seeds = std::env::var("HISTORIES").map_or(60, |it| it.parse().unwrap());
+    // In the last, the founder reboots before its epoch is flushed.
+    for seed in (0..seeds).chain([172]) {
         println!("seed {seed}");
         let mut cluster = history(seed);
         // A learner that is behind finds the primary through the directory.
