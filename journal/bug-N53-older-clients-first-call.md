@@ -1,10 +1,19 @@
 # N53. An older client's first call is refused after a rolling restart
 
 **How it showed.** A client that gives no minor version only watched, and resumed its session twice while nodes were restarted in turn. Its first call was then refused with `unavailable`, although the world had only ever had one module.
-A restart or a drain is promised to fail no call. A client that acknowledges late, as the protocol allows, has as many refused as it is behind, which may be 4,096. None of them runs.
+A restart or a drain is promised to fail no call.
 
-**Cause.** The fix for [X1](bug-X1-arguments-across-an-upgrade.md) takes an `attachment` above 2, in a session that has had no call, to mean that the client may have queued calls for an earlier world of the name.
+**Cause.** The fix for [X1](bug-X1-arguments-across-an-upgrade.md) doubts the first calls of a client's second session, which is opened at its third attempt or later. But it went by the session's latest attempt, and not by the one that opened it.
 
-**Fix.** None yet. The old bug gave wrong answers, so its fix stays. To try: spare a session that was opened at the client's first or second attempt, and a world that knows itself to be the first of its name.
+**Fix.** A session remembers whether it was opened at the third attempt or later, and only then is it doubted. A hello without a token is logged as the second attempt at most, since its client has never been welcomed.
+The doubt now ends only once a call has run: a receipt for a throttled withdrawal would have ended it too.
 
-**Test.** `tests/known-bugs/security/older_clients_first_call.py`, which is expected to fail.
+A client that subscribes and then pings, with no call or withdrawal between, had nothing queued: its queue leaves with its first `Subscribe`. That ends the doubt for the connection, unless it is packing by the view that it is restoring.
+
+**What is left.** A client that has a token, and opens its session at its third attempt or later, is still refused until it has settled one call, or has subscribed and been idle until its next ping. No fix is possible for the calls that it sends at once. A client that was welcomed by an earlier world of the name,
+and has queued a call for that world's module, sends the very same bytes. Nor can a world spare it by being the first of its name, since a cluster that is founded again with the same secrets knows nothing of the last.
+A session that a snapshot of the last release has at its third attempt or later counts as opened there.
+
+**Tests.** `older_sessions.rs` in the cluster tests, whose last is expected to fail, and the two about second sessions in the world's `sessions.rs`.
+
+**Cost.** A byte for each session in a snapshot's header. No hash covers it, since no outcome depends on it, and copies that began with different older snapshots may differ in it.

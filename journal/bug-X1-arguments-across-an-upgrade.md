@@ -19,20 +19,23 @@
 - That client goes on packing by the old schema until its view is restored, so a call made after the welcome was still misread. Such a restoration names no
   position. The doubt then lasts for the whole connection, which is closed once the view is there, and the next names one.
 - A world that was made again, restored or rewound may never have had the form. But no session outlives those, and a client opens its second session at its third attempt or
-  later. So from that attempt on, all its first calls are refused, until the session has had one taken. So are those of a session from before an upgrade that an earlier revision made.
+  later. So in a session that is opened from that attempt on, all its first calls are refused, until one has run. So are those of a session from before an upgrade that an earlier revision made.
 
 We had argued that a node cannot tell a queued call from an honest retry. It can: a client sends at once all that its window allows, and those calls all
 acknowledge the same number. One that fitted the window and acknowledges more was made later. PostgreSQL's protocol calls no reducer.
 
-**Test.** `signatures.rs` and `older_clients.rs` in the cluster tests, two stories in `conformance/upgrades.rs`, `payroll.rs` in the world's scenarios, and
+A first connection is never in doubt. We ran the last release's three clients, with bindings from before an upgrade, against the upgraded world. Each refused the changed call itself, whether it was queued before the welcome or made after it.
+Calls by name were packed by the new schema, or refused while there was none. Only bytes that a Rust program had packed by hand, with no bindings, ran as the new form reads them. Those were packed for no schema that a node had sent, and today's client sends them too.
+
+**Test.** `signatures.rs`, `older_clients.rs` and `older_sessions.rs` (a rewind, and a cluster that is founded again) in the cluster tests, three stories in `conformance/upgrades.rs`, `payroll.rs` in the world's scenarios, and
 `calls.rs` in the client's. The last release's own Rust and TypeScript clients were run against it by hand, through upgrades, failovers, a restore and a world made again. The simulator's orchard swaps the parameters of `graft` twice, and each run is checked against what its caller meant.
 
 **Cost.** 17 bytes of log and an allocation for each call. A new client message, which a node of an earlier release would take for malformed. An older client has
 one or more calls of a changed reducer refused, and reconnects once. Calls are signed at every revision, since no earlier binary can read this log.
 
 Once a reducer has changed so that the same bytes fit both forms, an older client in any language that reconnects has its calls of that reducer refused with `outdated_client`,
-until it has settled one call of any reducer. That holds at every later reconnection too, and for one with a token whose first two attempts to connect failed.
+until it has settled one call of any reducer, or has had its view resumed and been idle until its next ping. That holds at every later reconnection too, and for one with a token whose first two attempts to connect failed.
 A snapshot's header has up to 256 KiB of former forms. Beyond that, every reducer counts as changed.
 
-An older client that has needed three attempts, and has made no call in its session, has its first calls refused with `unavailable` even if nothing has changed. That includes those which it
+An older client with a token that has needed three attempts to open its session ([N53](bug-N53-older-clients-first-call.md)), and has made no call in it, has its first calls refused with `unavailable` even if nothing has changed. That includes those which it
 queued while its session expired. One that never resumes its view, and asks for it as request 0, must give `?minor=1` to get past such refusals.

@@ -155,7 +155,11 @@ impl Gateway {
     /// An error ends the connection.
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
         match (message, self.connections[slot].is_playing()) {
-            (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
+            (ClientMessage::Ping, is_playing) if self.connections[slot].identity().is_some() => {
+                if is_playing {
+                    let leftovers = &mut self.connections[slot].player().leftovers;
+                    leftovers.take_if(|it| it.are_none_if_pinged());
+                }
                 self.on_ping(slot);
             }
             (ClientMessage::Goodbye, _) => {
@@ -187,6 +191,8 @@ impl Gateway {
                 return self.on_call(slot, sequence, acknowledged, Some(invocation));
             }
             (ClientMessage::Withdraw { sequence }, true) => {
+                let leftovers = &mut self.connections[slot].player().leftovers;
+                leftovers.iter_mut().for_each(Leftovers::on_withdraw);
                 return self.on_call(slot, sequence, Sequence(0), None);
             }
             (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),

@@ -103,6 +103,12 @@ impl Gateway {
         // A welcome leaves a client with a token.
         greeting.may_be_back = matches!(claim, Claim::Resume(_))
             || (token.is_some() && attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION);
+        // The world goes by the number alone. A new guest has an identity that no other attempt had,
+        // so there is none to put in order with this one.
+        let attachment = match greeting.may_be_back {
+            true => attachment,
+            false => attachment.min(FIRST_ATTEMPT_AT_A_SECOND_SESSION - 1),
+        };
 
         let config = &self.process.config;
         if config.must_sign_in_elsewhere(token.as_deref()) {

@@ -24,6 +24,8 @@ pub(super) struct Leftovers {
     /// What the latest call on this connection acknowledged.
     acknowledged: Option<Sequence>,
     packing: Packing,
+    has_subscribed: bool,
+    has_withdrawn: bool,
 }
 
 /// Which schema the client packs its new calls for.
@@ -44,11 +46,14 @@ impl Leftovers {
             is_past_unknown,
             acknowledged: None,
             packing: Packing::Welcomed,
+            has_subscribed: false,
+            has_withdrawn: false,
         })
     }
 
     /// A restoration comes before any call, and names a position unless the schema has changed.
     pub(super) fn on_subscribe(&mut self, change: &Subscribe) {
+        self.has_subscribed = true;
         let is_restoration = change.request == RESTORATION && self.acknowledged.is_none();
         if is_restoration && change.resume_from.is_none() {
             self.packing = Packing::Old;
@@ -60,6 +65,17 @@ impl Leftovers {
         if self.packing == Packing::Old {
             self.packing = Packing::Answered(None);
         }
+    }
+
+    pub(super) fn on_withdraw(&mut self) {
+        self.has_withdrawn = true;
+    }
+
+    /// Whether a ping, if it came now, would show that there are none. A `Subscribe` leaves only after the
+    /// welcome, and the first of a client's queue leaves with it, before any later ping.
+    pub(super) fn are_none_if_pinged(&self) -> bool {
+        let has_a_queue = self.acknowledged.is_some() || self.has_withdrawn;
+        self.has_subscribed && !has_a_queue && self.packing == Packing::Welcomed
     }
 
     #[inline]

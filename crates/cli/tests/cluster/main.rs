@@ -37,6 +37,7 @@ mod monitoring;
 mod names;
 mod neighbours;
 mod older_clients;
+mod older_sessions;
 #[cfg(debug_assertions)]
 mod poison;
 mod presence;

@@ -14,12 +14,12 @@ use crate::rig::{NODES, Socket, Stage, find, wait_until};
 use crate::signatures::{count, next, reply, upgrade};
 
 /// 1 pays 2, before and after the upgrade that swaps them.
-const OLD: (&str, &[u8]) = ("pay", &[1, 2]);
-const NEW: (&str, &[u8]) = ("pay", &[2, 1]);
-const ANEW: Claim = Claim::Open { nonce: 2 };
+pub(crate) const OLD: (&str, &[u8]) = ("pay", &[1, 2]);
+pub(crate) const NEW: (&str, &[u8]) = ("pay", &[2, 1]);
+pub(crate) const ANEW: Claim = Claim::Open { nonce: 2 };
 
 /// The payroll, and a guest who has been there and gone.
-fn visited() -> (Stage, Welcome) {
+pub(crate) fn visited() -> (Stage, Welcome) {
     let stage = Stage::with("payroll-1");
     let revision = || stage.copy(0, stage.world())["revision"].as_u64();
     wait_until("the world to be revised", || revision() > Some(1));
@@ -27,7 +27,7 @@ fn visited() -> (Stage, Welcome) {
     (stage, welcome)
 }
 
-fn send(socket: &mut Socket, (sequence, acknowledged): (u64, u64), call: (&str, &[u8])) {
+pub(crate) fn send(socket: &mut Socket, (sequence, acknowledged): (u64, u64), call: (&str, &[u8])) {
     socket.send(wire::encode(&ClientMessage::Call {
         sequence: Sequence(sequence),
         acknowledged: Sequence(acknowledged),
@@ -44,7 +44,7 @@ fn call(socket: &mut Socket, numbers: (u64, u64), call: (&str, &[u8])) -> bool {
     !matches!(reply(socket), Answer::Refused(it) if it.code == ErrorCode::OutdatedClient)
 }
 
-fn assert_none_was_misread(stage: &Stage) {
+pub(crate) fn assert_none_was_misread(stage: &Stage) {
     let misread = count(stage, "payment WHERE payer = 2");
     assert_eq!(misread, 0, "the payee has paid");
 }

@@ -50,10 +50,9 @@ impl World {
     /// Whether the session's client may hold a call for a schema of which this world has no record.
     fn is_past_unknown(&self, id: SessionId) -> bool {
         // An earlier session may have been in another world of this name, or in a history that was
-        // given up. What is left from then is superseded once a later call has been taken.
-        let may_be_second = |session: &Session| {
-            session.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION && session.receipts.is_empty()
-        };
+        // given up. What is left from then is superseded once a later call has run. Even a world that
+        // is the first of its name cannot rule that out, since the cluster may have been founded again.
+        let may_be_second = |it: &Session| it.may_be_second && !it.receipts.show_a_run();
         // A session's id is no lower than where it was opened, and until revision 5 it was just that.
         id.0 < self.game.unrecorded_until(self.revision()).0
             || self.sessions.get(id).is_some_and(may_be_second)
@@ -87,6 +86,7 @@ impl World {
             attachment: attach.attachment,
             presence: Presence::Attached(attach.origin),
             receipts: Receipts::default(),
+            may_be_second: attach.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION,
         });
         Ok(Ok(id))
     }

@@ -195,6 +195,7 @@ impl World {
                     at: self.clock.time,
                 },
                 receipts: Receipts::default(),
+                may_be_second: false,
             });
         }
     }

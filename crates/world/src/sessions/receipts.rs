@@ -105,8 +105,9 @@ impl Receipts {
         }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.kept.is_empty()
+    /// Whether any of them is for a call that ran.
+    pub(crate) fn show_a_run(&self) -> bool {
+        (self.kept.iter()).any(|it| matches!(it.answer, Answer::Ran(_)))
     }
 
     pub(crate) fn is_full(&self) -> bool {

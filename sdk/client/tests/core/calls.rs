@@ -211,3 +211,25 @@ fn a_call_without_bindings_is_not_sent_to_a_reducer_that_changed_while_the_clien
     };
     assert_eq!((*call, error.code), (unsent, ErrorCode::OutdatedClient));
 }
+
+#[test]
+fn a_call_that_is_queued_before_the_first_welcome_is_not_sent_if_its_bindings_are_outdated() {
+    for (built_for, is_sent) in [("{} -> {}", true), ("{} -> u8", false)] {
+        let mut config = reprise_client::Config::new(["a"]);
+        config.expected.reducers = Vec::leak(vec![("sail", built_for)]);
+        let mut stage = Stage::dialling(config);
+        stage.schema.reducers.push(Reducer {
+            name: "sail".into(),
+            trigger: Trigger::Anyone,
+            parameters: Vec::new(),
+            returns: Type::UNIT,
+            budget_us: None,
+        });
+        let call = stage.call();
+
+        stage.welcome(10);
+
+        assert_eq!(stage.sent.contains(&attempt(call, 0)), is_sent);
+        assert_eq!(stage.verdicts().is_empty(), is_sent);
+    }
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use reprise_builder::bundled_module;
+use reprise_types::input::Invocation;
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
 use reprise_types::upgrade::Source;
@@ -161,4 +162,27 @@ fn a_client_is_told_that_it_is_outdated_when_a_table_in_its_view_has_another_key
 
         assert_eq!(player.wait_for(1, "closed"), ["outdated_client"]);
     });
+}
+
+/// A node cannot tell such a call from an honest one, so it is for the client to hold it back.
+#[test]
+fn bindings_from_before_an_upgrade_send_no_changed_call_on_their_first_connection() {
+    for mut player in Player::all() {
+        let mut node = ScriptedNode::listen();
+        let mut schema = Schema::clone(&node.schema);
+        let place = schema.reducers.iter_mut().find(|it| it.name == "place");
+        place.unwrap().parameters.swap(0, 1);
+        node.schema = schema.into();
+        player.tell(&format!("connect {} gamut - patient", node.url()));
+        node.welcome(10);
+        assert!(player.answer().starts_with("ok"));
+
+        player.tell("place 1 2 3");
+        assert_eq!(player.answer(), "error refused outdated_client");
+
+        player.ask("bump 1");
+        let first = node.hear();
+        let is_bump = |it: &Invocation| it.reducer == "bump";
+        assert!(matches!(first, ClientMessage::Call { invocation, .. } if is_bump(&invocation)));
+    }
 }
