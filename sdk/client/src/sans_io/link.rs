@@ -188,12 +188,14 @@ impl Core {
         Ok(())
     }
 
-    /// A view that cannot be restored must not keep the game waiting for ever.
+    /// A view that cannot be restored must not keep the game waiting for ever, nor keep rows that are
+    /// overdue to be replaced.
     fn mind_refusal(&mut self, error: Error, now: Moment) {
-        let holds_up = self.calls.are_held() && !self.view.is_set_aside;
+        let does_harm = self.calls.are_held() || self.view.refresh.is_hopeless();
+        let must_go = does_harm && !self.view.is_set_aside;
         if self.view.is_live() && self.view.refresh.is_hopeless() {
             self.leave(error, false, now);
-        } else if holds_up && self.view.refusals.call_for_losing(now) {
+        } else if must_go && self.view.refusals.call_for_losing(now) {
             self.view.set_aside(error, &mut self.outbox);
         } else if self.nodes.count() > 1 && self.view.refusals.call_for_moving(now) {
             probe::reached("client: a node without room for the view is left");

@@ -188,15 +188,18 @@ namespace Reprise
             Connected(link.Node.Url);
         }
 
-        /// <summary>A view that cannot be restored must not keep the game waiting for ever.</summary>
+        /// <summary>
+        /// A view that cannot be restored must not keep the game waiting for ever, nor keep rows that are
+        /// overdue to be replaced.
+        /// </summary>
         private void Subscribed(long request, Result<Swap> result)
         {
             View.Subscribed(request, result, Now);
-            var holdsUp = Calls.AreHeld && !View.IsSetAside;
+            var mustGo = (Calls.AreHeld || View.NeedsReload) && !View.IsSetAside;
             // A node gets as long as all before it had, since a row may spoil a view on every one.
             var stay = Math.Max(View.RefusedHereSince - View.RefusedSince ?? 0, Limits.RefusedBeforeMoving);
             if (result.Error != null && View.IsLive && View.NeedsReload) Leave(result.Error);
-            else if (holdsUp && Now >= View.RefusedSince + Limits.RefusedBeforeLosing) View.SetAside(result.Error);
+            else if (mustGo && Now >= View.RefusedSince + Limits.RefusedBeforeLosing) View.SetAside(result.Error);
             else if (nodes.Count > 1 && Now >= View.RefusedHereSince + stay) Leave(result.Error);
         }
 

@@ -228,14 +228,18 @@ export class Session {
     }
   }
 
-  /** A view that cannot be restored must not keep the game waiting for ever. */
+  /**
+   * A view that cannot be restored must not keep the game waiting for ever, nor keep rows that are
+   * overdue to be replaced.
+   */
   #mindRefusal(error: RepriseError, now: number): void {
     const { refusedSince, refusedHereSince, isSetAside } = this.view;
     if (this.view.isLive && this.view.needsReload) return this.#leave(error);
     if (refusedHereSince === Infinity) return;
     // A node gets as long as all before it had, since a row may spoil a view on every one.
     const stay = Math.max(refusedHereSince - refusedSince, REFUSED_BEFORE_MOVING_MS);
-    if (this.calls.areHeld && !isSetAside && now >= refusedSince + REFUSED_BEFORE_LOSING_MS) {
+    const doesHarm = this.calls.areHeld || this.view.needsReload;
+    if (doesHarm && !isSetAside && now >= refusedSince + REFUSED_BEFORE_LOSING_MS) {
       this.view.setAside(error);
     } else if (this.#nodes.count > 1 && now >= refusedHereSince + stay) {
       this.#leave(error);

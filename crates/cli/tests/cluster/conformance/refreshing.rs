@@ -1,12 +1,13 @@
 //! A resumed view is not built on for ever.
 
 use reprise_types::ErrorCode;
-use reprise_types::protocol::ServerMessage;
 use reprise_types::protocol::delta::Operation::Put;
+use reprise_types::protocol::{ServerMessage, Subscribe};
 
 use super::player::Player;
 use super::races::piece;
 use super::scripted_node::ScriptedNode;
+use crate::rig::wait_until;
 
 fn story(node: &mut ScriptedNode, player: &mut Player) {
     let [sound, wrong, ghost] = [piece(1, 1, 10), piece(3, 1, 999), piece(5, 1, 50)];
@@ -32,7 +33,8 @@ fn story(node: &mut ScriptedNode, player: &mut Player) {
     assert_eq!(player.reported("reloaded"), [""; 0]);
 }
 
-fn story_of_no_room(node: &mut ScriptedNode, player: &mut Player) {
+/// Returns the request that resumed the view.
+fn refuse_every_refresh(node: &mut ScriptedNode, player: &mut Player) -> Subscribe {
     node.update(11, node.delta(&[(0, Put(&piece(3, 1, 999)))]));
     player.comes_to_hold("3/1/999");
     node.welcome(11);
@@ -45,6 +47,11 @@ fn story_of_no_room(node: &mut ScriptedNode, player: &mut Player) {
         node.say(&ServerMessage::Subscribed { request, result });
     }
     assert_eq!(node.try_hear(), None, "it keeps the link, and the rows");
+    resume
+}
+
+fn story_of_no_room(node: &mut ScriptedNode, player: &mut Player) {
+    let resume = refuse_every_refresh(node, player);
 
     node.welcome(12);
     let reload = node.hear_subscribe();
@@ -61,6 +68,25 @@ fn story_of_no_room(node: &mut ScriptedNode, player: &mut Player) {
     assert!(node.hear_subscribe().resume_from.is_some());
 }
 
+fn story_of_no_room_at_all(node: &mut ScriptedNode, player: &mut Player) {
+    refuse_every_refresh(node, player);
+
+    node.welcome(12);
+    wait_until("the rows to go", || {
+        let request = node.hear_subscribe().request;
+        let result = Err(ErrorCode::Throttled.because("there is no room even for one"));
+        node.say(&ServerMessage::Subscribed { request, result });
+        player.ask("pieces").is_empty()
+    });
+    assert_eq!(player.wait_for(1, "lost"), ["throttled"]);
+
+    let reload = node.hear_subscribe();
+    let rows = node.delta(&[(0, Put(&piece(3, 1, 30)))]);
+    node.swap(&reload, 12, false, rows);
+    player.comes_to_hold("3/1/30");
+    assert_eq!(player.reported("lost").len(), 1);
+}
+
 #[test]
 fn a_resumed_view_is_loaded_again_and_loses_what_a_wrong_copy_gave_it() {
     ScriptedNode::tell_at_once(&[("zone:1", "piece")], story);
@@ -69,4 +95,9 @@ fn a_resumed_view_is_loaded_again_and_loses_what_a_wrong_copy_gave_it() {
 #[test]
 fn a_resumed_view_that_a_node_cannot_hold_twice_is_loaded_on_a_new_link() {
     ScriptedNode::tell_at_once(&[("zone:1", "piece")], story_of_no_room);
+}
+
+#[test]
+fn a_resumed_view_that_cannot_be_loaded_again_is_emptied_until_it_can() {
+    ScriptedNode::tell_at_once(&[("zone:1", "piece")], story_of_no_room_at_all);
 }
