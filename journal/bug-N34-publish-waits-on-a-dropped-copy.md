@@ -9,6 +9,6 @@ So one that was under way during a move went on waiting for a copy that no longe
 
 A publish that had waited long for its world to serve was also slow to be proposed again, since the pause grew with that wait too. It is now at most the time that any other request is given.
 
-**Test.** The scenario `copy_is_dropped_under_a_publish`, and the planted bug `wait-on-a-dropped-copy`. The bound on the pause has only seed 97002511, in `failed-seeds.txt`, which fails without both changes and passes with either. Seeds 91000576, 91001279, 92000450 and 93001524 showed it first, but now take other courses.
+**Test.** The scenario `copy_is_dropped_under_a_publish`, and the planted bug `wait-on-a-dropped-copy`. For the bound on the pause, the scenario `publish_goes_long_unanswered` and the planted bug `pause-without-bound`. Seed 97002511, in `failed-seeds.txt`, fails without both changes and passes with either. Seeds 91000576, 91001279, 92000450 and 93001524 showed it first, but now take other courses.
 
 **Cost.** A publish that takes its whole minute may be logged a few more times.

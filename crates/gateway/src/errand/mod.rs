@@ -429,7 +429,8 @@ impl Gateway {
                 // But a primary drops what it has no room for, so the wait must not grow without bound.
                 let so_far = proposed_at.since(errand.began_at);
                 let wait = tuning.input_retry.max(so_far.min(tuning.request_timeout));
-                if now >= *proposed_at + wait {
+                let is_early = now < *proposed_at + so_far && planted("pause-without-bound");
+                if now >= *proposed_at + wait && !is_early {
                     (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());
                 }

@@ -40,6 +40,7 @@ const DIRECTED: &[(&str, &str)] = &[
         "replacement_holds_the_revision_back",
     ),
     ("wait-on-a-dropped-copy", "copy_is_dropped_under_a_publish"),
+    ("pause-without-bound", "publish_goes_long_unanswered"),
     ("forget-reach", "one_copy_has_shown_the_poison"),
     ("feed-removed-copy", "removed_copy_comes_back"),
     (

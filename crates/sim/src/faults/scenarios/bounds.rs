@@ -95,17 +95,62 @@ impl Simulation {
         self.finish()
     }
 
-    fn sever_under_the_module(&mut self, node: NodeId, voters: [NodeId; 3]) -> Checked {
-        let live = self.checker.histories[1].model().modules.live.as_ref();
-        let module_bytes = live.map_or(0, |it| it.len() as u64);
-        self.meter = Some(Meter::default());
-        self.until("the module to be on its way", |it| {
-            let sent = |voter| it.meter.as_ref()?.get(&(node, voter));
-            (voters.into_iter().filter_map(sent)).any(|&(_, bytes)| bytes >= module_bytes)
-        })?;
+    /// A read copy hears of no outcome of its publish. For all that it knows the primary had no room, so it
+    /// must go on proposing it, however long it has waited.
+    pub(super) fn publish_goes_long_unanswered(&mut self) -> Checked {
+        let (world, voters) = self.play_apart_from_the_directory()?;
+        let [_, node, _] = self.cast(WorldId::DIRECTORY);
+        self.callers[0].forgo_upgrades();
+        self.add_read_copy(node, world)?;
+        self.run_for(ms(5000))?;
+
+        let publication = RequestKind::Publish(self.publication_of_the_live_module());
+        self.ask_aside(0, node, publication);
+        self.until_the_module_is_sent(node, voters)?;
+        let end = self.now() + ms(30_000);
+        self.inflict(Fault::HungExecutor(world), node, end);
+
+        let most = self.settings.tuning.request_timeout + ms(1000);
+        let mut sent_at = self.now();
+        while self.now() < end {
+            self.meter = Some(Meter::default());
+            self.run_for(ms(100))?;
+            if self.has_sent_the_module(node, voters) {
+                sent_at = self.now();
+            }
+            require!(
+                Promise::Progress,
+                self.now().since(sent_at) <= most,
+                "node {node} has not proposed its publish for {most:?}"
+            );
+        }
         self.meter = None;
+        self.machine(node).hung.clear();
+        self.reboot(node, ms(300));
+        self.finish()
+    }
+
+    fn sever_under_the_module(&mut self, node: NodeId, voters: [NodeId; 3]) -> Checked {
+        self.until_the_module_is_sent(node, voters)?;
         self.sever(node, &voters);
         Ok(())
+    }
+
+    fn until_the_module_is_sent(&mut self, node: NodeId, voters: [NodeId; 3]) -> Checked {
+        self.meter = Some(Meter::default());
+        self.until("the module to be on its way", |it| {
+            it.has_sent_the_module(node, voters)
+        })?;
+        self.meter = None;
+        Ok(())
+    }
+
+    /// Since the meter was set.
+    fn has_sent_the_module(&self, node: NodeId, voters: [NodeId; 3]) -> bool {
+        let live = self.checker.histories[1].model().modules.live.as_ref();
+        let module_bytes = live.map_or(0, |it| it.len() as u64);
+        let sent = |voter| self.meter.as_ref()?.get(&(node, voter));
+        (voters.into_iter().filter_map(sent)).any(|&(_, bytes)| bytes >= module_bytes)
     }
 
     pub(super) fn publication_of_the_live_module(&self) -> Publication {
