@@ -10,7 +10,7 @@ so the other silent one had always failed too long ago. The TypeScript and C# cl
 **Test.** `a_revoked_token_stops_the_client_however_many_other_nodes_are_silent`, and for all three the story `a_revoked_token_is_given_up_though_two_other_nodes_are_slow_to_fail`.
 
 **On a second reading.** At first it counted from the very first refusal. A client that then slept for ten minutes believed one mistaken node as it woke, on the strength of the others' old
-failures: `a_client_that_has_slept_asks_every_node_again_before_it_believes_one`.
+failures: `a_client_that_has_slept_asks_every_node_again_before_it_believes_one`, and for all three `a_client_that_has_been_held_up_asks_every_node_again_before_it_gives_up_its_token`.
 
 **Cost.** None.
 

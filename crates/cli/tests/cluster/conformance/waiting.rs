@@ -225,3 +225,46 @@ fn a_revoked_token_is_given_up_though_two_other_nodes_are_slow_to_fail() {
         });
     });
 }
+
+#[test]
+fn a_client_that_has_been_held_up_asks_every_node_again_before_it_gives_up_its_token() {
+    // Longer than any client remembers a failure.
+    const ABSENCE: Duration = Duration::from_millis(6200);
+    ScriptedNode::tell_at_once(&[], |mistaken, player| {
+        let [mut seconder, mut sound] = [(); 2].map(|()| mistaken.successor());
+        let urls = [&*mistaken, &seconder, &sound].map(ScriptedNode::url);
+        mistaken.say(&ServerMessage::Nodes(urls.into()));
+        let expired = ServerMessage::Closing(ErrorCode::Unauthenticated.because("it has expired"));
+        mistaken.say(&expired);
+
+        // The sound node is in an outage, which is over by the time that the second refusal is read.
+        let (mut has_failed, mut is_over) = (false, false);
+        wait_until("the client to ask the sound node again", || {
+            if mistaken.is_called() {
+                mistaken.greet();
+                mistaken.say(&expired);
+            }
+            if seconder.is_called() {
+                seconder.greet();
+                if has_failed {
+                    thread::sleep(ABSENCE);
+                    seconder.say(&expired);
+                    is_over = true;
+                } else {
+                    seconder.hang_up();
+                }
+            }
+            if !is_over && sound.is_called() {
+                sound.greet();
+                sound.hang_up();
+                has_failed = true;
+            }
+            player.ask("pieces");
+            assert_eq!(player.reported("closed"), [""; 0]);
+            is_over && sound.is_called()
+        });
+
+        sound.welcome(20);
+        player.wait_for(1, "connected");
+    });
+}

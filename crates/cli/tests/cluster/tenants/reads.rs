@@ -8,7 +8,7 @@ use reprise_types::ErrorCode;
 use serde_json::json;
 
 use super::{peak_megabytes, tenant};
-use crate::rig::{Player, Stage, find, finish, wait_until};
+use crate::rig::{NODES, Player, Stage, find, finish, others, wait_until};
 
 fn score(ticket: u32, level: u8, points: i32) -> Score {
     let player = ticket.to_string();
@@ -75,6 +75,15 @@ fn a_player_who_changes_a_row_that_many_joins_reach_ends_nobodys_view() {
     assert_eq!(points_seen(&watchers[0], 7), Some(500));
 }
 
+/// Every row passes each of its tests, and every test counts, so one change is over the allowance.
+fn costly_join() -> String {
+    let tests =
+        (1..=100).map(|number| format!(" AND (b.points > -{number} OR b.ticket = {number})"));
+    let tests = String::from_iter(tests);
+    let join = "SELECT a.* FROM score a JOIN score b ON a.level = b.level";
+    format!("{join} WHERE b.level = 1 AND a.points > 0{tests}")
+}
+
 #[test]
 fn a_join_that_is_too_costly_to_follow_is_closed_alone_and_comes_back() {
     const CROWD: u32 = 20_000;
@@ -82,12 +91,7 @@ fn a_join_that_is_too_costly_to_follow_is_closed_alone_and_comes_back() {
     let alone = Stage::of_size(1, "mischief", &["mischief"], &[]);
     let stage = import_scores(alone, CROWD);
     let [costly, bystander, vandal] = [0; 3].map(|node| Player::bound_to(&stage, node));
-    // Every row passes each of these, and every test counts, so one change is over the allowance.
-    let tests =
-        (1..=100).map(|number| format!(" AND (b.points > -{number} OR b.ticket = {number})"));
-    let tests = String::from_iter(tests);
-    let join = "SELECT a.* FROM score a JOIN score b ON a.level = b.level";
-    costly.watch(&[&format!("{join} WHERE b.level = 1 AND a.points > 0{tests}")]);
+    costly.watch(&[&costly_join()]);
     bystander.watch(&[&rivals_of(CROWD)]);
 
     vandal.run::<()>("change_score", &(score(7, 1, 1),));
@@ -98,6 +102,49 @@ fn a_join_that_is_too_costly_to_follow_is_closed_alone_and_comes_back() {
     });
     bystander.catch_up();
     assert!(!was_closed_as_costly(&bystander));
+}
+
+/// Why its connections have ended, from the first to the latest.
+fn partings(player: &Player) -> Vec<String> {
+    let reason = |event| match event {
+        Event::Disconnected(why) => Some(why.message),
+        _ => None,
+    };
+    player.events().into_iter().filter_map(reason).collect()
+}
+
+#[test]
+fn a_join_that_is_too_costly_to_follow_is_closed_alone_on_a_replica_too() {
+    const CROWD: u32 = 20_000;
+    let stage = stage_with_scores(CROWD);
+    // Every copy has the same work, so that on a starved machine no one of them is the straggler.
+    let pairs = NODES.map(|node| {
+        let [costly, bystander] = [node; 2].map(|node| Player::bound_to(&stage, node));
+        costly.watch(&[&costly_join()]);
+        bystander.watch(&[&rivals_of(CROWD)]);
+        [costly, bystander]
+    });
+    let vandal = Player::bound_to(&stage, 0);
+
+    let mut points = 0;
+    wait_until("a replica to close the join and nothing else", || {
+        let before = (pairs.each_ref()).map(|pair| pair.each_ref().map(|it| partings(it).len()));
+        let primary = stage.leader();
+        points += 1;
+        vandal.run::<()>("change_score", &(score(7, 1, points),));
+
+        let was_alone = NODES.map(|node| {
+            let [costly, bystander] = &pairs[node];
+            wait_until("the view to come back", || {
+                points_seen(costly, 7) == Some(points)
+            });
+            bystander.catch_up();
+            assert!(!was_closed_as_costly(bystander));
+            let mut own = partings(costly).into_iter().skip(before[node][0]);
+            own.any(|it| it.contains("costly")) && partings(bystander).len() == before[node][1]
+        });
+        others(primary).iter().any(|&node| was_alone[node])
+    });
 }
 
 #[test]

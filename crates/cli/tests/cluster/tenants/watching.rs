@@ -80,6 +80,22 @@ fn set_balance(stage: &Stage, id: u32, balance: i64) {
     imported.success().unwrap();
 }
 
+/// Waits until node 0 has refused something four times more, and checks `holds` all the while.
+fn await_refusals(stage: &Stage, holds: impl Fn() -> bool) {
+    let refusals = || -> u64 {
+        let page = find("the metrics", || stage.metrics(0, &stage.token).ok());
+        let is_count = |it: &&str| it.starts_with(r#"reprise_world_refusals_total{world="bank""#);
+        let count = |it: &str| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap();
+        page.lines().filter(is_count).map(count).sum()
+    };
+    let before = refusals();
+    wait_until("the query to be asked for again and again", || {
+        let is_enough = refusals() >= before + 4;
+        assert!(holds());
+        is_enough
+    });
+}
+
 #[test]
 fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fits() {
     let stage = Stage::with("bank");
@@ -188,6 +204,7 @@ fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
             watcher.events().iter().any(is_out) || is_lost()
         });
         assert!(!is_lost(), "{spoilt}");
+        await_refusals(&stage, || !is_lost());
 
         set(1025, 0);
         set(1, round);
@@ -216,6 +233,14 @@ fn a_query_that_one_row_has_spoilt_does_not_hold_up_the_rest_of_its_view() {
     wait_until("the rest of the view", is_current);
     let lost = |it: &Event| matches!(it, Event::QueryLost { sql, .. } if sql.contains("SUM"));
     wait_until("word of the sum", || watcher.events().iter().any(lost));
+
+    // The sum is refused over and over, which neither takes the rest away nor keeps it from moving.
+    await_refusals(&stage, || watcher.sees::<(u32, i64)>("account").len() == 1);
+    set_balance(&stage, 2, 2);
+    set_balance(&stage, 1, i64::MAX - 1);
+    wait_until("the rest of the view to move", || {
+        watcher.sees::<(u32, i64)>("account") == [(1, i64::MAX - 1)]
+    });
 }
 
 #[test]
