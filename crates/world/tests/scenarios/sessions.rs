@@ -1,8 +1,8 @@
 //! Players come and go, and the game sees each arrival and each leaving once.
 
-use reprise_types::input::{Claim, Input};
+use reprise_types::input::{Attempt, Call, Claim, Input, Throttled};
 use reprise_types::limits::{PRESENCE_GRACE, RECEIPT_LIFETIME};
-use reprise_types::{BootId, ErrorCode, NodeId, SessionId};
+use reprise_types::{BootId, ErrorCode, Identity, NodeId, SessionId};
 use reprise_world::NoticeBody;
 
 use crate::recorder::{self, UNLUCKY};
@@ -276,8 +276,22 @@ fn only_a_session_that_was_opened_at_a_late_attempt_may_be_a_second_one() {
 
     assert!(!has_unknown_past(&mut stage, resume(1, first, 6)));
     assert!(has_unknown_past(&mut stage, resume(2, second, 7)));
-    stage.apply([act(second, 1, 0), detach(second, 7, false)]);
-    assert!(!has_unknown_past(&mut stage, resume(2, second, 8)));
+
+    // A withdrawal leaves a receipt if it is throttled, and supersedes no later call.
+    let withdrawal = Input::Throttled(Box::new(Throttled {
+        attempt: Attempt::Call(Call {
+            invocation: None,
+            ..call(second, 1, invocation("act", 0_u8))
+        }),
+        caller: Identity(2),
+        reducer: String::new(),
+        retry_after_ms: 70,
+    }));
+    stage.apply([withdrawal, detach(second, 7, false)]);
+    assert!(has_unknown_past(&mut stage, resume(2, second, 8)));
+
+    stage.apply([act(second, 2, 0), detach(second, 8, false)]);
+    assert!(!has_unknown_past(&mut stage, resume(2, second, 9)));
 }
 
 #[test]
