@@ -64,6 +64,8 @@ pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
 pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
 /// The rows of one import, once they are packed. It is the largest input that is logged.
 pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
+/// A keyed request of more than this is sent to the log only once its key is known to have no receipt.
+pub(crate) const INQUIRY_BYTES: usize = 64 << 10;
 /// A type that takes no more than this to describe, and has no text or list, has only small values.
 pub(crate) const SMALL_TYPE_BYTES: usize = 4 << 10;
 /// An import's parts may weigh one part in this many of a node's memory. Writing them takes up to eight times

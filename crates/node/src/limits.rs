@@ -10,12 +10,16 @@ pub(crate) const LARGE_INPUT_BYTES: usize = 8 << 10;
 pub(crate) const MAX_HELD_INPUT_BYTES: usize = 64 << 20;
 /// It goes after this many `Tuning::request_timeout`s with no repeat. A gateway that wants it lets only one pass.
 pub(crate) const HELD_INPUT_TIMEOUTS: u32 = 2;
+/// A large call is taken to wait in the scheduler for at most this many of `Tuning::call_patience`.
+pub(crate) const SCHEDULED_INPUT_PATIENCES: u32 = 2;
 /// A world is busy while its batches follow each other closely, and have this many inputs.
 pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
 /// How many of `Tuning::entry_gap` its next batch may then be late by, if nothing else happens.
 pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
 /// An entry takes no more inputs once their budgets come to this.
 pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
+/// A message of more than this is not sent again while it is still on its way.
+pub(crate) const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.

@@ -300,6 +300,9 @@ impl Group {
             MessageType::MsgAppend if host.is_disk_backlogged() => return,
             MessageType::MsgAppend | MessageType::MsgHeartbeat => self.election.on_primary_heard(),
             MessageType::MsgAppendResponse => self.hold_back(&mut message),
+            MessageType::MsgHeartbeatResponse => {
+                return self.on_heartbeat_answer(from, message, host);
+            }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 self.note_vote(from, &message);
                 // Raft would be content with a majority.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_disk::RecordBody;
 use reprise_types::membership::EntryId;
-use reprise_types::{DiskId, Moment, NodeId};
+use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 
 use crate::Message;
 
@@ -46,6 +46,10 @@ pub trait Host {
 
     /// Sends a message to a node's copy. Messages keep their order, but may be lost.
     fn send(&mut self, node: NodeId, message: Message);
+    /// Whether a large message with [these entries](Message::entries_after) is known to be on its way there.
+    fn is_sending(&self, _node: NodeId, _epoch: Epoch, _after: LogIndex) -> bool {
+        false
+    }
     /// Whether this node and that one hear each other. A node hears itself.
     fn is_up(&self, node: NodeId) -> bool;
     /// Whether a peer is up, and fit to take on a primary's work.

@@ -3,7 +3,7 @@
 use raft::eraftpb::{self, MessageType};
 use reprise_disk::Entry;
 use reprise_types::membership::{EntryId, Growth, Life};
-use reprise_types::{Bytes, Epoch, NodeId, seal};
+use reprise_types::{Bytes, Epoch, LogIndex, NodeId, seal};
 use serde::{Deserialize, Serialize};
 
 use crate::Obstacle;
@@ -114,6 +114,14 @@ impl Message {
                 Some(Epoch(it.log_term))
             }
             _ => self.leads(),
+        }
+    }
+
+    /// If it has a primary's entries: its epoch, and the entry that they follow.
+    pub fn entries_after(&self) -> Option<(Epoch, LogIndex)> {
+        match &self.body {
+            Body::Raft(it) if !it.entries.is_empty() => Some((Epoch(it.term), LogIndex(it.index))),
+            _ => None,
         }
     }
 

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use reprise_types::membership::Life;
 use reprise_types::probe::planted;
@@ -149,6 +150,33 @@ impl Group {
         } else {
             Some(due)
         };
+    }
+
+    /// Until Raft knows where a copy's log ends, it takes each answer for a sign that its entries were lost. But
+    /// they may only be slow, and the heartbeats that have queued behind them would each have them sent again.
+    pub(crate) fn on_heartbeat_answer(
+        &mut self,
+        from: Life,
+        answer: eraftpb::Message,
+        host: &impl Host,
+    ) {
+        let earlier = self.raft.raft.msgs.len();
+        self.step(answer);
+        let raft = &mut self.raft.raft;
+        if (raft.prs().get(from.id())).is_none_or(|it| it.state != ProgressState::Probe) {
+            return;
+        }
+        let is_probe = |it: &eraftpb::Message| it.to == from.id() && !it.entries.is_empty();
+        if let Some(place) = raft.msgs[earlier..].iter().position(is_probe) {
+            let (term, index) = (raft.term, raft.msgs[earlier + place].index);
+            let is_same =
+                |it: &eraftpb::Message| is_probe(it) && (it.term, it.index) == (term, index);
+            if raft.msgs[..earlier].iter().any(is_same)
+                || host.is_sending(from.node, Epoch(term), LogIndex(index))
+            {
+                raft.msgs.remove(earlier + place);
+            }
+        }
     }
 
     /// Raft has nothing to send to a copy whose next entry has been trimmed.

@@ -57,6 +57,7 @@ mod scrubbing;
 mod seats;
 mod security;
 mod signatures;
+mod slow_peers;
 mod snapshots;
 mod spreading;
 mod tenants;

@@ -21,6 +21,12 @@ impl Gateway {
         if let Err(error) = self.check_still_allowed(&errand) {
             return self.fail(errand.asker, error);
         }
+        if errand.has_found_no_receipt(answer) {
+            // The inquiry may be answered again.
+            errand.has_inquired = true;
+            let ticket = self.issue_ticket(0);
+            return self.proceed(ticket, errand);
+        }
         if errand.is_keeping_quota() && matches!(answer, Answer::Ran(_)) {
             // A repeat's answer must not be taken for that of the next input to the same world.
             errand.has_kept_quota = true;

@@ -116,7 +116,16 @@ impl Gateway {
         errand: &Errand,
         (packing, returns): (Packing, Type),
     ) -> Stepped {
-        let digest = match &errand.kind {
+        let digest = errand.digest();
+        let action = Action::Sent { digest, packing };
+        self.propose(world, ticket, errand, action, returns)
+    }
+}
+
+impl Errand {
+    /// What a receipt knows it by, if its key is the caller's own.
+    pub(super) fn digest(&self) -> Option<u128> {
+        match &self.kind {
             RequestKind::Call {
                 reducer,
                 arguments,
@@ -139,13 +148,9 @@ impl Gateway {
                 Some(digest((&format!("{verb}{step}"), table), rows))
             }
             _ => None,
-        };
-        let action = Action::Sent { digest, packing };
-        self.propose(world, ticket, errand, action, returns)
+        }
     }
-}
 
-impl Errand {
     /// A request that the newest schema refuses may be the retry of one that ran under another. Only
     /// the world can tell.
     pub(super) fn look_for_receipt(&self, world: WorldId, error: Error) -> Packed {

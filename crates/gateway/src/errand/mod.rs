@@ -8,6 +8,7 @@ mod by_name;
 mod cut_off;
 mod deletion;
 mod fleet;
+mod inquiry;
 mod load;
 mod losses;
 mod naming;
@@ -75,6 +76,8 @@ pub(super) struct Errand {
     compiled: Option<Arc<Module>>,
     /// Whether the quota that must be recorded before its own input has been.
     has_kept_quota: bool,
+    /// Whether its key has been found to have no receipt, if it is large enough to ask.
+    has_inquired: bool,
     /// The module that a job is to compile. If the errand ends first, the job is left with nothing.
     offered: Option<Arc<Bytes>>,
     /// The key of an attempt that was packed for another module. The next has the same.
@@ -218,6 +221,7 @@ impl Gateway {
             sync_asked: (self.now, false),
             compiled: None,
             has_kept_quota: false,
+            has_inquired: false,
             offered: None,
             earlier_key: None,
             awaited: Awaited::new(&self.process.unsent, party),

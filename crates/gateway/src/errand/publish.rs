@@ -62,12 +62,7 @@ impl Gateway {
         if publication.until == Until::Planned {
             return errand.show_plan(live, self.nonce_of(world));
         }
-        let publish = Action::Publish {
-            module: publication.module.clone(),
-            metering: METERING_VERSION,
-            ceiling_us: publication.ceiling_us,
-            destroy: publication.destroy.clone(),
-        };
+        let publish = action_of(publication);
         // The world will check this too, but only once every copy has compiled the module.
         let consent = errand.plan(live).and_then(|plan| {
             let consent = plan.check_consent(&publication.destroy);
@@ -158,6 +153,15 @@ impl Errand {
         Ok(Step::Respond(
             json!({"nonce": nonce, "is_new": is_new, "steps": steps.unwrap_or_default()}),
         ))
+    }
+}
+
+pub(super) fn action_of(publication: &Publication) -> Action {
+    Action::Publish {
+        module: publication.module.clone(),
+        metering: METERING_VERSION,
+        ceiling_us: publication.ceiling_us,
+        destroy: publication.destroy.clone(),
     }
 }
 

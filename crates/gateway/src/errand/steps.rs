@@ -168,6 +168,7 @@ impl Gateway {
             }
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand)),
+            _ if errand.must_inquire() => self.inquire(world, ticket, errand),
             RequestKind::Call { .. } => self.call(world, ticket, errand),
             _ if !self.may_plan(ticket, errand) => Ok(Step::Wait(Wait::Planning)),
             RequestKind::Sql { sql, arguments, .. } => {

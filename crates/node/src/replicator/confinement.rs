@@ -236,6 +236,7 @@ mod tests {
             is_wanted: true,
             life: Life::unknown(READER),
             lost_digest: 0,
+            received: 0,
             lost: Vec::new(),
         });
 

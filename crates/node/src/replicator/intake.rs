@@ -3,6 +3,7 @@
 //!
 //! Nothing here is reliable. Whoever wants an input repeats it until they hear its result.
 //! But a publish is repeated seldom, and a few fill the primary's room, so large inputs wait for theirs.
+//! And the repeat of a large input goes no further while an earlier copy is [`UnderWay`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,13 +13,14 @@ use reprise_actor::{Progress, Proposal, Tuning};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, WorldId, wire};
+use reprise_types::{Moment, NodeId, WorldId, wire};
 
 use super::delivery::Delivery;
 use super::held::Held;
 use super::message::Message;
 use super::scheduling::{Ready, Scheduling};
 use super::turn::Turn;
+use super::under_way::{Mark, UnderWay};
 use crate::limits::{
     BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES,
     MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
@@ -30,6 +32,7 @@ pub(super) struct Intake {
     inputs: VecDeque<Proposal>,
     checks: Vec<Check>,
     held: Held,
+    pub(super) under_way: UnderWay,
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
     next_batch_at: Moment,
@@ -63,9 +66,25 @@ impl Intake {
     }
 
     pub(super) fn submit(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
+        (self.under_way).review(group.epoch(), delivery.progress().index, turn.now());
         let Some(primary) = group.primary() else {
             return self.clear();
         };
+        self.pass_on(primary, group, delivery, turn);
+        if !group.is_primary() {
+            self.under_way.ask(primary, turn);
+        } else if self.inputs.is_empty() {
+            self.under_way.answer(group.last_index(), turn);
+        }
+    }
+
+    fn pass_on(
+        &mut self,
+        primary: NodeId,
+        group: &mut Group,
+        delivery: &Delivery,
+        turn: &mut Turn<'_>,
+    ) {
         (self.scheduling).take_if(|it| !group.is_primary() || it.epoch != group.epoch());
         if self.scheduling.is_none() {
             self.held.clear();
@@ -81,9 +100,12 @@ impl Intake {
             return;
         }
 
+        self.under_way.drop_repeats(&mut self.inputs);
         if group.is_primary() {
             return self.log(group, delivery, turn);
         }
+        let marks = self.inputs.iter().filter_map(|it| Mark::of(&it.input));
+        marks.for_each(|mark| self.under_way.on_forwarded(mark));
         while !self.is_empty() {
             let count = batch_length(self.inputs.iter().map(|it| &it.input), turn.tuning());
             let inputs = self.inputs.drain(..count).collect();
@@ -104,7 +126,12 @@ impl Intake {
                 |it: &Proposal| matches!(it.input, Input::Detach { .. } | Input::Abandon(_));
             let unscheduled = match input.payer {
                 Some(payer) => {
-                    (scheduling.scheduler.add(input, payer, bytes, turn.now())).filter(is_parting)
+                    let mark = Mark::of(&input.input);
+                    let dropped = scheduling.scheduler.add(input, payer, bytes, turn.now());
+                    if let Some(mark) = mark.filter(|_| dropped.is_none()) {
+                        self.under_way.on_scheduled(mark, turn);
+                    }
+                    dropped.filter(is_parting)
                 }
                 None if bytes > LARGE_INPUT_BYTES => {
                     self.held.add(input, turn.now());
@@ -127,11 +154,15 @@ impl Intake {
                 break;
             }
             let count = batch_length(within_budget(&ready), turn.tuning());
+            let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0.input)));
             let (inputs, grants) = scheduling.encode(ready.drain(..count), turn);
             let checks = std::mem::take(&mut self.checks);
             let entry = stamp_encoded((grants.len(), &inputs), checks, turn);
             has_room = has_room && group.propose(entry);
             scheduling.on_proposed(grants, has_room.then(|| group.last_index()), turn.now());
+            for mark in marks {
+                self.under_way.on_proposed(mark, group.last_index());
+            }
         }
         if !has_room || !self.held.is_empty() {
             reached("node: the primary has no room for inputs");

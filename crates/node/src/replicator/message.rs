@@ -69,6 +69,8 @@ pub(super) struct Ping {
     pub lost_digest: u64,
     /// Those disks, if the receiver's last digest was another.
     pub lost: Vec<DiskId>,
+    /// The sequence of the last message that the sender has had. None before it is still on its way.
+    pub received: u64,
 }
 
 /// Whether a node is fit to take on more.
@@ -156,6 +158,10 @@ pub(super) enum Message {
     },
     /// The answer to that, from a copy that would.
     Abandoning(super::abandoning::Answer),
+    /// Asks the primary what has come of the inputs that were forwarded before. Questions are numbered.
+    Trace(u64),
+    /// The answer to that.
+    Traced(super::under_way::Trace),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -41,6 +41,7 @@ mod steward;
 mod ticks;
 mod time;
 mod turn;
+mod under_way;
 mod upgrades;
 mod writes;
 

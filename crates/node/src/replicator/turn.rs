@@ -13,7 +13,9 @@ use reprise_disk::aside::Aside;
 use reprise_disk::{Folder, Owner, RecordBody};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::{Configuration, EntryId};
-use reprise_types::{BootId, DiskId, Identity, Moment, NodeId, Timestamp, WorldId};
+use reprise_types::{
+    BootId, DiskId, Epoch, Identity, LogIndex, Moment, NodeId, Timestamp, WorldId,
+};
 use reprise_world::directory;
 
 use super::abandoning::Abandonments;
@@ -21,7 +23,7 @@ use super::archivist::Backlog;
 use super::ending::Deletions;
 use super::fullness::Fullness;
 use super::message::{Body, Message};
-use super::peers::Peers;
+use super::peers::{Cargo, Peers};
 use super::time::{Calendars, WorldClock};
 use super::writes::Writes;
 use crate::limits::{MAX_REST, MAX_UNFLUSHED_BYTES};
@@ -230,6 +232,17 @@ impl Turn<'_> {
             .send(peer, Body::World(self.world, message), self.effects);
     }
 
+    /// Sends what may be asked for again before it has come.
+    pub(super) fn send_cargo(&mut self, peer: NodeId, cargo: Cargo, message: Message) {
+        let (cargo, now) = ((self.world, cargo), self.now());
+        (self.host.peers).send_cargo(peer, (cargo, message), now, self.effects);
+    }
+
+    /// Whether that is large, and still on its way.
+    pub(super) fn is_crossing(&self, peer: NodeId, cargo: Cargo) -> bool {
+        self.host.peers.is_crossing(peer, (self.world, cargo))
+    }
+
     /// Logs a record, and returns the number of the write that will hold it.
     pub(super) fn write(&mut self, body: RecordBody) -> u64 {
         self.host.writes.push(self.world, body)
@@ -320,7 +333,17 @@ impl reprise_replication::Host for Turn<'_> {
     }
 
     fn send(&mut self, node: NodeId, message: reprise_replication::Message) {
-        Turn::send(self, node, Message::Replication(message));
+        match message.entries_after() {
+            Some((epoch, index)) => {
+                let cargo = Cargo::Entries(epoch, index);
+                self.send_cargo(node, cargo, Message::Replication(message))
+            }
+            None => Turn::send(self, node, Message::Replication(message)),
+        }
+    }
+
+    fn is_sending(&self, node: NodeId, epoch: Epoch, after: LogIndex) -> bool {
+        self.is_crossing(node, Cargo::Entries(epoch, after))
     }
 
     fn is_up(&self, node: NodeId) -> bool {

@@ -11,6 +11,7 @@ use reprise_types::{Moment, NodeId};
 use super::WorldCopy;
 use crate::replicator::keeper::Sources;
 use crate::replicator::message::{Message, SnapshotMessage};
+use crate::replicator::peers::Cargo;
 use crate::replicator::turn::Turn;
 
 impl WorldCopy {
@@ -37,7 +38,11 @@ impl WorldCopy {
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
-            Message::Forward { .. } => self.group.introduce_to(from, turn),
+            Message::Trace(question) if self.group.is_primary() => {
+                self.intake.under_way.on_question(from, question)
+            }
+            Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, turn),
+            Message::Traced(trace) => self.intake.under_way.on_answer(trace),
             Message::Volunteer { order, serves } => self.moves.on_offer(from, order, serves, turn),
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &mut self.group, turn)
@@ -55,13 +60,15 @@ impl WorldCopy {
                 let sources = Sources::of(&self.group, self.last_primary);
                 self.keeper.on_message(from, message, sources, turn);
             }
+            Message::Recall { base } if turn.is_crossing(from, Cargo::Recalled(base)) => {}
             Message::Recall { base } => {
                 let earlier = self
                     .group
                     .log()
                     .ending_at(base, turn.tuning().message_bytes);
                 if let Some((after, entries)) = earlier {
-                    turn.send(from, Message::Recalled { after, entries });
+                    let message = Message::Recalled { after, entries };
+                    turn.send_cargo(from, Cargo::Recalled(base), message);
                 }
             }
             Message::Recalled { after, entries } => {

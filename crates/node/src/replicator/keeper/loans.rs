@@ -6,6 +6,7 @@ use reprise_types::{LogIndex, Moment, NodeId};
 
 use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};
 use crate::replicator::message::{Message, SnapshotMessage};
+use crate::replicator::peers::Cargo;
 use crate::replicator::turn::Turn;
 
 #[derive(Default)]
@@ -42,7 +43,9 @@ impl Loans {
             proof,
             era,
         };
-        turn.send(peer, Message::Snapshot(offer));
+        if !turn.is_crossing(peer, Cargo::Offer(index)) {
+            turn.send_cargo(peer, Cargo::Offer(index), Message::Snapshot(offer));
+        }
         self.end(index);
         self.lent.push((snapshot, turn.now() + SNAPSHOT_LEASE));
     }

@@ -7,6 +7,7 @@
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
 //! members of its worlds and whoever follows those worlds, however large the fleet is.
 
+mod cargo;
 mod connection;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,8 @@ use reprise_types::{
     BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
 };
 
+pub(super) use self::cargo::Cargo;
+use self::cargo::Cargoes;
 use super::fullness::Memory;
 use super::message::{Body, Envelope, Health, Ping};
 
@@ -47,6 +50,7 @@ struct Link {
     lost_digest: u64,
     sent: u64,
     received: u64,
+    cargoes: Cargoes,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,
     echo: u64,
@@ -173,6 +177,8 @@ impl Peers {
                 (link.echo, link.life) = (ping.challenge, Some(ping.life));
                 link.clock = Some((ping.clock, now));
                 link.health = ping.health;
+                let grace = self.process.config.tuning.input_retry;
+                link.cargoes.on_received(ping.received, grace, now);
                 link.failing_since =
                     (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
                 Some(envelope.body)
@@ -285,6 +291,7 @@ impl Peers {
                     life: self.process.life,
                     lost_digest,
                     lost: lost.unwrap_or_default(),
+                    received: link.received,
                 });
                 self.sent += 1;
                 effects.push(Effect::SendPeer(

@@ -1,0 +1,121 @@
+//! What takes seconds to cross a link between nodes crosses it once.
+//!
+//! A busy machine may have nodes take each other for dead, and then things are rightly sent again. So each test
+//! waits for one undisturbed go. With repeats on a timer there would be none.
+
+use std::sync::{Arc, Mutex};
+
+use serde_json::json;
+
+use crate::rig::{NarrowLink, Player, Stage, others, wait_until};
+
+/// The node whose links are slow.
+const FAR: usize = 2;
+const BYTES_PER_SECOND: usize = 200_000;
+
+/// The tags that have crossed its links, either way.
+#[derive(Clone, Default)]
+struct Tags(Arc<Mutex<Vec<String>>>);
+
+impl Tags {
+    /// A new tag, and a text that ends with it, and takes so many seconds to cross.
+    fn text(seconds: usize) -> (String, String) {
+        let tag = format!("<tag:{:016x}>", rand::random::<u64>());
+        (tag.clone(), "x".repeat(seconds * BYTES_PER_SECOND) + &tag)
+    }
+
+    fn tap(self) -> impl FnMut(&[u8]) + Clone {
+        let (mut recent, length) = (Vec::new(), Self::text(0).0.len());
+        move |packet| {
+            recent.extend(packet);
+            let tags = recent.windows(length).filter(|it| it.starts_with(b"<tag:"));
+            (self.0.lock().unwrap()).extend(tags.map(|it| String::from_utf8_lossy(it).into()));
+            recent.drain(..recent.len().saturating_sub(length - 1));
+        }
+    }
+
+    /// How often it has crossed, once the links have emptied.
+    fn crossings(&self, stage: &Stage, tag: &str) -> usize {
+        stage.post(FAR, "call/write", &stage.token, br#"{"text": ""}"#);
+        stage.settle();
+        let tags = self.0.lock().unwrap();
+        let count = tags.iter().filter(|it| *it == tag).count();
+        println!("{tag} crossed {count} times");
+        count
+    }
+}
+
+fn with_a_far_node() -> (Stage, Tags) {
+    let (mut stage, tags) = (Stage::with("mischief"), Tags::default());
+    let link = NarrowLink {
+        bytes_per_second: BYTES_PER_SECOND,
+        is_deep: true,
+    };
+    stage.kill(FAR).unwrap();
+    for peer in others(FAR) {
+        let url = format!("tcp://{}", stage.peer_address(peer));
+        let url = link.tapped(&url, tags.clone().tap());
+        stage.reroute(FAR, peer, &url.replace("tcp://localhost", "127.0.0.1"));
+    }
+    stage.restart(FAR).unwrap();
+    stage.wait_to_serve(FAR);
+    (stage, tags)
+}
+
+/// `send` gives the far node a text, which should go to the primary once, and come back once.
+fn assert_goes_there_and_back(
+    stage: &Stage,
+    tags: &Tags,
+    seconds: usize,
+    send: impl Fn(&str, String),
+) {
+    wait_until("a text to cross only once each way", || {
+        if stage.leader() == FAR {
+            stage.post(FAR, "failover", &stage.token, b"");
+            return false;
+        }
+        let (tag, text) = Tags::text(seconds);
+        send(&tag, text);
+        tags.crossings(stage, &tag) == 2 && stage.leader() != FAR
+    });
+}
+
+/// It takes longer than a request may, so its caller repeats it too.
+#[test]
+fn a_large_import_crosses_a_slow_link_once_though_it_is_repeated_under_its_key() {
+    let (stage, tags) = with_a_far_node();
+
+    assert_goes_there_and_back(&stage, &tags, 3, |key, text| {
+        let first = u64::from(rand::random::<u32>());
+        let parts = text.as_bytes().chunks(1000).map(String::from_utf8_lossy);
+        let row = |(id, text)| format!("{}\n", json!({"id": id, "text": text}));
+        let rows = String::from_iter((first..).zip(parts).map(row));
+        let path = "worlds/mischief/import/note";
+        let import = |node| stage.post_as(node, path, (&stage.token, key), rows.as_bytes());
+        stage.insist([FAR], import).success().unwrap();
+    });
+}
+
+#[test]
+fn a_players_large_call_crosses_a_slow_link_once() {
+    let (stage, tags) = with_a_far_node();
+    let player = Player::bound_to(&stage, FAR);
+
+    assert_goes_there_and_back(&stage, &tags, 1, |_, text| {
+        player.call("shout", &(text,));
+    });
+}
+
+#[test]
+fn a_copy_that_comes_back_is_sent_a_large_entry_once() {
+    let (mut stage, tags) = with_a_far_node();
+
+    wait_until("an entry to cross only once", || {
+        stage.kill(FAR).unwrap();
+        let (tag, text) = Tags::text(1);
+        stage.attempt("shout", json!({"text": text}));
+        stage.restart(FAR).unwrap();
+        stage.wait_to_serve(FAR);
+        tags.crossings(&stage, &tag) == 1
+    });
+}
