@@ -1,31 +1,30 @@
 //! What gateways hear from an executor through its view actor, when that actor is behind or has
 //! panicked. A client would have to act within a very short window to notice, so no seed does.
 
+mod rig;
+
 use std::collections::VecDeque;
-use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Awaited, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent,
-    GatewayId, Incarnation, Now, Party, Pending, Process, Purpose, Reach, ReplicatorEvent, Room,
-    State, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent,
-    Watch,
+    Actor, Awaited, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId, Incarnation,
+    Now, Party, Pending, Process, Purpose, ReplicatorEvent, Room, State, Ticket, ToExecutor,
+    ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
-use reprise_disk::{Entry, File, Folder};
+use reprise_disk::Entry;
 use reprise_executor::Executor;
-use reprise_node::Node;
 use reprise_query::Catalog;
-use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
-use reprise_types::whereabouts::Place;
 use reprise_types::{
-    ClusterId, Data, Epoch, ErrorCode, Identity, LogIndex, Moment, NodeId, Position, Timestamp,
-    WorldId, wire,
+    Data, Epoch, ErrorCode, Identity, LogIndex, Moment, Position, Timestamp, WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
 use reprise_world::directory::{Duty, Newcomer, calls};
+
+use self::rig::process;
 
 /// The directory is a world like any other, and needs no module.
 const WORLD: WorldId = WorldId::DIRECTORY;
@@ -450,76 +449,4 @@ fn reading_inline(inline_rows: usize) -> Tuning {
 
 fn ticket() -> Ticket {
     Ticket::new(GatewayId(0), 0, 1)
-}
-
-/// Starts a node, for what it gives to its first executor.
-fn process(tuning: Tuning, now: Now) -> Arc<Process> {
-    let config = Config {
-        cluster: ClusterId(1),
-        node: NodeId(1),
-        name: "a".into(),
-        founders: Vec::new(),
-        objection_to_founding: None,
-        machine: Default::default(),
-        secret: [0; 32],
-        contacts: Vec::new(),
-        admin_token: String::new(),
-        also_accepted: None,
-        sign_in: Default::default(),
-        gateways: 1,
-        view_actors: 1,
-        archiving: None,
-        tuning,
-    };
-    let runtime = Runtime::new(Compilation::Serial).unwrap();
-    let (log, disk) = (Default::default(), Arc::new(Diskless::default()));
-    let mut node = Node::start(config, log, runtime, disk.clone(), disk, [0; 32], now);
-
-    let mut effects = Vec::new();
-    node.replicator.poll(now, &mut effects);
-    let process = effects.into_iter().find_map(|effect| match effect {
-        Effect::StartExecutor(_, process) => Some(process),
-        _ => None,
-    });
-    process.unwrap()
-}
-
-/// Neither actor uses a file.
-#[derive(Default)]
-struct Diskless(Reach);
-
-impl Breadcrumbs for Diskless {
-    fn aborts(&self) -> &[(WorldId, Place)] {
-        &[]
-    }
-
-    fn reach(&self, _: WorldId) -> &Reach {
-        &self.0
-    }
-}
-
-impl Folder for Diskless {
-    fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.create(name)
-    }
-
-    fn list(&self) -> io::Result<Vec<String>> {
-        Ok(Vec::new())
-    }
-
-    fn rename(&self, from: &str, _: &str) -> io::Result<()> {
-        self.remove(from)
-    }
-
-    fn remove(&self, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        Ok(())
-    }
 }

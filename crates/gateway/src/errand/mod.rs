@@ -68,6 +68,8 @@ pub(super) struct Errand {
     began_at: Moment,
     /// When it first had nothing but worlds to wait for. That is later if it has a module to compile.
     ready_at: Moment,
+    /// When its present wait began.
+    waiting_since: Moment,
     /// The last world that this node was brought up to date with for the errand's sake.
     synced: Option<WorldId>,
     /// When the sync that it waits for was last asked for, and whether that was a repeat.
@@ -217,6 +219,7 @@ impl Gateway {
             kind,
             began_at: self.now,
             ready_at: self.now,
+            waiting_since: self.now,
             synced: None,
             sync_asked: (self.now, false),
             compiled: None,
@@ -240,6 +243,7 @@ impl Gateway {
         match stepped {
             Ok(Step::Wait(wait)) => {
                 (errand.wait, errand.sync_asked) = (wait, (self.now, false));
+                errand.waiting_since = self.now;
                 if let Wait::Sync(world) = errand.wait
                     && let Some(refusal) = self.venues.get(world).cut_off()
                     && let Some(error) = errand.give_up(world, &refusal)
@@ -393,6 +397,11 @@ impl Gateway {
             _ => tuning.request_timeout,
         };
         let waited = now.since(errand.began_at);
+        // Each pause is as long as this wait has been so far, but any repeat may be dropped, so it has a bound.
+        let is_due = |asked_at: Moment| {
+            let so_far = asked_at.since(errand.waiting_since);
+            now >= asked_at + tuning.input_retry.max(so_far.min(tuning.request_timeout))
+        };
 
         match &mut errand.wait {
             Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
@@ -414,9 +423,7 @@ impl Gateway {
                     return Err(refusal);
                 }
                 // A copy that has yet to be made, or has no state, drops what it is asked.
-                let (asked_at, _) = errand.sync_asked;
-                let patience = tuning.input_retry.max(asked_at.since(errand.began_at));
-                if now >= asked_at + patience && !planted("ask-for-sync-once") {
+                if is_due(errand.sync_asked.0) && !planted("ask-for-sync-once") {
                     errand.sync_asked = (now, true);
                     self.sync(world, ticket);
                 }
@@ -429,11 +436,7 @@ impl Gateway {
                 is_repeated,
                 ..
             } => {
-                // Waiting as long again as it has so far keeps a slow publish from being logged often.
-                // But a primary drops what it has no room for, so the wait must not grow without bound.
-                let so_far = proposed_at.since(errand.began_at);
-                let wait = tuning.input_retry.max(so_far.min(tuning.request_timeout));
-                if now >= *proposed_at + wait {
+                if is_due(*proposed_at) {
                     (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());
                 }

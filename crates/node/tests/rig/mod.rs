@@ -1,0 +1,83 @@
+//! What a test needs to make an actor by itself.
+
+use std::io;
+use std::sync::Arc;
+
+use reprise_actor::{Actor, Breadcrumbs, Config, Effect, Now, Process, Reach, Tuning};
+use reprise_disk::{File, Folder};
+use reprise_node::Node;
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_types::whereabouts::Place;
+use reprise_types::{ClusterId, NodeId, WorldId};
+
+/// Starts a node, for what it gives to its first executor.
+pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
+    let config = Config {
+        cluster: ClusterId(1),
+        node: NodeId(1),
+        name: "a".into(),
+        founders: Vec::new(),
+        objection_to_founding: None,
+        machine: Default::default(),
+        secret: [0; 32],
+        contacts: Vec::new(),
+        admin_token: "admin".into(),
+        also_accepted: None,
+        sign_in: Default::default(),
+        gateways: 1,
+        view_actors: 1,
+        archiving: None,
+        tuning,
+    };
+    let runtime = Runtime::new(Compilation::Serial).unwrap();
+    let (log, disk) = (Default::default(), Arc::new(Diskless::default()));
+    let mut node = Node::start(config, log, runtime, disk.clone(), disk, [0; 32], now);
+
+    let mut effects = Vec::new();
+    node.replicator.poll(now, &mut effects);
+    let process = effects.into_iter().find_map(|effect| match effect {
+        Effect::StartExecutor(_, process) => Some(process),
+        _ => None,
+    });
+    process.unwrap()
+}
+
+/// No such actor uses a file.
+#[derive(Default)]
+struct Diskless(Reach);
+
+impl Breadcrumbs for Diskless {
+    fn aborts(&self) -> &[(WorldId, Place)] {
+        &[]
+    }
+
+    fn reach(&self, _: WorldId) -> &Reach {
+        &self.0
+    }
+}
+
+impl Folder for Diskless {
+    fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.create(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    fn rename(&self, from: &str, _: &str) -> io::Result<()> {
+        self.remove(from)
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
