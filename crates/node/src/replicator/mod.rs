@@ -38,6 +38,7 @@ mod service;
 mod spread;
 mod starting;
 mod steward;
+mod stirring;
 mod ticks;
 mod time;
 mod turn;
@@ -397,74 +398,5 @@ impl Replicator {
                 || (self.copies.values()).all(|it| it.is_dispensable(&self.host.peers));
             effects.extend(self.is_drained.then_some(Effect::Report(Report::Drained)));
         }
-    }
-
-    fn stir_all(&mut self) {
-        self.stirred.extend(self.copies.keys());
-    }
-
-    /// Tells a copy of an event. What follows from it happens in its turn at the next poll.
-    fn with_copy(
-        &mut self,
-        world: WorldId,
-        now: Now,
-        effects: &mut Vec<Effect>,
-        tell: impl FnOnce(&mut WorldCopy, &mut Turn<'_>),
-    ) {
-        if self.lend_turn(world, now, effects, tell).is_some() {
-            self.stirred.insert(world);
-        }
-    }
-
-    fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        loop {
-            if !self.host.directory_calls.is_empty() {
-                let calls = self.host.directory_calls.drain(..).map(Into::into);
-                let calls = ToReplicator::Propose(calls.collect());
-                self.with_copy(WorldId::DIRECTORY, now, effects, |copy, turn| {
-                    copy.on_local(calls, turn)
-                });
-            }
-            let Some(world) = self.stirred.pop_first() else {
-                return;
-            };
-            self.advance(world, now, effects);
-            self.obey_listing(now, effects);
-        }
-    }
-
-    fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
-        let advanced = self.lend_turn(world, now, effects, |copy, turn| {
-            copy.advance(turn);
-            (turn.alarm, copy.awaits_flush())
-        });
-        let (alarm, awaits_flush) = advanced.expect("only copies are stirred");
-        self.alarms.set(world, alarm);
-        if awaits_flush {
-            self.writing.insert(world);
-        }
-        self.forget_if_deleted(world, effects);
-    }
-
-    fn lend_turn<T>(
-        &mut self,
-        world: WorldId,
-        now: Now,
-        effects: &mut Vec<Effect>,
-        act: impl FnOnce(&mut WorldCopy, &mut Turn<'_>) -> T,
-    ) -> Option<T> {
-        let copy = self.copies.get_mut(&world)?;
-        let before = (copy.is_held(), copy.configuration().at);
-        let mut turn = Turn {
-            world,
-            configuration: *copy.configuration(),
-            host: &mut self.host,
-            effects,
-            clocks: now,
-            alarm: None,
-        };
-        let result = act(copy, &mut turn);
-        self.host.are_links_stale |= (copy.is_held(), copy.configuration().at) != before;
-        Some(result)
     }
 }
