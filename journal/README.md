@@ -139,7 +139,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N46](bug-N46-two-histories-from-one-founder.md) | A founder that is put back to when it was alone can begin a second history |
 | [N47](bug-N47-drain-to-one-voter.md) | A cluster that was still growing could be drained to one voter |
 | [N48](bug-N48-no-penalty-while-loading.md) | A view that was too costly to follow while it loaded had no penalty |
-| [N49](bug-N49-large-inputs-on-a-slow-link.md) | Large inputs are sent again and again over a slow link |
+| [N49](bug-N49-large-inputs-on-a-slow-link.md) | Messages were sent again and again over a slow link |
 | [N50](bug-N50-rules-that-no-index-serves.md) | Under some rules, honest queries have lost their index |
 | [N51](bug-N51-wiped-founder-replays-its-time-alone.md) | A wiped founder that has replayed only its time alone advises accepting a loss |
 | [N52](bug-N52-nameless-unknown-world.md) | A socket's query during a deletion got a nameless `unknown_world` |
@@ -148,6 +148,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N55](bug-N55-reader-forges-two-histories.md) | A confined reader can have the voters report two histories |
 | [N56](bug-N56-learner-keeps-twin-entries.md) | A learner may keep entries from a founder that was put back |
 | [N57](bug-N57-fresh-seeds-fail.md) | Four of 5,000 fresh seeds fail |
+| [N67](bug-N67-one-queue-for-all-worlds.md) | One world's large input holds up the others on a slow link |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -17,5 +17,15 @@ Its two neighbours that threw away a call's answer repeat one that gets a 503.
 four publishes of four made their new world. The three changed tests keep every assertion and limit, and are as strict about what they test. One repeated its publish after any error, which could
 have hidden a wrong one: it now does so only after a 503.
 
-Seen in the code, but not made to happen: the pause before a dropped sync is asked for again still counts the time spent compiling. If a sync is dropped after over 30 s of compiling,
-the publish would get `unavailable` at 60 s.
+## A dropped sync was not asked for again
+
+**How it showed.** By reading, and then in a gateway that was run by itself. After 31 s of compiling, a publish asked once for a sync. When that was dropped it waited, and got `unavailable`.
+
+**The cause.** The pause before a repeat was as long as the whole request had taken so far, and had no bound.
+
+**The fix.** For a sync and for an input alike, it is as long as that one wait has taken, and at most a request's timeout. Every other wait of an errand was read: each has a deadline,
+and those for a start, an ending or a failover ask again at each sweep.
+
+**The test.** `a_sync_that_is_dropped_is_asked_for_again_as_soon_however_long_the_module_took_to_compile`, in `node/tests/errands.rs`.
+
+**The cost.** None.

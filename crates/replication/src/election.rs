@@ -106,7 +106,18 @@ impl Group {
             nodes.dedup();
         }
         (nodes.into_iter()).for_each(|node| self.introduce_to(node, host));
-        self.election.hello_at = Some(host.wake_after(self.settings.retry));
+        let lag = self.lag(host).min(MAX_PATIENCE);
+        self.election.hello_at = Some(host.wake_after(self.settings.retry + lag));
+    }
+
+    /// How much longer than usual an answer may take: from the primary, or else from the nearest other voter.
+    pub fn lag(&self, host: &impl Host) -> Duration {
+        if let Some(primary) = self.primary().filter(|_| !self.is_primary()) {
+            return host.lag(primary);
+        }
+        let voters = self.configuration.nodes();
+        let others = voters.filter(|&it| it != self.life.node && host.is_up(it));
+        others.map(|it| host.lag(it)).min().unwrap_or_default()
     }
 
     /// Tells a node's copy who this one is, and whether it leads.
@@ -174,7 +185,7 @@ impl Group {
     }
 
     fn patience(&self, host: &mut impl Host) -> Duration {
-        let wait = self.settings.retry * (1 << self.election.failures.min(8));
+        let wait = self.settings.retry * (1 << self.election.failures.min(8)) + self.lag(host);
         host.jitter(wait.min(MAX_PATIENCE)) + self.reluctance()
     }
 

@@ -50,6 +50,10 @@ pub trait Host {
     fn is_sending(&self, _node: NodeId, _epoch: Epoch, _after: LogIndex) -> bool {
         false
     }
+    /// How much longer than [`Settings::retry`] an answer from there may take, since the link is slow.
+    fn lag(&self, _node: NodeId) -> Duration {
+        Duration::ZERO
+    }
     /// Whether this node and that one hear each other. A node hears itself.
     fn is_up(&self, node: NodeId) -> bool;
     /// Whether a peer is up, and fit to take on a primary's work.

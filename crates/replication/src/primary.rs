@@ -34,6 +34,8 @@ pub(crate) struct Leadership {
     pub transfers: Transfers,
     /// Set while some copy within reach has not caught up.
     heartbeat_at: Option<Moment>,
+    /// When each node was last sent one for that reason.
+    heartbeats: BTreeMap<NodeId, Moment>,
 }
 
 #[derive(Clone, Copy)]
@@ -144,12 +146,27 @@ impl Group {
         self.leadership.heartbeat_at = if !is_anyone_behind {
             None
         } else if host.has_come(due) {
-            self.raft.ping();
+            self.ping_those_that_have_had_time(host);
             self.tell_of_trimming(host);
             Some(host.wake_after(retry))
         } else {
             Some(due)
         };
+    }
+
+    /// Over a slow link, the last heartbeat or its answer may still be on the way.
+    fn ping_those_that_have_had_time(&mut self, host: &impl Host) {
+        let (earlier, now) = (self.raft.raft.msgs.len(), host.now());
+        self.raft.ping();
+        for heartbeat in self.raft.raft.msgs.split_off(earlier) {
+            if let Some(Life { node, .. }) = self.find(heartbeat.to)
+                && (self.leadership.heartbeats.get(&node))
+                    .is_none_or(|&at| now >= at + host.lag(node))
+            {
+                self.leadership.heartbeats.insert(node, now);
+                self.raft.raft.msgs.push(heartbeat);
+            }
+        }
     }
 
     /// Until Raft knows where a copy's log ends, it takes each answer for a sign that its entries were lost. But

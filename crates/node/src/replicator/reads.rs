@@ -29,6 +29,8 @@ pub(super) struct Reads {
     granted: VecDeque<(LogIndex, Reader)>,
     round: u64,
     ask_at: Moment,
+    /// When the last round began, unless it has been answered.
+    unanswered_since: Option<Moment>,
     currency: Currency,
 }
 
@@ -113,6 +115,11 @@ impl Reads {
         if self.waiting.is_empty() || group.primary().is_none() || !turn.has_come(self.ask_at) {
             return;
         }
+        if (self.unanswered_since).is_some_and(|since| turn.now() < since + group.lag(turn)) {
+            self.ask_at = turn.wake_after(turn.tuning().peer_retry);
+            return;
+        }
+        self.unanswered_since = Some(turn.now());
         // Every round has a name of its own: Raft takes an answer to one for an answer to all
         // before it, which a late answer to a name that was used twice would not be.
         self.round += 1;
@@ -141,7 +148,10 @@ impl Reads {
             }
             self.granted.push_back((index, reader));
         }
-        self.ask_at = turn.now();
+        // If each answer began a round, all that had ever been repeated would stay under way for good.
+        if round >= self.round {
+            (self.ask_at, self.unanswered_since) = (turn.now(), None);
+        }
         if !self.waiting.is_empty() {
             turn.again();
         }

@@ -346,6 +346,10 @@ impl reprise_replication::Host for Turn<'_> {
         self.is_crossing(node, Cargo::Entries(epoch, after))
     }
 
+    fn lag(&self, node: NodeId) -> Duration {
+        self.host.peers.lag(node, self.now())
+    }
+
     fn is_up(&self, node: NodeId) -> bool {
         self.host.peers.is_up(node)
     }

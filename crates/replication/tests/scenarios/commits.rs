@@ -1,5 +1,7 @@
 //! Promise 1, fresh reads, and logs that have been trimmed.
 
+use std::time::Duration;
+
 use reprise_replication::Need;
 use reprise_types::{LogIndex, seal};
 
@@ -22,6 +24,27 @@ fn a_replica_acknowledges_nothing_before_its_flush() {
     cluster['b'].node.is_stalled = false;
     cluster.run();
     assert!(cluster.has_committed('a', "ore") && cluster.has_committed('b', "ore"));
+}
+
+#[test]
+fn heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss() {
+    let unanswered_messages = |lag| {
+        let mut cluster = Cluster::founded_by("abc");
+        cluster['a'].node.lag = lag;
+        cluster.lossy.extend([('a', 'b'), ('a', 'c')]);
+        cluster.propose('a', "ore");
+        let (began, before) = (cluster['a'].node.now, cluster.messages_sent);
+        while cluster['a'].node.now < began + Duration::from_secs(2) {
+            cluster.step();
+        }
+        let sent = cluster.messages_sent - before;
+        cluster.lossy.clear();
+        cluster.run_until(|it| it.has_committed('b', "ore"));
+        sent
+    };
+
+    let [near, slow] = [0, 400].map(|it| unanswered_messages(Duration::from_millis(it)));
+    assert!(slow * 5 < near, "{slow} against {near}");
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub is_slow: bool,
     pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
+    /// That of each of its links.
+    pub lag: Duration,
     pub likely_voters: Vec<NodeId>,
     /// Those that say in their pings that they vote, if they are not the listed ones.
     pub claimants: Option<Vec<NodeId>>,
@@ -145,6 +147,10 @@ impl Host for Node {
 
     fn send(&mut self, node: NodeId, message: Message) {
         self.outbox.push((node, message));
+    }
+
+    fn lag(&self, _: NodeId) -> Duration {
+        self.lag
     }
 
     fn is_up(&self, node: NodeId) -> bool {

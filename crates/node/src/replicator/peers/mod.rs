@@ -9,6 +9,7 @@
 
 mod cargo;
 mod connection;
+mod lag;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use reprise_types::{
 
 pub(super) use self::cargo::Cargo;
 use self::cargo::Cargoes;
+use self::lag::Lag;
 use super::fullness::Memory;
 use super::message::{Body, Envelope, Health, Ping};
 
@@ -51,6 +53,7 @@ struct Link {
     sent: u64,
     received: u64,
     cargoes: Cargoes,
+    lag: Lag,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,
     echo: u64,
@@ -179,6 +182,7 @@ impl Peers {
                 link.health = ping.health;
                 let grace = self.process.config.tuning.input_retry;
                 link.cargoes.on_received(ping.received, grace, now);
+                link.lag.on_received(ping.received);
                 link.failing_since =
                     (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
                 Some(envelope.body)
@@ -294,6 +298,7 @@ impl Peers {
                     received: link.received,
                 });
                 self.sent += 1;
+                (link.lag).on_ping(self.sent, link.down_since.is_none(), now.steady);
                 effects.push(Effect::SendPeer(
                     peer,
                     link.seal(&self.process, self.founding, self.sent, ping),

@@ -1,0 +1,38 @@
+//! How long a link takes to answer, which each ping measures.
+//!
+//! Repeats at a fixed interval would lengthen the very queue that keeps their answers waiting, until they filled it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_types::{Moment, NodeId};
+
+use super::Peers;
+
+/// The pings that the peer has not said that it has had, by sequence. One that was lost goes with the next.
+#[derive(Default)]
+pub(super) struct Lag(VecDeque<(u64, Moment)>);
+
+impl Lag {
+    pub(super) fn on_ping(&mut self, sequence: u64, is_up: bool, now: Moment) {
+        match is_up {
+            true => self.0.push_back((sequence, now)),
+            false => self.0.clear(),
+        }
+    }
+
+    pub(super) fn on_received(&mut self, sequence: u64) {
+        while self.0.pop_front_if(|it| it.0 <= sequence).is_some() {}
+    }
+}
+
+impl Peers {
+    /// How much longer than usual to wait for a peer's answer: two round trips, or nothing if the link is near or down.
+    pub(in crate::replicator) fn lag(&self, peer: NodeId, now: Moment) -> Duration {
+        let link = self.links.get(&peer).filter(|it| it.down_since.is_none());
+        let oldest = link.and_then(|link| link.lag.0.front());
+        // A ping waits for the peer's next, and that may be late.
+        let usual = self.process.config.tuning.ping_interval * 2;
+        oldest.map_or(Duration::ZERO, |&(_, at)| now.since(at + usual) * 2)
+    }
+}
