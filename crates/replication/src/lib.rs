@@ -15,7 +15,7 @@
 //! | 2 | Declare a candidate elected, or an entry committed, on the word of stand-ins | The crate counts only seated lives, and a power cut leaves none | `recovery.rs` |
 //! | 3 | Start Raft again from a snapshot that the copy has fetched, and tell a replica where the primary's log begins with an empty append | A snapshot is gigabytes, and may come from any peer | `group.rs` |
 //! | 4 | Keep learners out of the log | Stand-ins must be sent entries when nothing can be committed, and every node is a learner of the directory | `membership.rs` |
-//! | 5 | Never tick: campaign, step down and send heartbeats by what the node knows of its peers | An idle world must cost no messages | `election.rs`, `primary.rs` |
+//! | 5 | Never tick: campaign, step down and send heartbeats by what the node knows of its peers, and drop repeats of what a link still carries | An idle world must cost no messages, and a slow link must not fill with repeats | `election.rs`, `primary.rs` |
 //! | 6 | Tell a successor to stand once it really has the log | Under 1, a primary whose disk has stalled never seems to have a successor | `transfer.rs` |
 //! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
 

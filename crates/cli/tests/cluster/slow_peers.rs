@@ -4,6 +4,8 @@
 //! waits for one undisturbed go. With repeats on a timer there would be none.
 
 use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -32,6 +34,10 @@ impl Tags {
             (self.0.lock().unwrap()).extend(tags.map(|it| String::from_utf8_lossy(it).into()));
             recent.drain(..recent.len().saturating_sub(length - 1));
         }
+    }
+
+    fn has_crossed(&self, tag: &str) -> bool {
+        self.0.lock().unwrap().iter().any(|it| it == tag)
     }
 
     /// How often it has crossed, once the links have emptied.
@@ -117,5 +123,33 @@ fn a_copy_that_comes_back_is_sent_a_large_entry_once() {
         stage.restart(FAR).unwrap();
         stage.wait_to_serve(FAR);
         tags.crossings(&stage, &tag) == 1
+    });
+}
+
+#[test]
+fn a_peer_that_pauses_in_a_long_message_is_within_reach_again_before_its_end() {
+    let (stage, tags) = with_a_far_node();
+
+    wait_until("the primary to be back before its entry has come", || {
+        let primary = stage.leader();
+        if primary == FAR {
+            stage.post(FAR, "failover", &stage.token, b"");
+            return false;
+        }
+        let ((first, _), (last, text)) = (Tags::text(0), Tags::text(2));
+        // Twice, since the head of a frame may fall within one.
+        let body = json!({"text": first.repeat(2) + &text + &last}).to_string();
+        stage.post(primary, "call/shout", &stage.token, body.as_bytes());
+        wait_until("the entry to begin", || tags.has_crossed(&first));
+
+        let before = stage.log(FAR).unwrap().len();
+        stage.pause(primary).unwrap();
+        thread::sleep(Duration::from_millis(500));
+        stage.resume(primary).unwrap();
+        let is_back = || stage.log(FAR).unwrap()[before..].contains("is within reach");
+        wait_until("either", || is_back() || tags.has_crossed(&last));
+        let was_in_time = is_back() && !tags.has_crossed(&last);
+        stage.settle();
+        was_in_time
     });
 }

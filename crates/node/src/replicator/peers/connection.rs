@@ -7,13 +7,17 @@ use super::Peers;
 impl Peers {
     pub(in crate::replicator) fn on_closed(&mut self, peer: NodeId) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.heard_at = None;
+            (link.heard_at, link.is_connection_known) = (None, false);
         }
     }
 
-    /// Bytes keep a link up. Only a whole message brings one up, since they do not say whose they are.
+    /// Bytes do not say whose they are, so they count only on a connection that has carried a whole message.
+    /// They end a silence too, since the next ping may be a minute behind.
     pub(in crate::replicator) fn on_sending(&mut self, peer: NodeId, now: Moment) {
-        if let Some(link) = self.links.get_mut(&peer).filter(|it| it.heard_at.is_some()) {
+        if let Some(link) = self.links.get_mut(&peer)
+            && link.is_connection_known
+            && link.boot.is_some()
+        {
             link.heard_at = Some(now);
             link.sending_since.get_or_insert(now);
         }

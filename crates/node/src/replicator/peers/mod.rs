@@ -10,6 +10,7 @@
 mod cargo;
 mod connection;
 mod lag;
+mod link;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,9 +20,7 @@ use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
-use reprise_types::{
-    BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
-};
+use reprise_types::{BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp};
 
 pub(super) use self::cargo::Cargo;
 use self::cargo::Cargoes;
@@ -58,6 +57,8 @@ struct Link {
     challenge: u64,
     echo: u64,
     heard_at: Option<Moment>,
+    /// Whether a whole message has come since a connection last closed.
+    is_connection_known: bool,
     /// Since when the next message has been coming.
     sending_since: Option<Moment>,
     hears_us: bool,
@@ -159,6 +160,7 @@ impl Peers {
             std::mem::replace(&mut link.received, envelope.sequence) != envelope.previous;
         link.owes_ping |= link.heard_at.is_none();
         (link.heard_at, link.sending_since) = (Some(now), None);
+        link.is_connection_known = true;
         link.hears_us = envelope.hears_you && envelope.to_boot == Some(self.process.boot);
         link.founding = envelope.founding;
         let is_stranger = self
@@ -399,62 +401,5 @@ impl Peers {
     pub(super) fn calendar(&self, peer: NodeId, now: Moment) -> Option<Timestamp> {
         let (reading, at) = self.links.get(&peer)?.clock?;
         self.is_up(peer).then(|| reading + now.since(at))
-    }
-}
-
-impl Link {
-    fn new(random: &mut impl Rng, now: Moment) -> Self {
-        Self {
-            challenge: random.random(),
-            down_since: Some(now),
-            wanted_at: now,
-            owes_ping: true,
-            ..Self::default()
-        }
-    }
-
-    /// Whether messages may cross it, if it is heard.
-    fn is_open(&self, founding: Option<FoundingId>) -> bool {
-        self.hears_us && founding.is_some() && self.founding == founding
-    }
-
-    /// Takes an unknown process for the peer's current one, if it has echoed our challenge.
-    fn meet(&mut self, envelope: &Envelope, now: Moment) -> bool {
-        let Body::Ping(ping) = &envelope.body else {
-            return false;
-        };
-        if ping.echo != self.challenge {
-            self.owes_ping |= self.echo != ping.challenge;
-            self.echo = ping.challenge;
-            return false;
-        }
-        *self = Self {
-            boot: Some(envelope.boot),
-            challenge: self.challenge.wrapping_add(1),
-            down_since: self.down_since.or(Some(now)),
-            is_wanted: self.is_wanted,
-            wanted_at: self.wanted_at,
-            ..Self::default()
-        };
-        true
-    }
-
-    fn seal(
-        &mut self,
-        process: &Process,
-        founding: Option<FoundingId>,
-        sequence: u64,
-        body: Body,
-    ) -> Vec<u8> {
-        wire::encode(&Envelope {
-            from: process.config.node,
-            boot: process.boot,
-            founding,
-            to_boot: self.boot,
-            sequence,
-            previous: std::mem::replace(&mut self.sent, sequence),
-            hears_you: self.heard_at.is_some(),
-            body,
-        })
     }
 }
