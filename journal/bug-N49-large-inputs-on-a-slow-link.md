@@ -1,15 +1,29 @@
-# N49. Large inputs are sent again and again over a slow link
+# N49. Messages were sent again and again over a slow link
 
-**How it showed.** `reprise-chaos --operator` broke `liveness` while the nodes' links shared 8 Mbit/s (seeds 8212 and 8215) or 16 Mbit/s (seed 8216). In 8215 they carried 80 MB in 80 s, in which
-some 2,200 small transactions and one publish were recorded. Nodes took each other for dead, and worlds stopped for 40 s and more.
+**How it showed.** `reprise-chaos --operator` broke `liveness` while the nodes' links shared 8 Mbit/s (seeds 8212 and 8215) or 16 Mbit/s (seed 8216). Worlds stopped for 40 s and more.
+It needed no fault. Three imports that should take 4.3 MB of such a link made it carry 50 to 60 MB, and were not settled in 45 s. dce1050 does the same.
 
-It needs no fault. Three imports that should take 4.3 MB of such a link, and are repeated under their keys after each 504, make it carry 50 to 60 MB. They are not settled in 45 s, and a world that has nothing
-to do with them commits nothing for 15 to 30 s or more. dce1050 does the same. [N36](bug-N36-slow-link-between-nodes.md)'s own case, which has no large inputs, now holds.
+**Cause.** Several things took a wait for a loss, and each repeat made the others later.
 
-**Cause,** by reading. A gateway proposes an input again on a timer (`gateway/src/errand/mod.rs`), even if the link to the primary has not broken and the first copy is still waiting in it.
-Each repeat makes the others later. All worlds share one queue for each peer, of up to 32 MiB, so their small entries wait behind the copies.
+- A gateway repeated an input on a timer, and its caller did after a 504.
+- Until Raft knew where a copy's log ended, it sent the same entries for each answer to a heartbeat. Recalled entries and a snapshot's offer were sent for each request.
+- Heartbeats, reads, hellos and campaigns were repeated every 40 ms, whatever the round trip. With the large repeats gone, these were half of what the link carried, and both seeds still failed.
+- After 160 ms of silence only a whole message brought a link up again, and that could be behind a long one.
 
-**Fix.** None yet. To try: repeat a large input only once the link has broken, the primary has changed, or the primary has had the last copy for a whole interval; have the primary drop a repeat
-of what it has logged and not yet run; and let small messages pass large ones of other worlds.
+**Fix.** Messages cross a link in order, so a later one's answer shows that an earlier one is no longer on its way.
 
-**Test.** `tests/known-bugs/promises/large_inputs_on_a_slow_link.py`, which is expected to fail.
+- A replica asks the primary what has come of the inputs of over 8 KiB that it has forwarded. Their repeats go no further until it has run the log as far as the answer says, or the epoch has changed.
+  The primary does the same for what it has logged (`replicator/under_way.rs`).
+- A keyed request of over 64 KiB first asks for its receipt, in a small input (`errand/inquiry.rs`).
+- Pings say which message came last. Large entries and offers are not sent again while they are crossing (`peers/cargo.rs`), and the small repeats wait for two round trips (`peers/lag.rs`).
+- Bytes end a silence, on a connection that has carried a whole message.
+
+Both seeds now hold, at 300 calls a second. The imports are settled in 8 to 11 s, also when 1% or 3% of packets are lost.
+
+**Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. The waits of reads, hellos and campaigns, and recalls and offers, have no test of their own.
+
+**Cost.** Peer protocol 5 has two more messages, and a number in each ping. A keyed request of over 64 KiB takes one more small entry and its commit, and is hashed twice.
+Where a round trip is over 40 ms, a lost message or a split vote is made up for two round trips later. A read that comes during a round waits for its end. None of this was measured.
+
+**What is left.** One copy of a large input still holds up other worlds ([N67](bug-N67-one-queue-for-all-worlds.md)). A large input is sent once more after each change of primary, for a retry on another node,
+and if it has waited for room in the log. Small inputs are repeated as before, ever more seldom.

@@ -2,7 +2,7 @@
 
 **This is open, and no fix has been tried.** It is what is left of [N49](bug-N49-large-inputs-on-a-slow-link.md).
 
-**How it shows.** The nodes' links share 8 Mbit/s, and a module of 8 MiB is published. It crosses once to each replica, and meanwhile another world's calls on that node wait for about 17 s. Nothing is lost.
+**How it shows.** The nodes' links share 8 Mbit/s, and a module of 8 MiB is published. While it crosses to the two replicas, another world's calls on that node wait for 17 s by calculation. On a busy machine, where a change of primary had it sent again, they waited 20 to 30 s. Nothing is lost.
 
 **Cause.** All worlds share one queue for each peer, and messages cross it in order.
 
