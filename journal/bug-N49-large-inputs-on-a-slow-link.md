@@ -18,7 +18,9 @@ It needed no fault. Three imports that should take 4.3 MB of such a link made it
 - Pings say which message came last. Large entries and offers are not sent again while they are crossing (`peers/cargo.rs`), and the small repeats wait for two round trips (`peers/lag.rs`).
 - Bytes end a silence, on a connection that has carried a whole message.
 
-Both seeds now hold, at 300 calls a second. The imports are settled in 8 to 11 s, also when 1% or 3% of packets are lost.
+The imports are settled in 7 to 11 s, also when 1% or 3% of packets are lost. At 300 calls a second, which still nearly fill the link, the worlds no longer stop for 30 s. With the first three changes both seeds held.
+With all four, on a machine at load 220, each broke one check once, and neither is fully explained. In 8212 a world did not commit within 10 s of `kill all`: debug builds took 3.5 s to load, and then took each other for dead.
+In 8215 a publish got "the live module was published again". By reading, that was the operator's own earlier attempt, which has no key and which it had given up after 10 s.
 
 **Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. The waits of reads, hellos and campaigns, and recalls and offers, have no test of their own.
 

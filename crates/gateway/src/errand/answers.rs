@@ -1,7 +1,7 @@
 //! What an errand does once a world has answered its input.
 
 use reprise_actor::{Effect, RequestKind, Ticket};
-use reprise_types::{Answer, Error, ErrorCode, Outcome, Type, WorldId};
+use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId};
 
 use super::{Asker, Errand, Wait};
 use crate::{Gateway, describe};
@@ -21,15 +21,12 @@ impl Gateway {
         if let Err(error) = self.check_still_allowed(&errand) {
             return self.fail(errand.asker, error);
         }
-        if errand.has_found_no_receipt(answer) {
-            // The inquiry may be answered again.
-            errand.has_inquired = true;
-            let ticket = self.issue_ticket(0);
-            return self.proceed(ticket, errand);
-        }
-        if errand.is_keeping_quota() && matches!(answer, Answer::Ran(_)) {
+        let has_inquired = errand.has_found_no_receipt(answer);
+        let has_kept_quota = errand.is_keeping_quota() && matches!(answer, Answer::Ran(_));
+        if has_inquired || has_kept_quota {
+            errand.has_inquired |= has_inquired;
+            errand.has_kept_quota |= has_kept_quota;
             // A repeat's answer must not be taken for that of the next input to the same world.
-            errand.has_kept_quota = true;
             let ticket = self.issue_ticket(0);
             return self.proceed(ticket, errand);
         }
@@ -71,20 +68,13 @@ impl Gateway {
         }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
-            (Err(error), _)
+            (Err(mut error), _)
                 if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
                     && *is_repeated =>
             {
                 let message = format!("{}; retry with the same idempotency key", error.message);
-                let code = ErrorCode::Unknown;
-                self.fail(
-                    errand.asker,
-                    Error {
-                        code,
-                        message,
-                        ..error
-                    },
-                );
+                (error.code, error.message) = (ErrorCode::Unknown, message);
+                self.fail(errand.asker, error);
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
