@@ -1,0 +1,160 @@
+//! Callers who would take more than their share.
+
+use super::*;
+
+#[test]
+fn calls_that_take_sixty_times_their_metered_work_hardly_ever_run() {
+    let mut model = Model::new();
+    model.play(20, |model, step| {
+        if step % 10 == 0 {
+            model.send(payer(2, 0), Call::hostile(60 * MILLISECOND));
+        }
+    });
+    model.assert_unharmed();
+    assert!((1..=3).contains(&model.hostile.waits.len()));
+}
+
+#[test]
+fn of_four_thousand_looping_calls_sent_at_once_few_run_and_all_are_decided() {
+    let mut model = Model::new();
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::looping(MILLISECOND)));
+    model.play(3, |_, _| {});
+
+    model.assert_unharmed();
+    let ran = model.hostile.waits.len();
+    assert!(ran < 200, "{ran}");
+    assert_eq!(ran + model.hostile.refused, 4000);
+}
+
+#[test]
+fn a_flood_that_is_held_back_only_by_its_window_is_refused_and_not_kept_waiting() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        if step % 10 == 0 {
+            model.send(payer(2, 1), Call::hostile(MILLISECOND));
+        }
+    });
+    model.assert_unharmed();
+    assert!(model.hostile.p99() < Duration::from_millis(1100));
+}
+
+#[test]
+fn cheap_calls_earn_only_a_bounded_window_for_looping_ones() {
+    let mut model = Model::new();
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::honest(CHEAP)));
+    model.wait(1);
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::looping(MILLISECOND)));
+    (0..10).for_each(|_| model.step());
+    assert_eq!(model.log.len(), 129);
+}
+
+#[test]
+fn large_calls_are_held_to_a_few_megabytes_a_second() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        let call = Call {
+            bytes: 300_000,
+            ..Call::hostile(CHEAP)
+        };
+        if step % 25 == 0 {
+            model.send(payer(2, 0), call);
+        }
+    });
+    model.assert_unharmed();
+    assert!((30 << 20..55 << 20).contains(&model.hostile.bytes));
+}
+
+#[test]
+fn guests_of_one_address_get_no_more_than_one_guest_does() {
+    let time_taken = |guests: u32| {
+        let mut model = Model::new();
+        model.play(10, |model, step| {
+            let address = Some(IpAddr::from([192, 0, 2, 1]));
+            let guest = Payer {
+                address,
+                ..payer((2 + step / 10 % guests).into(), 0)
+            };
+            if step % 10 == 0 {
+                model.send(guest, Call::looping(10 * MILLISECOND));
+            }
+        });
+        model.assert_unharmed();
+        model.hostile.time
+    };
+    assert_eq!(time_taken(1000), time_taken(1));
+}
+
+#[test]
+fn a_hundred_accounts_that_make_a_reducer_loop_do_not_shut_it_for_a_newcomer() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        if step % 5 == 0 {
+            let call = Call {
+                bytes: 524_000,
+                ..Call::looping(MILLISECOND)
+            };
+            model.send(payer((2 + step / 5 % 100).into(), 1), call);
+        }
+        if step % 500 == 499 {
+            model.send(payer((2000 + step).into(), 1), Call::honest(CHEAP));
+        }
+    });
+    model.assert_unharmed();
+}
+
+#[test]
+fn a_few_accounts_that_loop_in_a_row_do_not_raise_the_price_for_the_rest() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        for vandal in (2..8).filter(|_| step % 2500 == 0) {
+            model.send(payer(vandal, 1), Call::looping(10 * MILLISECOND));
+        }
+        if step % 250 == 0 {
+            model.send(payer((2000 + step).into(), 1), Call::honest(CHEAP));
+        }
+    });
+    assert_eq!(model.honest.refused, 0);
+}
+
+#[test]
+fn a_reducer_that_loops_for_everyone_delays_no_other_call_and_recovers_by_itself() {
+    for is_round_robin in [true, false] {
+        for takes in [MILLISECOND, MILLISECOND * 5 / 2] {
+            loop_for_everyone(is_round_robin, takes);
+        }
+    }
+}
+
+fn loop_for_everyone(is_round_robin: bool, takes: Duration) {
+    let mut model = Model::new();
+    model.is_round_robin = is_round_robin;
+    let gather = |call| {
+        move |model: &mut Model, step: u32| {
+            if step.is_multiple_of(3) {
+                model.send_from_anyone(step * 7, 1, call);
+            }
+        }
+    };
+    model.play(1, gather(Call::hostile(CHEAP)));
+    model.play(10, gather(Call::looping(takes)));
+    model.assert_unharmed();
+    assert!(model.hostile.time < Duration::from_secs(1));
+
+    model.play(1, gather(Call::hostile(CHEAP)));
+    model.play(2, gather(Call::honest(CHEAP)));
+    assert_eq!(model.honest.refused, 0);
+}
+
+#[test]
+fn hundreds_of_accounts_that_each_loop_now_and_then_share_one_allowance_of_long_calls() {
+    let mut model = Model::new();
+    model.play(15, |model, step| {
+        if step % 16 == 0 {
+            model.send(
+                payer((2 + step / 16 % 300).into(), 1),
+                Call::looping(10 * MILLISECOND),
+            );
+        }
+    });
+    model.assert_unharmed();
+}
