@@ -35,7 +35,7 @@ use self::queue::{Place, Queue};
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
     BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
-    MAX_SCHEDULED_LAG, SWEEPS_PER_PATIENCE,
+    MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES, SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -136,7 +136,10 @@ impl<T: PartialEq> Scheduler<T> {
             is_heavy,
         } = grant;
         let id = AccountId::of(&payer);
-        let cost = cost::of_time(timing.unwrap_or_default(), &payer);
+        let mut cost = cost::of_time(timing.unwrap_or_default(), &payer);
+        if timing.is_some_and(|it| it.is_exhausted) {
+            cost.total = self.cost_of_looping(payer.reducer, cost.total, now);
+        }
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
         self.note_work(timing.unwrap_or_default());
@@ -197,6 +200,15 @@ impl<T: PartialEq> Scheduler<T> {
 
     pub(crate) fn decisions(&mut self) -> impl Iterator<Item = Decision<T>> {
         self.decisions.drain(..)
+    }
+
+    /// The reducers that loop have one queue's credit between them. So a call that uses up its budget
+    /// costs as many times more as there are such reducers, up to the most that a usual cost can be.
+    fn cost_of_looping(&mut self, reducer: Reducer, cost: Duration, now: Moment) -> Duration {
+        let most = self.patience * MAX_USUAL_PATIENCES;
+        self.queue(reducer, now).note_looping(now + most);
+        let looping = self.queues.values().filter(|it| it.is_looping(now));
+        cost.max(most.min(cost.saturating_mul(looping.count() as u32)))
     }
 
     fn queue(&mut self, reducer: Reducer, now: Moment) -> &mut Queue {

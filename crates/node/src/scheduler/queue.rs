@@ -36,6 +36,8 @@ pub(super) struct Queue {
     is_untried: bool,
     in_flight: usize,
     overflowed_at: Option<Moment>,
+    /// Until when it counts among the reducers whose calls use up their budgets.
+    looping_until: Moment,
 }
 
 impl Queue {
@@ -52,6 +54,7 @@ impl Queue {
             is_untried,
             in_flight: 0,
             overflowed_at: None,
+            looping_until: now,
         }
     }
 
@@ -102,7 +105,15 @@ impl Queue {
     }
 
     pub(super) fn forget_costs(&mut self) {
-        self.usual_cost = UsualCost::default();
+        (self.usual_cost, self.looping_until) = Default::default();
+    }
+
+    pub(super) fn note_looping(&mut self, until: Moment) {
+        self.looping_until = until;
+    }
+
+    pub(super) fn is_looping(&self, now: Moment) -> bool {
+        now < self.looping_until
     }
 
     pub(super) fn on_settled(&mut self, account: AccountId, cost: Option<Duration>) {

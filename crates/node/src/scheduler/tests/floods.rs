@@ -158,3 +158,72 @@ fn hundreds_of_accounts_that_each_loop_now_and_then_share_one_allowance_of_long_
     });
     model.assert_unharmed();
 }
+
+#[test]
+fn ten_reducers_that_loop_take_no_more_than_twice_what_one_does() {
+    let time_taken = |reducers: u32| {
+        let mut model = Model::new();
+        model.play(10, |model, step| {
+            let reducer = (1 + step % reducers) as u16;
+            model.send_from_anyone(step, reducer, Call::looping(MILLISECOND));
+        });
+        model.hostile.time
+    };
+    assert!(time_taken(10) <= 2 * time_taken(1), "they take more");
+}
+
+#[test]
+fn nor_does_one_account_gain_by_looping_in_ten() {
+    let time_taken = |reducers: u32| {
+        let mut model = Model::new();
+        model.play(20, |model, step| {
+            if step % 10 == 0 {
+                let reducer = (1 + step / 10 % reducers) as u16;
+                model.send(payer(2, reducer), Call::looping(MILLISECOND));
+            }
+        });
+        model.assert_unharmed();
+        model.hostile.time
+    };
+    assert!(time_taken(10) <= 2 * time_taken(1));
+}
+
+#[test]
+fn reducers_that_loop_for_some_are_not_shut_for_others_and_all_recover() {
+    let mut model = Model::new();
+    let attack = |model: &mut Model, step: u32| {
+        let reducer = (1 + step % 10) as u16;
+        let vandal = payer((2 + step / 10 % 100).into(), reducer);
+        model.send(vandal, Call::looping(MILLISECOND));
+        if step % 101 == 100 {
+            let newcomer = payer(2 * HONEST + u128::from(model.calls), reducer);
+            model.send(newcomer, Call::honest(CHEAP));
+        }
+    };
+    // Until each has had a turn, the vandals are newcomers like any other.
+    model.play(2, attack);
+    model.honest = Tally::default();
+    model.play(8, attack);
+    assert_eq!(model.honest.refused, 0);
+
+    model.wait(3);
+    model.honest = Tally::default();
+    model.play(2, |model, step| {
+        model.send_from_anyone(step, (1 + step % 10) as u16, Call::honest(CHEAP));
+    });
+    model.assert_unharmed();
+}
+
+#[test]
+fn costly_reducers_that_do_not_loop_keep_a_queue_each_beside_those_that_do() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        let vandal = payer(2, (11 + step % 10) as u16);
+        model.send(vandal, Call::looping(MILLISECOND));
+        // Between them they cost 1.75 s each second.
+        if step % 10 == 0 {
+            model.send_from_anyone(step, (1 + step / 10 % 5) as u16, Call::honest(MILLISECOND));
+        }
+    });
+    assert_eq!(model.honest.refused, 0);
+}
