@@ -65,7 +65,7 @@ pub use room::{Holding, Leaving, Party, Room};
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};
-pub use timing::{Stopwatch, Timing, Timings};
+pub use timing::{Departures, Stopwatch, Timing, Timings};
 pub use to_executor::{Admit, Edition, ExecutorEvent, Incarnation, Purpose, State, ToExecutor};
 pub use to_gateway::{Advance, Done, GatewayEvent, Invitation, Switch, ToGateway, Watching};
 pub use to_replicator::{

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::LogIndex;
+use reprise_types::{Identity, LogIndex};
 
 /// Measures the real time that a world's thread spends on each input. The shell supplies it.
 pub trait Stopwatch: Send {
@@ -26,3 +26,6 @@ pub struct Timing {
 
 /// By entry, and place in it.
 pub type Timings = Vec<((LogIndex, usize), Timing)>;
+
+/// Runs of `disconnect`, by who left. One tick may have several.
+pub type Departures = Vec<(Identity, Timing)>;

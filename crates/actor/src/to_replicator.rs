@@ -16,7 +16,7 @@ use reprise_types::{
 };
 use reprise_world::Candidate;
 
-use crate::{Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
+use crate::{Departures, Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
 
 /// An event for the replicator.
 pub enum ReplicatorEvent {
@@ -117,6 +117,8 @@ pub struct Progress {
     pub edition: Edition,
     /// Of the inputs since the last report.
     pub timings: Timings,
+    /// The costly runs of `disconnect` among those inputs.
+    pub departures: Departures,
     /// The processes that have sessions attached, and how many.
     pub processes: Vec<(NodeId, BootId, usize)>,
     /// The upgrade that is under way.

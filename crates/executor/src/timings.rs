@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use reprise_actor::{Stopwatch, Timing, Timings};
-use reprise_types::LogIndex;
+use reprise_actor::{Departures, Stopwatch, Timing, Timings};
 use reprise_types::input::Batch;
+use reprise_types::{LogIndex, Trigger};
 use reprise_world::{HostFault, Output, World};
 
 /// Takes metered work at its word, until the shell supplies a clock.
@@ -25,9 +25,10 @@ pub(super) fn apply_timed(
     done: &mut usize,
     output: &mut Output,
     stopwatch: &mut dyn Stopwatch,
-    timings: &mut Timings,
+    (timings, departures): (&mut Timings, &mut Departures),
 ) -> Result<bool, HostFault> {
     let (mut place, mut runs, mut costs) = (*done, output.runs.len(), output.costs.len());
+    let disconnect = world.tables().schema().reducer_for(Trigger::Disconnect);
     // What came before the entry's first input is no fault of its caller.
     stopwatch.lap(Duration::ZERO);
 
@@ -46,6 +47,16 @@ pub(super) fn apply_timed(
             is_exhausted: new_costs.iter().any(|it| it.exhausted),
         };
         timings.push(((entry, place), timing));
+        for cost in new_costs.iter().filter(|it| Some(it.reducer) == disconnect) {
+            let share = f64::from(cost.work_us) / run_us.max(costly_us).max(1) as f64;
+            let own = Timing {
+                elapsed: timing.elapsed.mul_f64(share),
+                metered: Duration::from_micros(cost.work_us.into()),
+                has_run: true,
+                is_exhausted: cost.exhausted,
+            };
+            departures.push((cost.caller, own));
+        }
         (place, runs, costs) = (place + 1, output.runs.len(), output.costs.len());
     })
 }

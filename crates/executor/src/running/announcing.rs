@@ -74,6 +74,7 @@ impl Running {
             cap_bytes: self.world.cap_bytes(),
             edition: self.edition,
             timings: std::mem::take(&mut self.timings),
+            departures: std::mem::take(&mut self.departures),
             processes: self.world.attached_processes().collect(),
             upgrade: (self.world.candidate())
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),

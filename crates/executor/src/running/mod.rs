@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
-    Divergence, Edition, Effect, Effort, Fault, Incarnation, Listing, Offenders, Process, Promise,
-    Quotas, Report, State, Stopwatch, Timings,
+    Departures, Divergence, Edition, Effect, Effort, Fault, Incarnation, Listing, Offenders,
+    Process, Promise, Quotas, Report, State, Stopwatch, Timings,
 };
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
@@ -47,6 +47,7 @@ pub(super) struct Running {
     /// What that weighs.
     output_bytes: usize,
     timings: Timings,
+    departures: Departures,
     announced: Option<LogIndex>,
     /// The first actions of a flush have waited longest for the disks, and decide the tail. So they
     /// are announced soon, and those behind them in larger and cheaper runs.
@@ -119,6 +120,7 @@ impl Running {
             output: Output::default(),
             output_bytes: 0,
             timings: Timings::new(),
+            departures: Departures::new(),
             announced: None,
             unannounced_limit: FIRST_UNANNOUNCED,
             rested_at: None,
@@ -246,7 +248,7 @@ impl Running {
             &mut done,
             &mut self.output,
             stopwatch,
-            &mut self.timings,
+            (&mut self.timings, &mut self.departures),
         );
         if self.world.revision() != revision {
             self.on_revised(effects)?;

@@ -103,9 +103,7 @@ impl Intake {
             let is_parting =
                 |it: &Proposal| matches!(it.input, Input::Detach { .. } | Input::Abandon(_));
             let unscheduled = match input.payer {
-                Some(payer) => {
-                    (scheduling.scheduler.add(input, payer, bytes, turn.now())).filter(is_parting)
-                }
+                Some(payer) => (scheduling.add(input, payer, bytes, turn.now())).filter(is_parting),
                 None if bytes > LARGE_INPUT_BYTES => {
                     self.held.add(input, turn.now());
                     None

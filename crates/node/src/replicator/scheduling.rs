@@ -37,6 +37,24 @@ impl Scheduling {
         }
     }
 
+    /// Gives the input back if the scheduler does not take it.
+    pub(super) fn add(
+        &mut self,
+        proposal: Proposal,
+        payer: Payer,
+        bytes: usize,
+        now: Moment,
+    ) -> Option<Proposal> {
+        let payer = match proposal.input {
+            Input::Keyed(_) => payer,
+            _ => self.scheduler.recognise(payer, now),
+        };
+        if matches!(proposal.input, Input::Attach(_)) {
+            self.scheduler.note_arrival(&payer, now);
+        }
+        self.scheduler.add(proposal, payer, bytes, now)
+    }
+
     pub(super) fn decide(
         &mut self,
         ready: &mut VecDeque<Ready>,
@@ -100,6 +118,9 @@ impl Scheduling {
             self.scheduler.settle(grant, timing, now);
         }
         timings.for_each(|other| self.scheduler.note_work(other.1));
+        for &(player, timing) in &progress.departures {
+            self.scheduler.charge_departure(player, timing, now);
+        }
         if std::mem::replace(&mut self.edition, progress.edition) != progress.edition {
             self.scheduler.forgive();
         }

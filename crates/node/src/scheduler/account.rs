@@ -35,6 +35,8 @@ pub(super) struct Account<T> {
     used: Duration,
     /// What its calls to each reducer cost beyond their prices.
     debts: Vec<(Reducer, Duration)>,
+    /// What its long departures have cost since its last arrival.
+    departures: Duration,
     aged_at: Moment,
     relieved_at: Moment,
     in_flight: usize,
@@ -75,6 +77,7 @@ impl<T: PartialEq> Account<T> {
             queue_work: Duration::ZERO,
             used: Duration::ZERO,
             debts: Vec::new(),
+            departures: Duration::ZERO,
             aged_at: now,
             relieved_at: now,
             in_flight: 0,
@@ -86,9 +89,11 @@ impl<T: PartialEq> Account<T> {
     pub(super) fn age(&mut self, half_life: Duration, now: Moment) {
         let relief = now.since(std::mem::replace(&mut self.relieved_at, now)) / DEBT_RELIEF_ONE_IN;
         (self.debts.iter_mut()).for_each(|(_, debt)| *debt = debt.saturating_sub(relief));
+        self.departures = self.departures.saturating_sub(relief);
         while now >= self.aged_at + half_life {
             self.aged_at = self.aged_at + half_life;
             self.used /= 2;
+            self.departures /= 2;
             self.debts.iter_mut().for_each(|(_, debt)| *debt /= 2);
         }
     }
@@ -100,6 +105,17 @@ impl<T: PartialEq> Account<T> {
 
     pub(super) fn forgive(&mut self) {
         self.debts.clear();
+        self.departures = Duration::ZERO;
+    }
+
+    pub(super) fn owe_for_departure(&mut self, cost: Duration, most_debt: Duration) {
+        self.departures = most_debt.min(self.departures + cost);
+    }
+
+    /// Makes that a debt to the reducer that arrivals run, if they run any.
+    pub(super) fn bill_departures(&mut self, reducer: Reducer, most_debt: Duration) {
+        let owed = std::mem::take(&mut self.departures);
+        self.owe(reducer, owed, most_debt);
     }
 
     /// When the scheduler is full, there is still room for one small call from each account.
@@ -214,10 +230,13 @@ impl<T: PartialEq> Account<T> {
             false => 0,
         };
 
-        let owed = cost.total.saturating_sub(prepaid);
-        match self.debts.iter_mut().find(|it| it.0 == payer.reducer) {
+        self.owe(payer.reducer, cost.total.saturating_sub(prepaid), most_debt);
+    }
+
+    fn owe(&mut self, reducer: Reducer, owed: Duration, most_debt: Duration) {
+        match self.debts.iter_mut().find(|it| it.0 == reducer) {
             Some((_, debt)) => *debt = most_debt.min(*debt + owed),
-            None => self.debts.push((payer.reducer, most_debt.min(owed))),
+            None => self.debts.push((reducer, most_debt.min(owed))),
         }
     }
 }

@@ -15,6 +15,7 @@
 
 mod account;
 mod cost;
+mod guests;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -26,16 +27,17 @@ use std::time::Duration;
 
 use reprise_actor::{Payer, Timing};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, ReducerId};
+use reprise_types::{Identity, Moment, ReducerId};
 use rustc_hash::FxHashMap;
 
 use self::account::{Account, AccountId, Waiting};
 pub(crate) use self::cost::time_taken;
+use self::guests::Guests;
 use self::queue::{Place, Queue};
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
-    MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES, SWEEPS_PER_PATIENCE,
+    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE, LONG_CALL,
+    MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES, SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -44,6 +46,7 @@ type Reducer = Option<ReducerId>;
 pub(crate) struct Scheduler<T> {
     patience: Duration,
     accounts: FxHashMap<AccountId, Account<T>>,
+    guests: Guests,
     queues: BTreeMap<Reducer, Queue>,
     /// The queues in which someone may be waiting.
     busy: BTreeSet<Reducer>,
@@ -85,6 +88,7 @@ impl<T: PartialEq> Scheduler<T> {
         Self {
             patience,
             accounts: FxHashMap::default(),
+            guests: Guests::default(),
             queues: BTreeMap::new(),
             busy: BTreeSet::new(),
             waiting_bytes: 0,
@@ -93,6 +97,46 @@ impl<T: PartialEq> Scheduler<T> {
             decisions: Vec::new(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
+        }
+    }
+
+    /// Who is to pay for an input of a session. A guest who has lately passed probation, on whatever
+    /// connection, keeps their own account.
+    pub(crate) fn recognise(&mut self, payer: Payer, now: Moment) -> Payer {
+        let memory = self.patience * HALF_LIFE_PATIENCES * IDLE_HALF_LIVES;
+        if !payer.caller.is_guest() {
+            return payer;
+        }
+        let has_passed = self.guests.note(&payer, memory, now);
+        Payer {
+            address: payer.address.filter(|_| !has_passed),
+            ..payer
+        }
+    }
+
+    /// `disconnect` has run for this player. It cannot be refused, so if it was long, its cost is added to
+    /// the price of their next arrival. A guest may come back as another, so their address owes it too.
+    pub(crate) fn charge_departure(&mut self, player: Identity, timing: Timing, now: Moment) {
+        // Metered work is the same however busy the machine is.
+        if timing.metered < LONG_CALL && !timing.is_exhausted || player == Identity::OWNER {
+            return;
+        }
+        let cost = cost::of_time(timing, &Payer::new(player, None));
+        let half_life = self.patience * HALF_LIFE_PATIENCES;
+        let address = self.guests.address_of(player).map(AccountId::Address);
+        for id in address.into_iter().chain([AccountId::Identity(player)]) {
+            let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
+            account.age(half_life, now);
+            account.owe_for_departure(cost.total, half_life);
+        }
+    }
+
+    /// The payer's next input is an arrival, which pays for the departures before it.
+    pub(crate) fn note_arrival(&mut self, payer: &Payer, now: Moment) {
+        let half_life = self.patience * HALF_LIFE_PATIENCES;
+        if let Some(account) = self.accounts.get_mut(&AccountId::of(payer)) {
+            account.age(half_life, now);
+            account.bill_departures(payer.reducer, half_life);
         }
     }
 
@@ -309,6 +353,7 @@ impl<T: PartialEq> Scheduler<T> {
         if now >= self.forget_at {
             let half_life = patience * HALF_LIFE_PATIENCES;
             self.forget_at = now + half_life;
+            self.guests.forget_idle(half_life * IDLE_HALF_LIVES, now);
             self.accounts
                 .retain(|_, it| !it.is_forgotten(half_life, now));
         }

@@ -1,6 +1,7 @@
 //! The scheduler in front of a model of the log and the thread.
 
 mod floods;
+mod returns;
 mod turns;
 mod undefended;
 

@@ -4,9 +4,9 @@ use std::io::{BufRead, BufReader, Read, Write};
 
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
-use reprise_types::{Error, Revision, Sequence, Type, wire};
+use reprise_types::{Error, ErrorCode, Revision, Sequence, Trigger, Type, wire};
 
-use super::{ask, giving_module, guest};
+use super::{ask, giving_module, guest, module_with, spinning_schema};
 use crate::rig::{Socket, Stage, connect_from, find, wait_until};
 
 const HOARDER: u8 = 2;
@@ -106,4 +106,31 @@ fn the_guests_of_an_address_have_one_share_of_the_sessions_that_are_left_behind(
 
     assert!((10..100).contains(&sessions), "{sessions} were opened");
     sign_in(&stage, HONEST).unwrap();
+}
+
+#[test]
+fn guests_whose_disconnect_loops_are_throttled_as_they_come_back_and_other_addresses_are_not() {
+    let stage = stage();
+    let mut schema = spinning_schema(50_000);
+    schema.reducers[0].trigger = Trigger::Disconnect;
+    let (path, module) = ("POST worlds/exits/publish", module_with(&schema, ""));
+    ask(&stage, &stage.token, path, &module).success().unwrap();
+    // The socket is just dropped, so the game hears of it later, in a tick.
+    let visit = |host| {
+        let mut socket = Socket::over(connect_from(host, &stage.urls[0]), "exits");
+        socket.send(wire::encode(&Socket::hello(VERSION, None)));
+        match socket.receive().pop() {
+            Some(ServerMessage::Closing(error)) => Some(error.code),
+            _ => None,
+        }
+    };
+    let (mut visits, throttled) = (0, Some(ErrorCode::Throttled));
+
+    wait_until("the address to be throttled", || {
+        visits += 1;
+        visit(HOARDER) == throttled
+    });
+
+    assert!(visits > 1);
+    assert_ne!(visit(HONEST), throttled);
 }

@@ -1,0 +1,50 @@
+//! What the primary remembers of a guest from one connection to the next.
+//!
+//! A gateway knows only its own connection, on which a guest who comes back is new. And by the time
+//! that the game hears of a departure, there may be no connection to say whose address it was.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use reprise_actor::Payer;
+use reprise_types::{Identity, Moment};
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(super) struct Guests(FxHashMap<Identity, Guest>);
+
+#[derive(Default)]
+struct Guest {
+    /// The last that a gateway has named.
+    address: Option<IpAddr>,
+    seen_at: Moment,
+    /// When a gateway last said that they were past their probation. Coming back does not renew this,
+    /// or one connection could keep any number of identities in good standing.
+    passed_at: Option<Moment>,
+}
+
+impl Guests {
+    /// Notes an input of a guest's session, and says whether they have passed within `memory`.
+    pub(super) fn note(&mut self, payer: &Payer, memory: Duration, now: Moment) -> bool {
+        let guest = self.0.entry(payer.caller).or_default();
+        guest.seen_at = now;
+        match payer.address {
+            Some(address) => guest.address = Some(address),
+            None => guest.passed_at = Some(now),
+        }
+        guest.passed_at.is_some_and(|at| now < at + memory)
+    }
+
+    pub(super) fn address_of(&self, guest: Identity) -> Option<IpAddr> {
+        self.0.get(&guest)?.address
+    }
+
+    pub(super) fn forget_idle(&mut self, memory: Duration, now: Moment) {
+        self.0.retain(|_, it| now < it.seen_at + memory);
+    }
+
+    #[cfg(test)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

@@ -1,0 +1,153 @@
+//! Guests who leave and come back.
+
+use super::*;
+
+const CONNECT: u16 = 1;
+const CROWD: u128 = 2000;
+
+/// As a gateway proposes for one who is on probation.
+fn newcomer(number: u128, reducer: u16) -> Payer {
+    Payer {
+        address: Some(IpAddr::from([192, 0, 2, 1])),
+        ..payer(number, reducer)
+    }
+}
+
+impl Model {
+    pub(super) fn send_in_session(&mut self, payer: Payer, call: Call) {
+        let payer = self.scheduler.recognise(payer, self.now);
+        self.send(payer, call);
+    }
+
+    fn arrive(&mut self, number: u128, call: Call) {
+        let payer = (self.scheduler).recognise(newcomer(number, CONNECT), self.now);
+        self.scheduler.note_arrival(&payer, self.now);
+        self.send(payer, call);
+    }
+
+    fn leave(&mut self, number: u128, takes: Duration, is_exhausted: bool) {
+        let timing = Timing {
+            elapsed: takes,
+            metered: takes,
+            has_run: true,
+            is_exhausted,
+        };
+        (self.scheduler).charge_departure(Identity::guest(number), timing, self.now);
+    }
+
+    /// Whether a guest's calls all run at once, while a new neighbour floods the same reducer.
+    pub(super) fn is_spared_a_neighbours_flood(&mut self, number: u128) -> bool {
+        self.honest = Tally::default();
+        for step in 0..3 * STEPS_PER_SECOND {
+            self.send_in_session(newcomer(666, 0), Call::looping(MILLISECOND));
+            if step % 500 == 0 {
+                self.send_in_session(newcomer(number, 0), Call::honest(CHEAP));
+            }
+            self.step();
+        }
+        self.wait(3);
+        self.honest.refused == 0 && self.honest.p99() < 11 * MILLISECOND
+    }
+}
+
+#[test]
+fn guests_whose_disconnect_loops_are_let_in_no_faster_than_it_could_be_called() {
+    let mut model = Model::new();
+    let (mut left, mut sent) = (0, 0);
+    for _ in 0..20 * STEPS_PER_SECOND {
+        // One at a time, each with a new identity.
+        let arrived = model.hostile.waits.len();
+        if left < arrived {
+            model.leave(sent as u128, MILLISECOND, true);
+            left += 1;
+        }
+        if sent == arrived + model.hostile.refused {
+            sent += 1;
+            model.arrive(sent as u128, Call::hostile(CHEAP));
+        }
+        model.step();
+    }
+    // Each costs 14 ms, and 21 s of credit have been earned.
+    assert!((1000..1600).contains(&left), "{left}");
+}
+
+#[test]
+fn an_address_pays_for_the_departures_of_guests_who_had_passed_and_no_other_address_does() {
+    let mut model = Model::new();
+    model.arrive(2, Call::hostile(CHEAP));
+    model.send_in_session(payer(2, 0), Call::hostile(CHEAP));
+    model.wait(1);
+    (0..1000).for_each(|_| model.leave(2, MILLISECOND, true));
+
+    (2..4).for_each(|it| model.arrive(it, Call::hostile(CHEAP)));
+    let elsewhere = Payer {
+        address: Some(IpAddr::from([192, 0, 2, 2])),
+        ..payer(4, CONNECT)
+    };
+    model.send_in_session(elsewhere, Call::honest(CHEAP));
+    model.wait(1);
+    assert_eq!(model.hostile.refused, 2);
+    model.assert_unharmed();
+
+    model.wait(20);
+    model.arrive(5, Call::honest(CHEAP));
+    model.wait(1);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (2, 0));
+}
+
+#[test]
+fn a_crowd_behind_one_address_can_all_leave_and_come_back_however_slow_the_log_is() {
+    let ordinary = Duration::from_micros(300);
+    for (crowd, takes) in [(CROWD, ordinary), (200, MILLISECOND)] {
+        for commit_time in [4 * MILLISECOND, 300 * MILLISECOND] {
+            let mut model = Model::new();
+            model.commit_time = commit_time;
+            for _ in 0..2 {
+                (0..crowd).for_each(|it| model.arrive(2 + it, Call::honest(CHEAP)));
+                model.wait(10);
+                (0..crowd).for_each(|it| model.leave(2 + it, takes, false));
+            }
+            let Tally { waits, refused, .. } = model.honest;
+            assert_eq!((waits.len() as u128, refused), (2 * crowd, 0));
+        }
+    }
+}
+
+#[test]
+fn a_crowd_behind_one_address_all_come_back_after_a_failover() {
+    let mut model = Model::new();
+    for it in 0..CROWD {
+        model.arrive(2 + it, Call::honest(CHEAP));
+        (0..4).for_each(|_| model.send_in_session(newcomer(2 + it, 0), Call::honest(CHEAP)));
+        // These were on the node that failed, and the new primary never saw them.
+        model.leave(HONEST + it, MILLISECOND, false);
+    }
+    model.wait(2);
+    let Tally { waits, refused, .. } = model.honest;
+    assert_eq!((waits.len() as u128, refused), (5 * CROWD, 0));
+}
+
+#[test]
+fn a_guest_who_has_passed_probation_is_not_new_on_the_next_connection() {
+    let mut model = Model::new();
+    model.send_in_session(payer(2, 0), Call::honest(CHEAP));
+    model.wait(5);
+
+    assert!(model.is_spared_a_neighbours_flood(2));
+    assert!(!model.is_spared_a_neighbours_flood(3));
+}
+
+#[test]
+fn coming_back_now_and_then_does_not_keep_an_identity_in_good_standing() {
+    let mut model = Model::new();
+    model.send_in_session(payer(2, 0), Call::honest(CHEAP));
+    for _ in 0..11 {
+        model.now = model.now + Duration::from_secs(10);
+        model.arrive(2, Call::honest(CHEAP));
+        model.step();
+    }
+    assert!(!model.is_spared_a_neighbours_flood(2));
+
+    (model.scheduler).poll(false, model.now + Duration::from_secs(200));
+    assert!(model.scheduler.guests.is_empty());
+}
