@@ -65,7 +65,7 @@ impl Gateway {
 
     /// A feed that has missed changes can no longer be shown to anyone. What it costs depends on
     /// what others do, so its watchers may come back.
-    pub(super) fn drop_overrun_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
+    fn drop_overrun_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
         for &feed in feeds {
             while let Some(watcher) = self.venues.get(world).watchers.first_of(feed) {
                 let viewer = self.connections[watcher.slot as usize].player().identity;
@@ -73,6 +73,17 @@ impl Gateway {
                 let message = format!("live query {} is too costly to follow", watcher.query);
                 let error = ErrorCode::Throttled.because(message);
                 self.close(watcher.slot as usize, error);
+            }
+        }
+    }
+
+    /// These have done nothing wrong, so they may read again at once.
+    pub(super) fn drop_displaced_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
+        for &feed in feeds {
+            while let Some(watcher) = self.venues.get(world).watchers.first_of(feed) {
+                let query = watcher.query;
+                let message = format!("live query {query} has given way to a player who had less");
+                self.close(watcher.slot as usize, ErrorCode::Throttled.because(message));
             }
         }
     }

@@ -217,7 +217,7 @@ impl Gateway {
             _ if world == WorldId::DIRECTORY && !self.heeds(&news) => {}
             ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
             ToGateway::Doubt => self.on_doubt(world),
-            ToGateway::Displaced(feeds) => self.drop_overrun_watchers(world, &feeds),
+            ToGateway::Displaced(feeds) => self.drop_displaced_watchers(world, &feeds),
             ToGateway::Listed(listing) => self.on_listed(listing),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}

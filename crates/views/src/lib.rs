@@ -8,6 +8,7 @@
 //! and 9), however far behind the view actor is.
 
 mod audit;
+mod common;
 mod following;
 mod laps;
 mod limits;
@@ -27,7 +28,7 @@ use reprise_actor::{
 use reprise_types::{Moment, WorldId};
 
 use self::following::Following;
-use self::memory::FeedRooms;
+use self::memory::{FeedMemory, FeedRooms};
 
 /// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
 #[derive(Clone)]
@@ -56,7 +57,7 @@ struct Place {
     world: WorldId,
     id: ViewActorId,
     process: Arc<Process>,
-    rooms: FeedRooms,
+    memory: FeedMemory,
 }
 
 impl ViewActors {
@@ -77,13 +78,13 @@ impl ViewActors {
 
     /// One that has heard nothing yet.
     pub fn make(&self, world: WorldId, id: ViewActorId) -> ViewActor {
-        let (process, rooms) = (self.process.clone(), self.rooms.clone());
+        let (process, memory) = (self.process.clone(), self.rooms.for_actor((world, id)));
         ViewActor {
             place: Place {
                 world,
                 id,
                 process,
-                rooms,
+                memory,
             },
             seed: self.seed,
             incarnation: Incarnation::default(),
@@ -121,6 +122,8 @@ impl Actor for ViewActor {
         if let Some(following) = &mut self.following {
             following.end_turn(effects);
         }
+        let tell = |(world, id)| Effect::Views(world, id, ViewEvent::Local(ToViews::GiveWay));
+        effects.extend(self.place.memory.take_untold().into_iter().map(tell));
     }
 
     fn deadline(&self) -> Option<Moment> {

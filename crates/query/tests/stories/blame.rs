@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
-use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
+use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Leased, Memory, Watcher};
 use reprise_types::{Identity, Type, Visibility};
 use serde_json::json;
 
@@ -154,6 +154,8 @@ impl Memory for Scarce {
         (self.0.fetch_add(bytes, Relaxed) + bytes <= 10 << 20).then_some(taken)
     }
 }
+
+impl Leased for Taken {}
 
 impl Drop for Taken {
     fn drop(&mut self) {

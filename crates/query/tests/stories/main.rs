@@ -9,6 +9,7 @@ mod fog;
 mod game;
 mod guessing;
 mod prying;
+mod recall;
 mod refusals;
 mod resuming;
 mod selecting;

@@ -56,12 +56,15 @@ fn watch(
     })
 }
 
-/// Reads until the view changes or the socket is closed, and says whether that was for its cost.
+/// Reads until the view changes or the socket is closed, and says whether that was for what it takes.
 fn is_blamed(socket: &mut Socket) -> bool {
     find("news", || {
         socket.receive().into_iter().find_map(|it| match it {
             ServerMessage::Update { .. } => Some(false),
-            ServerMessage::Closing(error) => Some(error.message.contains("too costly to follow")),
+            ServerMessage::Closing(error) => {
+                let reasons = ["too costly to follow", "has given way"];
+                Some(reasons.iter().any(|it| error.message.contains(it)))
+            }
             _ => None,
         })
     })
@@ -112,12 +115,23 @@ fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fi
 fn those_who_have_a_tables_allowance_give_way_to_a_newcomer_even_in_a_quiet_world() {
     let stage = Stage::with("bank");
     let other_than = |it: u32| format!("SELECT * FROM account WHERE balance <> {}", 1 + it);
-    let hoard = |it: u32| watch((&stage, &guest(&stage)), 32, |id| other_than(it * 32 + id));
+    let tokens = [0; 4].map(|_| guest(&stage));
+    let hoard = |it: u32| {
+        watch((&stage, &tokens[it as usize]), 32, |id| {
+            other_than(it * 32 + id)
+        })
+    };
     let mut hoarders = Vec::from_iter((0..4).map(|it| hoard(it).unwrap()));
 
     let mut newcomer = watch((&stage, &guest(&stage)), 1, |_| other_than(1000)).unwrap();
 
-    assert!(is_blamed(&mut hoarders[3]));
+    let reason = hoarders.remove(3).last_words();
+    // They are no offender, so they may read at once.
+    let sql = b"SELECT * FROM account";
+    let read = stage.http(0, "POST", "worlds/bank/query", &tokens[3], sql);
+    assert_ne!(read.unwrap().status, 429);
+    assert_eq!(reason.code, ErrorCode::Throttled);
+    assert!(reason.message.contains("has given way"), "{reason}");
     open_accounts(&stage, 1);
     assert!(!is_blamed(&mut newcomer) && !is_blamed(&mut hoarders[0]));
 }
