@@ -15,7 +15,16 @@ and repeat, 300 times in the test. It is now counted, and needs room, as soon as
 **Memory: partly fixed.** Part of it is now kept for those who are not guests, and part is a reserve, of which a party may hold only a 128th of what is free (`views/src/memory.rs`). On a node of 64 GiB, fifty addresses leave a guest 8 MiB,
 and no number of them touches an account's room. The tests are `fifty_addresses_leave_room_for_a_large_view` and `no_number_of_guests_takes_the_room_of_an_account`.
 
-**What it cost.** On a full table, a player with over 8 such comparisons can now be disconnected, where the newcomer used to be refused, and like anyone whose feed is closed may then read nothing for 5 s. Five addresses can bring that about for a guest who has 32. The new rooms come out of that for small views, which is half as large, though small views may use the reserve too. By calculation, 5,000 guests on a node of 4 GiB can each have 188 KiB, where they could have 208.
+**What it cost.** On a full table, a player with over 8 such comparisons can now be disconnected, where the newcomer used to be refused. Five addresses can bring that about for a guest who has 32. The new rooms come out of that for small views, which is half as large, though small views may use the reserve too. By calculation, 5,000 guests on a node of 4 GiB can each have 188 KiB, where they could have 208.
 
-**What is left.** Some 300 addresses leave a guest less than 1 MiB on that node, and fifty do on one of 4 GiB. Taking memory back would raise that to as many addresses as the room has MiB, beyond which they hold no more than the newcomer.
-It has not been tried: the feeds may be in other worlds' view actors, and may have other watchers by then. The expected failure is `four_hundred_addresses_leave_room_for_a_guests_large_view`.
+**Memory is taken back.** One who is refused everywhere else may still have room in the common room, for as long as some party's large views hold 512 KiB more than they would (`views/src/common.rs`).
+The largest such view is recalled, in whichever world it is. Its view actor finds other memory for the feeds that someone else watches, and closes the rest (`query/src/live/recall.rs`).
+The tests are `four_hundred_addresses_leave_room_for_a_guests_large_view` and those beside it, `stories/recall.rs`, and `a_large_view_is_told_to_give_way_once_the_nodes_memory_is_full`.
+
+The cost: on a full node an honest view of over 512 KiB can be closed, where the newcomer used to be refused. By calculation, 45 addresses can do that to a guest who holds 24 MiB, and ten to an address with a hundred views of 1 MiB. Until views have given way, the common room can be overfull by a quarter and one view.
+
+**One who gave way was an offender,** and could read nothing for 5 s, since gateways closed them just as they close a feed that is too costly. They no longer are. The test on real nodes, above, shows that too.
+
+**What is left, and why.** Small views are never taken back, so thousands of them can still fill the rooms. They need not all be open at once, since a feed stays in the name of the connection that first needed it.
+They are, in every message, honest crowds behind a few hundred addresses, each of which holds less than one school might. Whatever closed them would let a newcomer close those crowds.
+And from about 700 addresses, by calculation, none holds enough more than a newcomer with 1 MiB. The expected failure is `thousands_of_small_views_leave_room_for_a_guests_large_view`.

@@ -9,4 +9,10 @@ That costs a batch under such an attack 64 rations of work instead of 48. And ei
 It sees the very same, message for message, when the crowd is honest and the newcomer hostile. There it must close the newcomer, or one guest could have a crowd closed, which is this bug as it first showed.
 The expected failure is `cheap_guests_do_not_have_a_costlier_guest_closed_who_came_after_them`.
 
-**Not tried.** Standing is lost with the connection, so also in a failover. The guests of one untrusted address have one standing, so an older one among them is not spared. Accounts that need more than half of the cost between them are spared only up to that half.
+Nor can accounts be spared beyond half of the cost. They may be hostile too, and if they were spared it all, sixteen could take the whole ration and have every guest closed. Beyond the half, they are judged by their cost like anyone else.
+
+**Standing was lost with the connection,** and so in a failover, after which whoever came back first was oldest. It now goes by the session, whose number is the same on every copy
+(`nor_an_older_guest_who_comes_back_after_them_in_a_failover`). The cost: a hostile guest can gain standing by keeping a session, and need not watch anything meanwhile.
+
+**The guests of one address had one standing,** so an older one was closed before the cheap ones beside it. The oldest are now spared within an address too (`nor_an_older_guest_at_their_own_address`).
+The cost: of a crowd of cheap guests at one address, only the newer half is closed at first, as behind a proxy.

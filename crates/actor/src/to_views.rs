@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Error, Identity, Moment, Position};
+use reprise_types::{Bytes, Error, Identity, Moment, Position, SessionId};
 use reprise_world::Notice;
 
 use crate::{
@@ -107,6 +107,7 @@ pub struct Watch {
     pub edition: Edition,
     pub viewer: Identity,
     pub party: Party,
+    pub session: SessionId,
     pub recipient: Recipient,
     pub queries: Arc<[LiveQuery]>,
     pub resume_from: Option<Position>,

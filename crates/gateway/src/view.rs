@@ -263,6 +263,7 @@ impl Gateway {
                     edition: venue.edition,
                     viewer,
                     party: player.party,
+                    session: player.session,
                     recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,

@@ -20,8 +20,8 @@ use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::whereabouts::Place;
 use reprise_types::{
-    ClusterId, Data, Epoch, ErrorCode, Identity, LogIndex, Moment, NodeId, Position, Timestamp,
-    WorldId, wire,
+    ClusterId, Data, Epoch, ErrorCode, Identity, LogIndex, Moment, NodeId, Position, SessionId,
+    Timestamp, WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
@@ -108,6 +108,17 @@ fn a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting() {
 
     assert_eq!(heard.len(), 101);
     assert_eq!(heard.iter().position(|it| *it == changes), Some(1));
+}
+
+/// Part of what is left of N30.
+#[test]
+#[should_panic = "the change waits"]
+fn one_large_change_of_view_does_not_keep_the_worlds_changes_waiting() {
+    let mut rig = Rig::watching(10_000);
+    rig.ask_to_watch(EVERY_WORLD, 1000, None);
+    let changes = Heard::ChangesAndReply(rig.create_world());
+
+    assert!(rig.catch_up()[0] == changes, "the change waits");
 }
 
 /// No primary makes such an entry any more, but an old log may hold one.
@@ -212,7 +223,7 @@ fn a_large_view_is_told_to_give_way_once_the_nodes_memory_is_full() {
             .filter(|it| *it != [Heard::Throttled])
     });
 
-    assert_eq!(giving_way, Some(vec![Heard::Watching, Heard::Displaced]));
+    assert_eq!(giving_way, Some(vec![Heard::Displaced, Heard::Watching]));
 }
 
 fn note(length: usize) -> Action {
@@ -347,6 +358,7 @@ impl Rig {
             edition,
             viewer: self.viewer,
             party: Party::One(self.viewer),
+            session: SessionId(1),
             recipient: AWAITED.recipient(),
             queries: vec![catalog.live(query, self.viewer).unwrap(); times].into(),
             resume_from,

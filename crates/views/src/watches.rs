@@ -368,6 +368,7 @@ impl Watches {
             Ok(())
         });
         self.held[usize::from(ticket.gateway().0)] += feeds.len();
+        self.feeds.note_session(ticket.0, watch.session);
 
         let counted = self.unindexed.add(watch.party, &feeds, &self.feeds);
         (counted.and(opened)).inspect_err(|_| self.release(ticket, &feeds))?;

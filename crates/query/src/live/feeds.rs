@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
-use reprise_types::{Error, ErrorCode, TableId};
+use reprise_types::{Error, ErrorCode, SessionId, TableId};
 
 use super::anchor::{Anchors, Detail};
 use super::audit::check;
@@ -198,6 +198,12 @@ impl Feeds {
         let feed = self.open.feeds[id.place()].as_mut();
         (self.open.watchers).remove(connection, feed.expect("the feed is open"));
         self.close(id);
+    }
+
+    /// Gives a connection that holds some feed the standing of its session. Sessions are numbered in the
+    /// order in which they began, on every copy, so that outlasts the connection.
+    pub fn note_session(&mut self, connection: u64, session: SessionId) {
+        self.open.watchers.note_session(connection, session);
     }
 
     /// The watcher on a connection that holds some feed.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use reprise_types::Identity;
+use reprise_types::{Identity, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::FeedId;
@@ -56,10 +56,11 @@ pub(super) struct Watchers {
     pub(super) memory: Option<Box<dyn Memory>>,
 }
 
-/// The least is the best: anyone before a guest, and then whoever has watched for longest.
+/// The least is the best: anyone before a guest, then the oldest session, and then whoever has watched for longest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Standing {
     is_guest: bool,
+    session: u64,
     arrival: u64,
 }
 
@@ -117,11 +118,18 @@ impl Watchers {
         self.arrivals += 1;
         let standing = Standing {
             is_guest: watcher.identity.is_guest(),
+            session: 0,
             arrival: self.arrivals,
         };
         let entry = self.all.entry(watcher.connection);
         entry.or_insert((watcher, 0, standing)).1 += 1;
         *feed.watchers.entry(watcher.connection).or_default() += 1;
+    }
+
+    pub(super) fn note_session(&mut self, connection: u64, session: SessionId) {
+        if let Some((.., standing)) = self.all.get_mut(&connection) {
+            standing.session = session.0;
+        }
     }
 
     pub(super) fn remove(&mut self, connection: u64, feed: &mut Feed) {
@@ -181,6 +189,7 @@ impl Watchers {
                 accounts: [Account::Feed(id); 2],
                 standing: Standing {
                     is_guest: true,
+                    session: u64::MAX,
                     arrival: u64::MAX,
                 },
             }))
@@ -199,14 +208,24 @@ impl Watchers {
     }
 
     /// Those of the best standing, for as long as their feeds come to no more than half of the cost. A
-    /// feed counts in full here, since one watcher who is spared keeps it.
-    fn spared(&self, feeds: &[Option<Feed>], costs: &[usize]) -> FxHashSet<Account> {
+    /// feed counts in full here, since one watcher who is spared keeps it. At the second `level`, the same is
+    /// done among the guests of the addresses that are suspected.
+    fn spared(
+        &self,
+        feeds: &[Option<Feed>],
+        costs: &[usize],
+        suspects: &[FeedId],
+        level: usize,
+    ) -> FxHashSet<Account> {
         let mut parties = FxHashMap::<Account, (Standing, Vec<FeedId>)>::default();
         let mut total = 0;
-        for id in followed(feeds).filter(|id| costs[id.place()] > 0) {
+        let is_at_level = |it: &Payer| level == 0 || it.accounts[0] != it.accounts[1];
+        for &id in suspects.iter().filter(|id| costs[id.place()] > 0) {
             total += costs[id.place()];
-            for Payer { accounts, standing } in self.payers(feeds, id) {
-                let (best, ids) = parties.entry(accounts[0]).or_insert((standing, Vec::new()));
+            for Payer { accounts, standing } in self.payers(feeds, id).filter(is_at_level) {
+                let (best, ids) = parties
+                    .entry(accounts[level])
+                    .or_insert((standing, Vec::new()));
                 *best = standing.min(*best);
                 if ids.last() != Some(&id) {
                     ids.push(id);
@@ -268,8 +287,8 @@ impl Watchers {
                 let share = costs[id.place()].div_ceil(payers(id).count());
                 payers(id).for_each(|it| *totals.entry(it.accounts[level]).or_default() += share);
             }
-            if level == 0 {
-                let spared = self.spared(feeds, costs);
+            if !matches!(scope, Scope::Heavy { .. }) {
+                let spared = self.spared(feeds, costs, &suspects, level);
                 totals.retain(|account, _| !spared.contains(account));
             }
             let total = |payer: Payer| totals.get(&payer.accounts[level]).copied().unwrap_or(0);

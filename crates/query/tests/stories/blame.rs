@@ -39,7 +39,8 @@ pub(crate) fn tick(game: &mut Game, turn: u32) -> FeedChanges {
 
 #[test]
 fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them() {
-    for (guests, each, honest_address) in [(6, 1000, 1), (3000, 2, 2)] {
+    // Of many cheap guests, the older half are spared, as they are behind a proxy.
+    for (guests, each, honest_address, spared) in [(6, 1000, 1, 0), (3000, 2, 2, 2998)] {
         let mut game = Game::new();
         let honest = watch(&mut game, guest(0, honest_address), LEADERBOARD);
         assert_eq!(watch(&mut game, guest(1, 1), LEADERBOARD), honest);
@@ -54,7 +55,7 @@ fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them(
         let overrun = (1..1000).find_map(|turn| {
             Some(tick(&mut game, turn).overrun().to_vec()).filter(|it| !it.is_empty())
         });
-        assert_eq!(overrun, Some(wasteful));
+        assert_eq!(overrun.as_deref(), Some(&wasteful[spared..]));
         assert!(tick(&mut game, 1000).get(honest).is_some());
     }
 }

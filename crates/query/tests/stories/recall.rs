@@ -12,7 +12,7 @@ use crate::standing::proxied;
 
 const HOARDER: u32 = 1;
 const PLAIN: &str = "SELECT * FROM monster WHERE id < 5";
-const DERIVED: &str = "SELECT * FROM monster WHERE id = (SELECT x FROM monster WHERE id = 9)";
+const DERIVED: &str = "SELECT * FROM monster WHERE x < (SELECT x FROM monster WHERE id = 9)";
 
 /// The hoarder's memory. Everyone else has all that they want.
 #[derive(Clone, Default)]

@@ -1,7 +1,7 @@
 //! Guests are free, but they cannot be accounts, or have come before those who were there first.
 
 use reprise_query::{FeedId, Watcher};
-use reprise_types::Identity;
+use reprise_types::{Identity, SessionId};
 use serde_json::json;
 
 use crate::blame::{LEADERBOARD, tick, watch};
@@ -56,6 +56,42 @@ fn nor_an_account_that_came_after_them() {
     let honest = watch(&mut game, account(0), LEADERBOARD);
 
     assert!(!closed(&mut game).contains(&honest));
+}
+
+#[test]
+fn nor_an_older_guest_who_comes_back_after_them_in_a_failover() {
+    let mut game = Game::new();
+    cheap_guests(&mut game);
+    let honest = watch(&mut game, proxied(0), LEADERBOARD);
+    (0..=6000).for_each(|it| game.feeds.note_session(it, SessionId(100 + it)));
+
+    assert!(!closed(&mut game).contains(&honest));
+}
+
+fn at_one_address(number: u32) -> Watcher {
+    Watcher {
+        address: Some([192, 0, 2, 1].into()),
+        ..proxied(number)
+    }
+}
+
+#[test]
+fn nor_an_older_guest_at_their_own_address() {
+    let mut game = Game::new();
+    let honest = watch(&mut game, at_one_address(0), LEADERBOARD);
+    (1..=6000).for_each(|it| _ = watch(&mut game, at_one_address(it), &idle(it)));
+
+    assert!(!closed(&mut game).contains(&honest));
+}
+
+#[test]
+fn an_old_guest_who_costs_much_is_not_spared_at_the_cost_of_a_crowd_at_the_same_address() {
+    let mut game = Game::new();
+    let waste = |it| watch(&mut game, at_one_address(0), &idle(it));
+    let wasteful = Vec::from_iter((1..=1000).map(waste));
+    (1001..=3900).for_each(|it| _ = watch(&mut game, at_one_address(it), &idle(it)));
+
+    assert_eq!(closed(&mut game), wasteful);
 }
 
 /// What is left of Q10.

@@ -156,17 +156,15 @@ fn a_view_actor_that_never_gives_way_leaves_the_room_bounded() {
 #[test]
 #[should_panic = "a newcomer is refused"]
 fn thousands_of_small_views_leave_room_for_a_guests_large_view() {
-    let mut node = Node::new(64 * GIB);
-    for it in 0..2400 {
-        let address = guest(it % 400).address;
-        let watcher = Watcher {
+    let (mut node, mut connections) = (Node::new(64 * GIB), 1000..);
+    for address in (0..400).map(|it| guest(it).address) {
+        let mut watchers = connections.by_ref().map(|it| Watcher {
             address,
             ..guest(it)
-        };
-        (0..8).for_each(|_| _ = node.take(watcher, FEED, true));
+        });
+        watchers.find(|&it| !(0..8).all(|_| node.take(it, FEED, true)));
     }
-    node.hoard((0..400).map(guest));
 
-    let fits = node.take(guest(2400), 1 << 20, false);
+    let fits = node.take(guest(400), 1 << 20, false);
     assert!(fits, "a newcomer is refused");
 }

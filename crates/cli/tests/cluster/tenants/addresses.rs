@@ -127,6 +127,8 @@ fn guests_whose_disconnect_loops_are_throttled_as_they_come_back_and_other_addre
     let (mut visits, throttled) = (0, Some(ErrorCode::Throttled));
 
     wait_until("the address to be throttled", || {
+        // An address may connect only so often.
+        std::thread::sleep(std::time::Duration::from_millis(100));
         visits += 1;
         visit(HOARDER) == throttled
     });

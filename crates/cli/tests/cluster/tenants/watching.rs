@@ -128,8 +128,8 @@ fn those_who_have_a_tables_allowance_give_way_to_a_newcomer_even_in_a_quiet_worl
     let reason = hoarders.remove(3).last_words();
     // They are no offender, so they may read at once.
     let sql = b"SELECT * FROM account";
-    let read = stage.http(0, "POST", "worlds/bank/query", &tokens[3], sql);
-    assert_ne!(read.unwrap().status, 429);
+    let read = stage.http(0, "POST", "worlds/bank/sql", &tokens[3], sql);
+    assert!(matches!(read.unwrap().status, 200 | 503));
     assert_eq!(reason.code, ErrorCode::Throttled);
     assert!(reason.message.contains("has given way"), "{reason}");
     open_accounts(&stage, 1);
