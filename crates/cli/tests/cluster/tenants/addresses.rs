@@ -111,7 +111,7 @@ fn the_guests_of_an_address_have_one_share_of_the_sessions_that_are_left_behind(
 #[test]
 fn guests_whose_disconnect_loops_are_throttled_as_they_come_back_and_other_addresses_are_not() {
     let stage = stage();
-    let mut schema = spinning_schema(50_000);
+    let mut schema = spinning_schema(10_000);
     schema.reducers[0].trigger = Trigger::Disconnect;
     let (path, module) = ("POST worlds/exits/publish", module_with(&schema, ""));
     ask(&stage, &stage.token, path, &module).success().unwrap();
