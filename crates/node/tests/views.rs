@@ -18,7 +18,8 @@ use reprise_query::Catalog;
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::{
-    Data, Epoch, ErrorCode, Identity, LogIndex, Moment, Position, Timestamp, WorldId, wire,
+    Data, Epoch, ErrorCode, Identity, LogIndex, Moment, Position, SessionId, Timestamp, WorldId,
+    wire,
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
@@ -109,6 +110,17 @@ fn a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting() {
     assert_eq!(heard.iter().position(|it| *it == changes), Some(1));
 }
 
+/// Part of what is left of N30.
+#[test]
+#[should_panic = "the change waits"]
+fn one_large_change_of_view_does_not_keep_the_worlds_changes_waiting() {
+    let mut rig = Rig::watching(10_000);
+    rig.ask_to_watch(EVERY_WORLD, 1000, None);
+    let changes = Heard::ChangesAndReply(rig.create_world());
+
+    assert!(rig.catch_up()[0] == changes, "the change waits");
+}
+
 /// No primary makes such an entry any more, but an old log may hold one.
 #[test]
 fn an_executor_hands_a_large_entry_over_in_parts_and_stops_within_it() {
@@ -191,6 +203,29 @@ fn a_view_that_is_too_costly_to_follow_before_it_is_ready_has_the_same_penalty()
     }
 }
 
+#[test]
+fn a_large_view_is_told_to_give_way_once_the_nodes_memory_is_full() {
+    let mut rig = Rig::with_mischief();
+    let mut queries = (0..).map(|first: u32| {
+        let ids = Vec::from_iter((0..1024).map(|it| (first * 1024 + it).to_string()));
+        format!("SELECT * FROM note WHERE id IN ({})", ids.join(","))
+    });
+    let mut watch_more = |rig: &mut Rig| {
+        rig.now.steady = rig.now.steady + Duration::from_secs(1);
+        rig.watch(&queries.next().unwrap(), None)
+    };
+
+    let giving_way = (1..30).find_map(|guest| {
+        rig.viewer = Identity::guest(guest);
+        rig.ticket = Ticket::new(GatewayId(0), guest as _, 1);
+        std::iter::repeat_with(|| watch_more(&mut rig))
+            .find(|it| *it != [Heard::Watching])
+            .filter(|it| *it != [Heard::Throttled])
+    });
+
+    assert_eq!(giving_way, Some(vec![Heard::Displaced, Heard::Watching]));
+}
+
 fn note(length: usize) -> Action {
     Action::Invoke(Invocation {
         reducer: "write".into(),
@@ -210,6 +245,7 @@ enum Heard {
     Watching,
     Resumed,
     Throttled,
+    Displaced,
     ChangesAndReply(Position),
     Reply(Position),
     Rows(Position),
@@ -231,6 +267,7 @@ struct Rig {
     executed: LogIndex,
     jobs: usize,
     viewer: Identity,
+    ticket: Ticket,
     now: Now,
 }
 
@@ -276,6 +313,7 @@ impl Rig {
             executed: LogIndex(0),
             jobs: 0,
             viewer: Identity::OWNER,
+            ticket: ticket(),
             now,
         }
     }
@@ -316,10 +354,11 @@ impl Rig {
     fn ask_to_watch(&mut self, query: &str, times: usize, resume_from: Option<Position>) {
         let (edition, catalog) = self.catalog.clone().unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
-            ticket: ticket(),
+            ticket: self.ticket,
             edition,
             viewer: self.viewer,
             party: Party::One(self.viewer),
+            session: SessionId(1),
             recipient: AWAITED.recipient(),
             queries: vec![catalog.live(query, self.viewer).unwrap(); times].into(),
             resume_from,
@@ -424,6 +463,7 @@ impl Rig {
         self.heard.push(match news {
             ToGateway::Catalog(edition, catalog) => return self.catalog = Some((edition, catalog)),
             ToGateway::Listed(_) => return,
+            ToGateway::Displaced(_) => Heard::Displaced,
             ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
             ToGateway::Advanced(it) if !it.notices.is_empty() => {
                 Heard::ChangesAndReply(it.position)

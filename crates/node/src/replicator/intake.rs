@@ -127,7 +127,7 @@ impl Intake {
             let unscheduled = match input.payer {
                 Some(payer) => {
                     let mark = Mark::of(&input.input);
-                    let dropped = scheduling.scheduler.add(input, payer, bytes, turn.now());
+                    let dropped = scheduling.add(input, payer, bytes, turn.now());
                     if let Some(mark) = mark.filter(|_| dropped.is_none()) {
                         self.under_way.on_scheduled(mark, turn);
                     }
