@@ -6,8 +6,7 @@ use reprise_types::protocol::Rows;
 use reprise_types::{Identity, Position};
 use reprise_world::World;
 
-use crate::playhead::Playhead;
-use crate::{Past, Point};
+use crate::{Origin, Past, Point};
 
 /// A world as it once was.
 pub struct State {
@@ -51,40 +50,40 @@ impl Past {
     /// the next comparison of hashes, if the recording has one, so that all of it is checked.
     pub fn state_at(&self, point: Point) -> Result<State> {
         let origin = self.origin_before(point)?;
-        let stretches = self.recording.stretches(origin.index)?;
-        let mut playhead = Playhead::new(self.load(&origin)?, origin.index, stretches);
-        playhead.seek(point)?;
+        // What follows the point may be poison, even within its own tick.
+        let halted = || {
+            let mut playhead = self.play(&origin, point)?;
+            playhead.seek(point).map(|()| playhead)
+        };
+        let mut playhead = halted()?;
 
         let reached = playhead.world.position();
         if playhead.has_ended() {
             self.check_end(point, &playhead.world)?;
         }
-        let is_past = matches!(point, Point::Position(wanted) if reached > wanted);
-        let mut kept = None;
-        let keep = |world: &mut World| {
-            if !is_past {
-                let twin = World::restore(self.runtime.clone(), world.freeze())?;
-                kept = Some(std::mem::replace(world, twin));
-            }
-            Ok(())
-        };
-        // A snapshot was borne out when it was taken.
-        let borne_out = match reached == origin.position {
-            true => playhead.finish()?,
-            false => playhead.confirm(keep)?,
-        };
+        if matches!(point, Point::Position(wanted) if reached > wanted) {
+            return Err(Unrecorded::Between(playhead.input_start(), reached).into());
+        }
 
-        let world = match point {
-            // An input that is stopped half way cannot be finished, so that takes a replay of its own.
-            Point::Position(wanted) if is_past => {
+        // A snapshot was borne out when it was taken.
+        let outlook = (reached != origin.position).then(|| playhead.look_ahead());
+        let (borne_out, world) = match outlook {
+            None => (playhead.finish()?, playhead.world),
+            // A tick that is stopped half way cannot be finished, so checking it takes a replay of its own.
+            Some(outlook) if outlook.has_verdict() && playhead.may_be_within_tick(point) => {
                 drop(playhead);
-                let mut playhead = self.play(&origin, point)?;
-                playhead.seek(point)?;
-                let (before, after) = (playhead.input_start(), playhead.world.position());
-                ensure!(after == wanted, Unrecorded::Between(before, after));
-                playhead.world
+                (self.confirm_whole(&origin, point)?, halted()?.world)
             }
-            _ => kept.unwrap_or(playhead.world),
+            Some(outlook) => {
+                let mut kept = None;
+                let keep = |world: &mut World| {
+                    let twin = World::restore(self.runtime.clone(), world.freeze())?;
+                    kept = Some(std::mem::replace(world, twin));
+                    Ok(())
+                };
+                let borne_out = playhead.confirm(outlook, keep)?;
+                (borne_out, kept.unwrap_or(playhead.world))
+            }
         };
         let position = world.position();
         ensure!(world.is_published(), Unrecorded::Unpublished(position));
@@ -93,6 +92,14 @@ impl Past {
             from: origin.position,
             borne_out: borne_out.map(|it| it.min(position)),
         })
+    }
+
+    /// Checks a replay that runs all of the input which the point is in.
+    fn confirm_whole(&self, origin: &Origin, point: Point) -> Result<Option<Position>> {
+        let mut playhead = self.play(origin, Point::End)?;
+        playhead.seek(point)?;
+        let outlook = playhead.look_ahead();
+        playhead.confirm(outlook, |_| Ok(()))
     }
 
     /// The recording has run out with `world`, which will do only if nothing later can have been meant.

@@ -26,7 +26,22 @@ pub(crate) struct Playhead<'a> {
     witness: Witness,
     /// Where the world stood before the latest input.
     input_start: Position,
+    /// Whether that was a tick.
+    has_ticked: bool,
     has_ended: bool,
+}
+
+/// What the copies have attested beyond the present state.
+pub(crate) struct Outlook {
+    /// The first round that covers it, and on which two agree.
+    round: Option<LogIndex>,
+    testimony: Vec<Attestation>,
+}
+
+impl Outlook {
+    pub(crate) fn has_verdict(&self) -> bool {
+        self.round.is_some()
+    }
 }
 
 /// One input, and what it did.
@@ -53,6 +68,7 @@ impl<'a> Playhead<'a> {
             checks: Vec::new(),
             witness: Witness::default(),
             input_start: Position(0),
+            has_ticked: false,
             has_ended: false,
         }
     }
@@ -108,15 +124,22 @@ impl<'a> Playhead<'a> {
         self.input_start
     }
 
+    /// Whether the halt at this point may have left some of a tick undone.
+    pub(crate) fn may_be_within_tick(&self, point: Point) -> bool {
+        let is_due = (self.world.next_due()).is_some_and(|it| it <= self.world.time());
+        self.has_ticked && is_due && point == Point::Position(self.world.position())
+    }
+
     /// Like [`finish`](Self::finish), but first goes on to the next round that has a verdict, if there is
     /// one. Copies have run all that leads there, so none of it is poison. If that moves the world,
     /// `before_moving` is called first.
     pub(crate) fn confirm(
         &mut self,
+        Outlook { round, testimony }: Outlook,
         before_moving: impl FnOnce(&mut World) -> Result<()>,
     ) -> Result<Option<Position>> {
-        let (round, testimony) = self.look_ahead();
         if let Some(round) = round {
+            self.world.halt_at(Position(u64::MAX));
             let (mut before_moving, mut output) = (Some(before_moving), Output::default());
             while self.index <= round {
                 if !self.inputs.is_empty() {
@@ -138,9 +161,9 @@ impl<'a> Playhead<'a> {
         self.finish()
     }
 
-    /// Reads on, and runs nothing, until two copies agree on a round that covers the present state. Returns
-    /// that round, and all that was attested meanwhile. What cannot be read ends the search.
-    fn look_ahead(&mut self) -> (Option<LogIndex>, Vec<Attestation>) {
+    /// Reads on, and runs nothing, until two copies agree on a round that covers the present state. What
+    /// cannot be read ends the search.
+    pub(crate) fn look_ahead(&mut self) -> Outlook {
         let first = (self.witness.round_at(self.world.position())).unwrap_or(self.index);
         let (mut testimony, mut checks) = (Vec::<Attestation>::new(), self.checks.clone());
         let (mut place, mut bytes) = (0, 0);
@@ -150,10 +173,10 @@ impl<'a> Playhead<'a> {
                 let claim = |it: &Attestation| (it.round, it.state, it.receipts);
                 let mut peers = testimony.iter().filter(|other| other.node != it.node);
                 let is_verdict = it.round >= first && peers.any(|other| claim(other) == claim(&it));
-                let round = it.round;
+                let round = Some(it.round);
                 testimony.push(it);
                 if is_verdict {
-                    return (Some(round), testimony);
+                    return Outlook { round, testimony };
                 }
             }
             if place == self.entries.len()
@@ -167,7 +190,8 @@ impl<'a> Playhead<'a> {
             checks = batch.map(|it| it.checks).unwrap_or_default();
             (bytes, place) = (bytes + self.entries[place].data.len(), place + 1);
         }
-        (None, testimony)
+        let round = None;
+        Outlook { round, testimony }
     }
 
     fn take_input(&mut self, to: Point) -> Result<Option<Batch>> {
@@ -183,8 +207,12 @@ impl<'a> Playhead<'a> {
         let input = self
             .inputs
             .pop_front_if(|_| is_wanted(time.max(self.world.time())));
-        if input.is_some() {
+        if let Some(input) = &input {
             self.input_start = self.world.position();
+            self.has_ticked = matches!(
+                input,
+                Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
+            );
         }
         Ok(input.map(|input| Batch::new(time, seed, vec![input])))
     }

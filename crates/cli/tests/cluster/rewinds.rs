@@ -76,3 +76,23 @@ fn a_rewind_whose_spare_fills_the_nodes_waits_for_the_room_that_the_old_world_le
 
     poisoning.assert_paused_with(&["before"]);
 }
+
+#[test]
+fn a_world_is_rewound_to_the_middle_of_a_tick_whose_second_timer_is_the_poison() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    // A timer's row is its reducer's argument.
+    let alarms = [1, u64::from_be_bytes(*b"\0{panic}")]
+        .map(|id| json!({"id": id, "due": 0, "every": null, "fails": false}).to_string());
+    let (cluster, alarms) = ((*stage).clone(), alarms.join("\n"));
+    wait_until("a copy to stop", || {
+        let path = format!("worlds/{WORLD}/import/alarm");
+        _ = cluster.http(0, "POST", &path, &cluster.token, alarms.as_bytes());
+        (stage.status(0, WORLD)).is_ok_and(|it| it["stopped_at"].is_u64())
+    });
+    let poisoning = Poisoning::of(stage, "panic");
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    let rung = poisoning.stage.rows("SELECT alarm FROM ring");
+    assert_eq!(rung, json!([{"alarm": 1}]));
+}
