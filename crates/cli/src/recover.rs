@@ -213,7 +213,8 @@ pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Res
     let (survey, urls) = survey(cluster, name)?;
     // A world may wait for a node that has been retired, and so has only its id.
     let listed = survey.nodes().iter().find(|it| it.name == name);
-    let id = listed.map(|it| it.id).or(name.parse().ok().map(NodeId));
+    let is_retired = |&id: &NodeId| survey.nodes().iter().all(|it| it.id != id);
+    let id = (listed.map(|it| it.id)).or(name.parse().ok().map(NodeId).filter(is_retired));
     let id = id.with_context(|| format!("no node named `{name}` has joined"))?;
     // However late the request comes, it then harms no machine that has replaced this one.
     let disks = survey.0.iter().flat_map(|it| &it.disks);

@@ -74,7 +74,8 @@ pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Resu
     {
         anyhow::bail!("{damage}");
     }
-    let row = (listing.world).and_then(|it| directory::find(it.tables(), name));
+    let tables = listing.world.as_ref().map(|it| it.tables());
+    let row = tables.and_then(|it| directory::find(it, name));
     if let Some((row, nonce)) = row.as_ref().zip(nonce) {
         let kept = WorldNonce(row.nonce);
         anyhow::ensure!(
@@ -82,8 +83,9 @@ pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Resu
             "this folder holds another world of that name: its nonce is {kept}, and not {nonce}"
         );
     }
-    // A copy that has been set aside has no name.
-    let id = row.map(|row| row.id).or(name.parse().ok().map(WorldId));
+    // A copy that has been set aside has no name. One that has is not what another's number means.
+    let is_nameless = |&id: &WorldId| tables.is_none_or(|it| directory::world(it, id).is_none());
+    let id = (row.map(|row| row.id)).or(name.parse().ok().map(WorldId).filter(is_nameless));
     let found = id.and_then(|id| recovered.worlds.remove_entry(&id));
     let found = found.filter(|(_, log)| log.is_held);
     let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;

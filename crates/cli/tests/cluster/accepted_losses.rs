@@ -430,3 +430,15 @@ fn a_name_is_the_node_that_has_it_now_and_a_retired_node_goes_by_its_id() {
     );
     stage.order("node lost 3");
 }
+
+#[test]
+fn a_number_that_is_no_nodes_name_does_not_condemn_the_listed_node_that_has_that_id() {
+    let mut stage = Stage::with("mischief");
+    stage.kill(C).unwrap();
+
+    let refusal = output(stage.command().args(["node", "lost", "3"])).unwrap_err();
+
+    assert_says(refusal, "no node named `3`");
+    stage.restart(C).unwrap();
+    stage.wait_to_serve(C);
+}
