@@ -103,6 +103,9 @@ pub const MAX_REPLACED_ROWS: u64 = 100_000;
 pub const MAX_REPLACED_BYTES: u64 = 256 << 20;
 /// What the parts of an import may weigh together. Its transaction holds each row several times over.
 pub const MAX_STAGED_BYTES: u64 = 256 << 20;
+/// One caller's imports that wait in a world may weigh as much as so many of the largest, and be so many.
+pub(crate) const FULL_STAGED_IMPORTS: u64 = 4;
+pub(crate) const MAX_STAGED_IMPORTS: usize = 256;
 /// What each row, and each part, weighs beside the rows' own bytes.
 pub(crate) const STAGED_ROW_BYTES: u64 = 64;
 pub(crate) const STAGED_PART_BYTES: u64 = 4 << 10;

@@ -2,7 +2,8 @@
 //! transaction.
 //!
 //! They wait as receipts of their caller's. So they are hashed, are in snapshots, count towards that
-//! caller's room, and expire if no one comes back for them.
+//! caller's room, and expire if no one comes back for them. The owner's room has no end, so a caller's imports
+//! also give way to its later ones.
 
 use reprise_types::input::{Import, Staging};
 use reprise_types::limits::RECEIPT_LIFETIME;
@@ -11,7 +12,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::keys::{KeyedReceipt, Keys};
-use crate::limits::{MAX_STAGED_BYTES, STAGED_PART_BYTES, STAGED_PIECE_BYTES, STAGED_ROW_BYTES};
+use crate::limits::{
+    FULL_STAGED_IMPORTS, MAX_STAGED_BYTES, MAX_STAGED_IMPORTS, STAGED_PART_BYTES,
+    STAGED_PIECE_BYTES, STAGED_ROW_BYTES,
+};
 use crate::receipt_room::room;
 use crate::{Output, World};
 
@@ -69,9 +73,7 @@ impl World {
             },
             Staging::Discard => ran,
         };
-        for place in staged.places(&self.keys).into_iter().chain([None]) {
-            self.keys.forget(caller, staged.key(place));
-        }
+        staged.forget(&mut self.keys);
         answer
     }
 
@@ -102,6 +104,7 @@ impl World {
         }
         tally.parts += 1;
         staged.write(None, &wire::encode(&tally), tally.expires, keys);
+        staged.make_room(most_bytes * FULL_STAGED_IMPORTS, expires, keys);
         Ok(())
     }
 }
@@ -122,6 +125,38 @@ impl Staged {
 
     fn tally(self, keys: &Keys) -> Option<Tally> {
         wire::decode(&self.read(None, keys)?).ok()
+    }
+
+    fn forget(self, keys: &mut Keys) {
+        for place in self.places(keys).into_iter().chain([None]) {
+            keys.forget(self.0, self.key(place));
+        }
+    }
+
+    /// Puts this import first among its caller's, and drops those that have waited longest for a part, until
+    /// the rest fit. No one can tell that a command has been killed, and it may be run again and again.
+    fn make_room(self, mut room_bytes: u64, expires: Timestamp, keys: &mut Keys) {
+        let Self(caller, id) = self;
+        let list = xxh3_128(b"imports");
+        let others: Option<Vec<u128>> = keys
+            .bytes(caller, list)
+            .and_then(|it| wire::decode(&it).ok());
+        let others = others.into_iter().flatten().filter(|&it| it != id);
+
+        let mut kept = Vec::new();
+        for staged in [id].into_iter().chain(others).map(|id| Self(caller, id)) {
+            let Some(tally) = staged.tally(keys) else {
+                continue;
+            };
+            if tally.weight <= room_bytes && kept.len() < MAX_STAGED_IMPORTS {
+                room_bytes -= tally.weight;
+                kept.push(staged.1);
+            } else {
+                staged.forget(keys);
+            }
+        }
+        let receipt = KeyedReceipt::holding(&wire::encode(&kept));
+        keys.keep(caller, list, expires, &receipt);
     }
 
     fn places_of(self, part: u32, keys: &Keys) -> Vec<Place> {

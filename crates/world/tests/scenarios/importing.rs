@@ -192,3 +192,44 @@ fn a_restore_brings_no_parts_even_if_they_pose_as_other_receipts() {
         assert_eq!(numbers(&new), [1]);
     }
 }
+
+#[test]
+fn imports_that_are_left_unfinished_give_way_to_those_that_go_on() {
+    let mut stage = Stage::new();
+    let room_bytes = 2 << 20;
+    let within_room = |id, before, import| {
+        let step = Staging::Part(before);
+        let packing = Packing::Staged {
+            id,
+            step,
+            room_bytes,
+            import,
+        };
+        let digest = None;
+        Action::Sent { digest, packing }
+    };
+
+    for round in 0..40 {
+        let steady = trail(&[10 + u64::from(round)], false);
+        value(stage.ask(within_room(1, round, steady)));
+        value(stage.ask(within_room(100 + u128::from(round), 0, megabytes(1))));
+    }
+
+    assert!(receipt_bytes(&mut stage) < 4 * room_bytes);
+    assert_eq!(
+        never_runs(stage.ask(apply(100, 1))),
+        ErrorCode::BadArguments
+    );
+    value(stage.ask(apply(1, 40)));
+    assert_eq!(numbers(&stage).len(), 41);
+}
+
+#[test]
+fn many_small_imports_can_wait_side_by_side() {
+    let mut stage = Stage::new();
+
+    (10..210).for_each(|id| _ = value(stage.ask(part(id.into(), 0, &[id]))));
+    (10..210).for_each(|id| _ = value(stage.ask(apply(id, 1))));
+
+    assert_eq!(numbers(&stage).len(), 201);
+}
