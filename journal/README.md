@@ -148,6 +148,11 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N55](bug-N55-reader-forges-two-histories.md) | A confined reader can have the voters report two histories |
 | [N56](bug-N56-learner-keeps-twin-entries.md) | A learner may keep entries from a founder that was put back |
 | [N57](bug-N57-fresh-seeds-fail.md) | Four of 5,000 fresh seeds fail |
+| [N61](bug-N61-rewind-within-a-tick.md) | A rewind panicked if the poison was not the first timer of its tick |
+| [N62](bug-N62-poison-in-an-archive.md) | A poison input in an archive made `backups`, `--at` and `restore` panic |
+| [N63](bug-N63-empty-namesake.md) | A restore that was cut short before its first step counted as a namesake |
+| [N64](bug-N64-names-that-are-numbers.md) | A name that is a number was taken for another world's or node's id |
+| [N66](bug-N66-killed-imports-pile-up.md) | Imports that were killed piled up without a bound |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -10,7 +10,7 @@ use reprise_types::{LogIndex, Timestamp};
 
 use crate::limits::RECENT_SEGMENTS;
 use crate::recording::batch_of;
-use crate::{Origin, Recording};
+use crate::{Origin, Past, Point, Recording};
 
 /// A part of the past with no gap in it.
 #[derive(Clone, Copy, Debug)]
@@ -59,23 +59,36 @@ pub fn last_time(archive: &Archive) -> Result<Option<Timestamp>> {
     Ok(last_stamp(archive, segments.iter())?.max(snapshot.map(|it| it.time)))
 }
 
-/// Whether the last thing that the world was asked is a step from the middle of a restore. Only a replay can
-/// tell whether it took that step or refused it.
+/// Whether the world was never asked to take a module, or was last asked to take a step from the middle of a
+/// restore. Only a replay can tell whether it took that step or refused it.
 pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
     let segments = archive.segments(LogIndex(0))?;
+    let mut has_seen_all = false;
     for &name in segments.iter().rev().take(RECENT_SEGMENTS) {
         for entry in entries(archive, name)?.iter().rev() {
             let inputs = batch_of(entry)?.map(|it| it.inputs).unwrap_or_default();
             for input in inputs.into_iter().rev() {
-                if let Input::Keyed(keyed) = input
-                    && let Action::Restore(step) = keyed.action
-                {
-                    return Ok(!matches!(step, Restoration::Open { .. }));
+                let Input::Keyed(keyed) = input else { continue };
+                match keyed.action {
+                    Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. })
+                    | Action::Publish { .. } => return Ok(false),
+                    Action::Restore(_) => return Ok(true),
+                    _ => {}
                 }
             }
         }
+        has_seen_all = name.after == LogIndex(0);
     }
-    Ok(false)
+    Ok(has_seen_all)
+}
+
+impl Past {
+    /// Whether the world has ever had a module. It runs none of that module's calls, since the last may be poison.
+    pub fn has_opened(&self) -> Result<bool> {
+        let mut playhead = self.play(&self.origin_before(Point::End)?, Point::End)?;
+        while !playhead.world.is_published() && playhead.step(Point::End)?.is_some() {}
+        Ok(playhead.world.is_published())
+    }
 }
 
 /// Only an entry with inputs has a time that counts.

@@ -54,7 +54,9 @@ impl Backups {
 /// Adds a row for each part of a life that can be restored. Returns what it lacks, if anything.
 fn list(world: &str, archive: &Archive, rows: &mut Vec<Json>) -> Result<Option<&'static str>> {
     if lives::is_unopened(archive)? {
-        return Ok(Some("its restore has not been finished"));
+        return Ok(Some(
+            "it has had no publish, and no restore that was finished",
+        ));
     }
     for (place, reach) in Reach::of(archive)?.into_iter().enumerate() {
         let is_whole = reach.from.index == LogIndex(0);

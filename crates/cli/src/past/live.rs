@@ -1,15 +1,17 @@
 //! What only the live world can say about its recording: whether that has all of it.
 
-use anyhow::{Context, Result};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use anyhow::{Context, Result, bail};
 use reprise_past::{Past, Point, State, Unrecorded};
-use reprise_types::Position;
+use reprise_types::{LogIndex, Position, WorldId, whereabouts};
 
 use crate::api::{Request, Target};
 use crate::output::{list, plain};
 
 /// A recording that ends before the time asked for will do if the world has been idle ever since.
 pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State> {
-    past.state_at(point).or_else(|error| {
+    replay(past, point).or_else(|error| {
         if let Some(&Unrecorded::LaterTime(end)) = error.downcast_ref()
             && let Some(hash) = hash_if_at(end, live)
         {
@@ -19,6 +21,24 @@ pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State
             }
         }
         Err(error)
+    })
+}
+
+/// A world that was deleted while it was stopped may have its poison input in its archive.
+fn replay(past: &Past, point: Point) -> Result<State> {
+    // Only the position is wanted back.
+    whereabouts::enter(WorldId(0), LogIndex(0));
+    let outcome = catch_unwind(AssertUnwindSafe(|| past.state_at(point)));
+    let culprit = whereabouts::leave().and_then(|(_, place)| place.position);
+    outcome.unwrap_or_else(|panic| {
+        let Some(position) = culprit else {
+            resume_unwind(panic)
+        };
+        let before = position.0.saturating_sub(1);
+        bail!(
+            "the input at position {position} trips a fault in this program; `--at {before}` gives \
+             the world before it"
+        )
     })
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Bucket, Life};
-use reprise_past::{Point, Unrecorded, last_time, may_be_unopened};
+use reprise_past::{last_time, may_be_unopened};
 
 use super::{Namesakes, past_of};
 
@@ -40,7 +40,7 @@ fn choose_among(lives: &[Archive], name: &str, namesakes: Namesakes) -> Result<A
     for lives in lives.chunk_by(|one, other| one.life().nonce == other.life().nonce) {
         let times = lives.iter().map(last_time).collect::<Result<Vec<_>>>()?;
         let end = times.iter().max().copied().flatten();
-        if end.is_some() && !is_unopened(&lives[lives.len() - 1])? {
+        if end.is_some() && has_any_opened(lives)? {
             worlds.push((end, lives, times.last() == Some(&end)));
         }
     }
@@ -64,13 +64,17 @@ fn choose_among(lives: &[Archive], name: &str, namesakes: Namesakes) -> Result<A
     Ok(present.clone())
 }
 
-/// Whether it is of a restore that has not been finished.
+/// A world that has lost every copy goes on empty, and an earlier namesake must not then be taken for it.
+fn has_any_opened(lives: &[Archive]) -> Result<bool> {
+    for life in lives.iter().rev() {
+        if !is_unopened(life)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether it has had no module, as when its restore has not been finished.
 pub(crate) fn is_unopened(archive: &Archive) -> Result<bool> {
-    if !may_be_unopened(archive)? {
-        return Ok(false);
-    }
-    match past_of(Box::new(archive.clone()))?.state_at(Point::End) {
-        Err(error) if matches!(error.downcast_ref(), Some(Unrecorded::Unpublished(_))) => Ok(true),
-        state => state.map(|_| false),
-    }
+    Ok(may_be_unopened(archive)? && !past_of(Box::new(archive.clone()))?.has_opened()?)
 }

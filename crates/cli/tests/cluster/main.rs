@@ -35,6 +35,7 @@ mod lives;
 mod losses;
 mod monitoring;
 mod names;
+mod namesakes;
 mod neighbours;
 mod older_clients;
 #[cfg(debug_assertions)]

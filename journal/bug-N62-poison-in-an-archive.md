@@ -1,0 +1,13 @@
+# N62. A poison input in an archive made `backups`, `--at` and `restore` panic
+
+**How it showed.** A world was rewound, stopped again, and was rewound with `--accept-loss`. From then on `reprise backups` panicked, and so did every `--at` for that name without `--life`.
+
+**Cause.** A stopped world's archive gets the input if some copy may have run it. To tell whether a restore had been finished ([D17](bug-D17-restore-cannot-be-run-again.md)), the commands replayed a life to its end.
+They did that for every rewound world and every spare, since they took a paused opening for a step from the middle.
+
+**Fix.** A paused opening is an opening, and that replay stops as soon as the world has a module, so it runs none of its calls. A `restore`, `sql --at` or `export --at` that does
+come to the input and panics there names the position before it. One that aborts there cannot.
+
+**Test.** `namesakes::a_poison_input_in_an_archive_hides_neither_the_state_before_it_nor_any_other_backup`.
+
+**Cost.** None. `backups` no longer loads each rewind's spare.
