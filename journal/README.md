@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N63](bug-N63-empty-namesake.md) | A restore that was cut short before its first step counted as a namesake |
 | [N64](bug-N64-names-that-are-numbers.md) | A name that is a number was taken for another world's or node's id |
 | [N66](bug-N66-killed-imports-pile-up.md) | Imports that were killed piled up without a bound |
+| [N68](bug-N68-an-era-comes-again.md) | A second accepted loss could go on in the first one's life |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -1,7 +1,7 @@
 //! What a copy must know before it relies on an archive: whether the history there is its own, and how far
 //! that could be restored.
 
-use reprise_types::LogIndex;
+use reprise_types::{Epoch, LogIndex};
 
 use crate::limits::COMPARED_ENTRIES;
 use crate::{Archive, ArchiveError, Coverage, Policy, Result, SnapshotName, Stretch};
@@ -55,6 +55,16 @@ impl Archive {
         let snapshots = self.snapshots()?;
         let floor = policy.floor(&snapshots);
         Ok(floor.is_none_or(|place| snapshots[place].index <= origin))
+    }
+
+    /// The epoch of the entry that a survey found it to end with, if a sound segment has that.
+    pub fn last_epoch(&self, survey: Survey) -> Result<Option<Epoch>> {
+        let segments = self.segments(LogIndex(survey.end.0.saturating_sub(1)))?;
+        let last = segments.into_iter().find(|it| it.last == survey.end);
+        match last.map(|name| self.read(name)).transpose() {
+            Err(ArchiveError::Damaged { .. } | ArchiveError::Foreign { .. }) => Ok(None),
+            stretch => Ok(stretch?.and_then(|it| Some(it.entries.last()?.epoch))),
+        }
     }
 
     /// Whether a snapshot is listed, though it lacks pieces or its manifest is damaged.

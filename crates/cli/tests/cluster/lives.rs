@@ -128,6 +128,50 @@ fn so_it_does_if_the_archive_no_longer_has_any_entry_from_that_far_back() {
 }
 
 #[test]
+fn an_era_that_comes_again_after_every_disk_has_gone_back_gets_a_life_of_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
+    let short_logs = ["--snapshot-log-bytes=20000"];
+    let (operator, mut stage) = Operator::with_cluster("mischief", &[place], &short_logs);
+    let lose = |stage: &mut Stage, text| {
+        stage.settle();
+        stage.kill_together(&[0, 1]);
+        [0, 1].iter().for_each(|&node| stage.wipe(node).unwrap());
+        stage.restart_all(&[0, 1]);
+        wait_until("the world to be revived", || {
+            _ = operator.reads(&["recover", "--accept-loss"]);
+            (stage.status(0, "mischief")).is_ok_and(|it| it["serving"] == true)
+        });
+        write(stage, text, 1);
+        stage.settle();
+        stage.wait_for_archive();
+    };
+    stage.kill_together(&NODES);
+    let images = NODES.map(|node| stage.back_up(node).unwrap());
+    stage.restart_all(&NODES);
+    lose(&mut stage, "given up");
+    let (old_life, old_notes) = (life(&stage), stage.rows(NOTES));
+
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.restore(node, &images[node]).unwrap();
+        stage.erase_mark(node).unwrap();
+    }
+    stage.restart_all(&NODES);
+    // Until no log goes back as far as that life's last entry.
+    let crowd = Crowd::gather(&stage);
+    wait_until("many snapshots", || {
+        crowd.make_progress();
+        (backups(&operator).iter()).any(|it| it["snapshots"].as_u64() >= Some(8))
+    });
+    crowd.disperse();
+    lose(&mut stage, "new");
+
+    assert_archived(&operator, &stage);
+    assert_eq!(notes_in(&old_life, &operator), old_notes);
+}
+
+#[test]
 fn neither_a_position_of_an_earlier_life_nor_damage_to_the_latest_gives_another_state() {
     let (folder, operator, mut stage) = with_folder("mischief");
     // Beyond the steps of the restore, which take the new life's first positions.

@@ -350,6 +350,7 @@ impl LogSender {
                     floor: self.floor,
                     settled: after,
                     commit: brief.copy.commit,
+                    base: brief.copy.log.base(),
                     is_thorough: self.must_survey(),
                     earlier: Survey {
                         origin: known.origin,

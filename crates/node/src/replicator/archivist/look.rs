@@ -19,6 +19,8 @@ pub(super) struct Question {
     /// It takes the archive to have those up to here.
     pub settled: LogIndex,
     pub commit: LogIndex,
+    /// Where its log begins.
+    pub base: EntryId,
     /// Whether to take nothing for granted, and ask how far the world could be restored.
     pub is_thorough: bool,
     /// What it found when it last did, and has sent since.
@@ -36,6 +38,8 @@ pub(super) struct Finding {
     pub survey: Option<Survey>,
     /// Whether some of what the earlier survey found has gone.
     pub has_lost: bool,
+    /// Whether it ends before the copy's log begins, and yet in a later epoch.
+    pub is_out_of_order: bool,
     pub tail: Tail,
 }
 
@@ -55,6 +59,12 @@ impl Question {
             has_lost =
                 self.earlier.reach > LogIndex(0) && archive.has_lost(self.earlier, policy)?;
         }
+        // No entry can then be compared. But an era comes again if every disk is put back to before it.
+        let is_out_of_order = match survey.filter(|it| (1..=self.base.index.0).contains(&it.end.0))
+        {
+            Some(survey) => archive.last_epoch(survey)? > Some(self.base.epoch),
+            None => false,
+        };
         if planted("archive-ignores-failure") {
             after = self.settled;
         }
@@ -62,6 +72,7 @@ impl Question {
             question: self,
             survey,
             has_lost,
+            is_out_of_order,
             tail: archive.tail(self.floor, after, self.commit)?,
         }))
     }
@@ -78,6 +89,9 @@ impl Finding {
 
     /// Why the archive's history cannot be taken for this copy's, if it cannot.
     pub(super) fn objection(&self, copy: &Holdings<'_>) -> Option<String> {
+        if self.is_out_of_order {
+            return Some("its last entry is of a later epoch than this world's was".to_owned());
+        }
         let differing = self.tail.shared.iter().find_map(|stretch| {
             let after = stretch.after.max(copy.log.base().index);
             let through = stretch.last().min(copy.commit);
