@@ -15,8 +15,14 @@ needs such a node is refused. Nodes with `--memory-mb=1024` now stop at 51 of th
 At first a node's room outranked its zone, so a new world could get two voters in one zone when the third zone was full, and kept them. Now that creation is refused:
 `a_crammed_node_does_not_put_two_of_a_new_worlds_voters_in_one_zone`.
 
-A rewind's spare could take the last room. The directory heard late that the old world had gone, so the new one was refused, and the command had to be run again. It now waits up to a minute:
-`a_rewind_whose_spare_fills_the_nodes_waits_for_the_room_that_the_old_world_leaves`. Nodes that are full already refuse the spare, and nothing is deleted.
+**A rewind could then delete the world and be refused its restore,** in two ways. The nodes could be crammed by the time of the creation. Or they had room for the spare's rows and not for a
+second lot, since a stopped world has let go of its rows and its deletion frees none. Waiting a minute helped only if the estimate was merely late.
+
+Now all that can be refused comes first: the spare, and for a world of over 1 MiB a trial world that is filled beside it. After a refusal both are deleted. After the deletion, the new world is
+created by force and filled past any cap, which only the cluster's own token can do. That costs a third restore, and a rule in the directory. If other worlds take the trial's room during
+the restore, the nodes go over their three quarters by up to that much. The refusal of a creation was `malformed`, and is now `too_large`.
+
+The tests are the last six in `cluster/rewinds.rs`. The first of those met the refusal only now and then. The others restart the nodes with too little memory, and so meet it every time.
 
 **What cannot be had.** 1.2 bytes for each of `used_bytes` cannot hold for small worlds: an empty one takes 1.6 MB, and the last 3 s of changes, which resuming views are promised, may outweigh the rows.
 The count is an estimate, of 17 MB for a world that took 18 in one run and 25 in another. And a cap stops only growth, so worlds that were admitted while idle can still all begin to change.

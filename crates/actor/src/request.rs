@@ -149,6 +149,8 @@ pub enum FleetRequest {
     CreateWorld,
     /// The same, where there is room for so many bytes of rows. It weighs at least that until it opens.
     CreateWorldFor(u64),
+    /// The same, even on nodes that are full. It is for a world that takes the place of another.
+    ForceWorld(u64),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {

@@ -143,14 +143,15 @@ pub(crate) const FOUNDING_GRACE: Duration = Duration::from_millis(500);
 /// A retired node is called in at most one of this many turns, each as long as `node_lost`.
 pub(crate) const LEAST_TURNS_PER_CALL: usize = 4;
 
+/// How many shards of an archived snapshot one job loads, before the archive's other work gets a turn.
+pub(crate) const ARCHIVED_SHARDS_PER_JOB: usize = 8;
+
 /// What a copy takes, however empty and idle its world.
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.
 pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
-/// A world may grow until it is this many times as large as what is left of that...
+/// A world may grow until it is this many times as large as what is left of that.
 pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
-/// ...and always to this size.
-pub(crate) const LEAST_CAP_BYTES: u64 = 1 << 20;
 /// An upgrade that is short of memory waits for this many `Tuning::peer_timeout`s, and its room is counted again.
 pub(crate) const RECOUNT_TIMEOUTS: u32 = 8;
 /// A node lends receipts no more than one part in this many of what its worlds leave free...

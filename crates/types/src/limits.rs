@@ -46,3 +46,8 @@ pub const PRESENCE_GRACE: Duration = Duration::from_secs(5);
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(600);
 /// All that a WebSocket may send up to the end of its first message, which must sign it in.
 pub const MAX_GREETING_BYTES: usize = 16 << 10;
+
+/// A world may grow to this size however full its nodes are.
+pub const LEAST_CAP_BYTES: u64 = 1 << 20;
+/// While a world has just this quota, no cap stops the owner's restore of it. A rewind has found the room beforehand.
+pub const UNCAPPED_QUOTA_BYTES: u64 = (1 << 50) + 1;

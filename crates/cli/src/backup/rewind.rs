@@ -4,6 +4,10 @@
 //! The old world must be deleted to free its name. So the state is first restored as a spare world
 //! under a temporary name, which keeps it on as many machines as before. It is also saved in a file,
 //! from which the same command carries on if it is cut short.
+//!
+//! **Whatever can be refused for want of room comes before the deletion.** So the rows are put once more into a
+//! *trial* world, beside the spare. The new world then takes the room that the trial and the old world have left,
+//! whatever the nodes' estimates say by then.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -16,6 +20,7 @@ use anyhow::{Context, Result, ensure};
 use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
+use reprise_types::limits::{LEAST_CAP_BYTES, UNCAPPED_QUOTA_BYTES};
 use reprise_types::{Position, wire};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -25,15 +30,11 @@ use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
 
 const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
-/// How long a fence may take to go up or come down, or a deleted world to leave room.
+/// How long a fence may take to go up or come down.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The same with `--accept-loss`, when the world may well have no primary.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(70);
-/// Each try is an entry in the directory's log.
-const ROOM_POLL: Duration = Duration::from_millis(500);
-/// What the directory says of nodes that are too full for a creation.
-const NO_ROOM: &str = "no memory for another world";
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -96,9 +97,14 @@ impl Rewind {
         };
         let saved = match rewind {
             Some(rewind) => {
-                let saved =
+                let (saved, used_bytes) =
                     output.during("replaying", || self.replay(data, &rewind, read_copies))?;
-                self.make_spare(&saved, output)?;
+                let prepared = self.prepare(&saved, used_bytes, output);
+                // If the old world has gone, another run needs the spare.
+                if prepared.is_err() && self.target.listed().is_ok() {
+                    discard(&self.named(&saved.spare));
+                }
+                prepared.context("nothing has been deleted")?;
                 saved
                     .write(&file)
                     .with_context(|| format!("cannot write {}", file.display()))?;
@@ -110,11 +116,10 @@ impl Rewind {
         };
 
         let position = saved.position;
-        saved.await_room(&name);
-        let opened = saved.restore(&name, &saved.read_copies, output);
+        let opened = saved.restore(&name, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
-        self.discard_spare(&saved);
+        discard(&self.named(&saved.spare));
 
         let json = json!({"world": world, "position": position, "opened_at": opened});
         output.show(&json, || {
@@ -159,12 +164,13 @@ impl Rewind {
         status.map_or(Word::Silent, |it| Word::in_status(&it))
     }
 
+    /// Also says how large the state is.
     fn replay(
         &self,
         data: &Path,
         rewind: &reprise_past::Rewind,
         read_copies: Vec<String>,
-    ) -> Result<Saved> {
+    ) -> Result<(Saved, u64)> {
         let kept = reprise_server::read_kept_log(data, &self.target.world, self.target.nonce)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
         let world = rewind
@@ -175,46 +181,41 @@ impl Rewind {
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;
         let usual = world.default_quota_bytes();
-        Ok(Saved {
+        let saved = Saved {
             position: world.position(),
             spare: format!("rewind-{}-{}", rewind.stop.world.0, world.position().0),
             quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
             read_copies,
             steps: steps.collect(),
-        })
+        };
+        Ok((saved, world.room().used_bytes))
     }
 
-    fn spare(&self, saved: &Saved) -> Target {
-        Target::named(saved.spare.clone(), self.target.cluster.clone())
+    fn named(&self, name: &str) -> Target {
+        Target::named(name.to_owned(), self.target.cluster.clone())
     }
 
-    /// Its name says which state it has, so one that an earlier run opened will do.
-    fn make_spare(&self, saved: &Saved, output: Output) -> Result<()> {
-        let spare = self.spare(saved);
+    /// Does all that can be refused for want of room. A spare that an earlier run opened will do, since its name
+    /// says which state it has.
+    fn prepare(&self, saved: &Saved, used_bytes: u64, output: Output) -> Result<()> {
+        let (spare, trial) = (self.named(&saved.spare), self.named(&saved.trial()));
+        let context = |it: &Target| format!("cannot restore as {}", it.world);
         if !is_live(&spare)? {
-            let context = || {
-                format!(
-                    "cannot restore as {}; nothing has been deleted",
-                    spare.world
-                )
+            let restore = || {
+                let spare = spare.created_for(saved.bytes())?;
+                saved.fill(&spare, AMPLE_QUOTA_BYTES, output)?;
+                saved.open(&spare, output)
             };
-            saved.restore(&spare, &[], output).with_context(context)?;
+            restore().with_context(|| context(&spare))?;
+        }
+        // The stopped world leaves the room of its copies, but they have already let go of their rows.
+        if used_bytes > LEAST_CAP_BYTES {
+            let fill = || saved.fill(&trial.forced_for(saved.bytes())?, AMPLE_QUOTA_BYTES, output);
+            let filled = fill().with_context(|| context(&trial));
+            discard(&trial);
+            filled.context("a rewind needs room to hold the world twice")?;
         }
         Ok(())
-    }
-
-    /// The rewind has succeeded whether or not this does.
-    fn discard_spare(&self, saved: &Saved) {
-        let spare = self.spare(saved);
-        let discarded = spare.listed().and_then(|spare| {
-            // A quota goes by name, and would outlive the world.
-            drop(set_quota(&spare, None));
-            spare.delete(true)
-        });
-        if let Some(refusal) = discarded.err().filter(|it| !it.is_not_found()) {
-            let name = spare.world;
-            eprintln!("note: delete the world {name}, which is no longer needed: {refusal}");
-        }
     }
 
     /// Someone may have installed a fixed binary during the replay, or may yet. So the copies are asked
@@ -294,6 +295,19 @@ fn take_up(name: &Target, file: &Path) -> Result<Saved> {
     Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
+/// The rewind goes the same way whether or not this succeeds.
+fn discard(world: &Target) {
+    let discarded = world.listed().and_then(|world| {
+        // A quota goes by name, and would outlive the world.
+        drop(set_quota(&world, None));
+        world.delete(true)
+    });
+    if let Some(refusal) = discarded.err().filter(|it| !it.is_not_found()) {
+        let name = &world.world;
+        eprintln!("note: delete the world {name}, which is no longer needed: {refusal}");
+    }
+}
+
 fn is_live(world: &Target) -> Result<bool, Refusal> {
     match world.send(Request::get("schema")) {
         Err(refusal) if refusal.is_not_found() => Ok(false),
@@ -314,35 +328,34 @@ impl Saved {
         (self.steps.len() * STEP_BYTES) as u64
     }
 
-    /// The spare may have filled the nodes, and the directory hears a little late of the room that the old
-    /// world has left. Any other refusal, or one that lasts, is left for the restore to meet.
-    fn await_room(&self, new: &Target) {
-        let deadline = Instant::now() + PATIENCE;
-        while (new.created_for(self.bytes())).is_err_and(|it| it.to_string().contains(NO_ROOM))
-            && Instant::now() < deadline
-        {
-            thread::sleep(ROOM_POLL);
-        }
+    /// The name of the world that shows that there is room for a second.
+    fn trial(&self) -> String {
+        format!("{}-trial", self.spare)
     }
 
-    /// Returns the position that the new world opens at. Every step may be repeated.
-    fn restore(&self, new: &Target, read_copies: &[String], output: Output) -> Result<Json> {
-        let new = &new.created_for(self.bytes())?;
-        for node in read_copies {
+    /// Makes the new world, which nothing refuses for want of room. Every step may be repeated.
+    fn restore(&self, new: &Target, output: Output) -> Result<Json> {
+        let new = &new.forced_for(self.bytes())?;
+        for node in &self.read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");
             }
         }
+        self.fill(new, UNCAPPED_QUOTA_BYTES, output)?;
+        self.open(new, output)
+    }
 
-        // A world may be over its quota, and all its rows must come back even so.
-        let (open, rest) = self
-            .steps
-            .split_last()
-            .context("the saved state is empty")?;
-        set_quota(new, Some(AMPLE_QUOTA_BYTES))?;
-        send(rest.iter().cloned(), rest.len() as u64, new, output)?;
+    /// A world may be over its own quota, and all its rows must come back even so.
+    fn fill(&self, new: &Target, quota_bytes: u64, output: Output) -> Result<()> {
+        let (_, rest) = (self.steps.split_last()).context("the saved state is empty")?;
+        set_quota(new, Some(quota_bytes))?;
+        send(rest.iter().cloned(), rest.len() as u64, new, output).map(drop)
+    }
+
+    /// Returns the position that it opens at.
+    fn open(&self, new: &Target, output: Output) -> Result<Json> {
         set_quota(new, self.quota_bytes)?;
-        send([open.clone()].into_iter(), 1, new, output)
+        send(self.steps.last().cloned().into_iter(), 1, new, output)
     }
 
     fn advice(&self, file: &Path) -> String {

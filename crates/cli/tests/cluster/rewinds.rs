@@ -1,10 +1,12 @@
 //! A rewind, among worlds that share a name and copies that come and go.
 
-use serde_json::json;
+use reprise_harness::Response;
+use serde_json::{Value as Json, json};
 
 use crate::poison::{Poisoning, WORLD};
 use crate::rig::{
-    Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw, wait_until,
+    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw,
+    wait_until,
 };
 
 #[test]
@@ -75,4 +77,109 @@ fn a_rewind_whose_spare_fills_the_nodes_waits_for_the_room_that_the_old_world_le
     poisoning.rewind(0, &[]).unwrap();
 
     poisoning.assert_paused_with(&["before"]);
+}
+
+/// The nodes start again with no memory to spare.
+fn shrink(stage: &mut Stage) {
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.launch(node, &["--memory-mb=1"]).unwrap();
+    }
+    for node in NODES {
+        wait_until("the nodes to be back, and the world stopped", || {
+            let status = |world| stage.status(node, world).unwrap_or_default();
+            status("bystander")["serving"] == true && status(WORLD)["stopped_at"].is_u64()
+        });
+    }
+}
+
+/// Leaves far more copies than the nodes have room for, so that no deletion helps. Returns a creation's refusal.
+fn cram(stage: &mut Stage) -> Response {
+    (0..70).for_each(|it| _ = stage.order(&format!("world create w{it}")));
+    shrink(stage);
+    let mut paths = (0..).map(|it| format!("worlds/late{it}"));
+    find("a world to be refused", || {
+        let answer = stage.http(0, "PUT", &paths.next()?, &stage.token, b"");
+        answer.ok().filter(|it| (400..500).contains(&it.status))
+    })
+}
+
+fn names(stage: &Stage) -> Vec<Json> {
+    let worlds = stage.listed_worlds().into_iter();
+    worlds.map(|it| it["name"].clone()).collect()
+}
+
+fn cut_short_before_the_deletion(poisoning: &Poisoning) {
+    let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
+    held_request(&mut rewind, url, "DELETE /v1/worlds/poisoned/ ");
+}
+
+#[test]
+fn a_rewind_finishes_although_the_nodes_are_crammed_once_its_spare_is_made() {
+    let mut poisoning = Poisoning::by("panic");
+    cut_short_before_the_deletion(&poisoning);
+    cram(&mut poisoning.stage);
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_rewind_on_crammed_nodes_is_refused_with_nothing_changed() {
+    let mut poisoning = Poisoning::by("panic");
+    let refusal = cram(&mut poisoning.stage);
+    assert_eq!(refusal.status, 413);
+    assert_says(refusal.body, "too_large");
+    let before = names(&poisoning.stage);
+
+    assert_says(poisoning.rewind(0, &[]).unwrap_err(), "no memory for");
+
+    assert_eq!(names(&poisoning.stage), before);
+}
+
+#[test]
+fn a_tenant_cannot_force_a_world_on_its_nodes() {
+    let stage = Stage::with("mischief");
+    let grant = json!({"worlds": ["t-*"], "write": true, "max_worlds": 2}).to_string();
+    let issued = stage.post(0, "tokens/tenant", &stage.token, grant.as_bytes());
+    let token = issued.body["token"].as_str().unwrap();
+    let put = |path| stage.insist([0], |it| stage.http(it, "PUT", path, token, b""));
+
+    assert_eq!(put("worlds/t-1?force=true").status, 403);
+    assert_eq!(put("worlds/t-1").status, 200);
+}
+
+/// A world of some megabytes has got its spare, and then the nodes have become full.
+fn run_out_of_memory() -> Poisoning {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    (0..16).for_each(|it| stage.add_scores(it * 500, 500));
+    let mut poisoning = Poisoning::of(stage, "panic");
+    cut_short_before_the_deletion(&poisoning);
+    shrink(&mut poisoning.stage);
+    poisoning
+}
+
+#[test]
+fn a_rewind_with_room_for_its_spare_alone_is_refused_before_it_deletes() {
+    let poisoning = run_out_of_memory();
+
+    let refusal = poisoning.rewind(0, &[]).unwrap_err();
+
+    assert_says(&refusal, "nearly full");
+    assert_says(&refusal, "nothing has been deleted");
+    assert_eq!(poisoning.stage.copy(0, WORLD)["role"], "stopped");
+    assert_eq!(names(&poisoning.stage).len(), 2);
+}
+
+#[test]
+fn a_rewind_that_has_deleted_the_world_finishes_however_full_the_nodes_have_become() {
+    let poisoning = run_out_of_memory();
+    poisoning.stage.order("world delete poisoned --yes");
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    assert_eq!(poisoning.stage.notes(0), ["before"]);
+    let scores = poisoning.stage.rows("SELECT ticket FROM score");
+    assert_eq!(scores.as_array().unwrap().len(), 8000);
 }

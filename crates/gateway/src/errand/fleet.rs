@@ -43,12 +43,16 @@ impl Gateway {
             | FleetRequest::RetireById(_)
             | FleetRequest::Retire(_) => self.list_nodes(),
             FleetRequest::Worlds => self.list_worlds(),
-            FleetRequest::CreateWorld | FleetRequest::CreateWorldFor(_) if is_logged => {
+            FleetRequest::CreateWorld
+            | FleetRequest::CreateWorldFor(_)
+            | FleetRequest::ForceWorld(_)
+                if is_logged =>
+            {
                 return self.await_start(ticket, errand);
             }
-            FleetRequest::CreateWorld | FleetRequest::CreateWorldFor(_) => {
-                self.describe_world(&self.listed_world(errand)?)
-            }
+            FleetRequest::CreateWorld
+            | FleetRequest::CreateWorldFor(_)
+            | FleetRequest::ForceWorld(_) => self.describe_world(&self.listed_world(errand)?),
             FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
             FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
                 self.list_copies(&self.listed_world(errand)?)
@@ -124,7 +128,11 @@ impl Gateway {
             RequestKind::Fleet(request) => self.change_for(request, errand).err(),
             _ => None,
         };
-        checked_again.unwrap_or_else(|| ErrorCode::Malformed.because(reason))
+        let code = match reason.ends_with(directory::CRAMMED) {
+            true => ErrorCode::TooLarge,
+            false => ErrorCode::Malformed,
+        };
+        checked_again.unwrap_or_else(|| code.because(reason))
     }
 
     fn change_for(
@@ -139,7 +147,9 @@ impl Gateway {
             | FleetRequest::Worlds
             | FleetRequest::Copies
             | FleetRequest::DeleteWorld { .. } => return Ok(None),
-            FleetRequest::CreateWorld | FleetRequest::CreateWorldFor(_)
+            FleetRequest::CreateWorld
+            | FleetRequest::CreateWorldFor(_)
+            | FleetRequest::ForceWorld(_)
                 if errand.nonce.is_some() =>
             {
                 return Ok(None);
@@ -156,6 +166,10 @@ impl Gateway {
             &FleetRequest::CreateWorldFor(bytes) => {
                 let bytes = bytes.min(self.quota_to_come(errand)?);
                 self.creation(errand, nonce, bytes)
+            }
+            &FleetRequest::ForceWorld(bytes) => {
+                let bytes = bytes.min(self.quota_to_come(errand)?);
+                calls::force_world(&errand.name, nonce, bytes, &self.process.lost_disks.all())
             }
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,

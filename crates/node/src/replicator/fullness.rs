@@ -6,6 +6,7 @@
 
 use reprise_actor::Progress;
 use reprise_types::input::Input;
+use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, Revision, WorldId};
 use reprise_world::directory::{self, Duty, WORLDS_MEMORY_PERCENT};
@@ -14,8 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Replicator;
 use super::turn::Turn;
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, LEAST_CAP_BYTES,
-    WORLD_BYTES_PER_FREE_BYTE,
+    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, WORLD_BYTES_PER_FREE_BYTE,
 };
 
 /// A node's part in that.

@@ -144,10 +144,7 @@ async fn of_world(
     caller: Identity,
 ) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
-        ("PUT", []) => RequestKind::Fleet(match parameter(http, "bytes")? {
-            Some(bytes) => FleetRequest::CreateWorldFor(bytes),
-            None => FleetRequest::CreateWorld,
-        }),
+        ("PUT", []) => creation(http)?,
         ("DELETE", []) => deletion(http)?,
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
@@ -236,6 +233,15 @@ fn staging(http: &HttpRequest, step: &str) -> Result<(u128, Staging), Error> {
         _ => return Err(unknown_path(http)),
     };
     Ok((parameter(http, "id")?.ok_or_else(incomplete)?, step))
+}
+
+fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
+    let is_forced = parameter(http, "force")?.unwrap_or(false);
+    Ok(RequestKind::Fleet(match parameter(http, "bytes")? {
+        bytes if is_forced => FleetRequest::ForceWorld(bytes.unwrap_or(0)),
+        Some(bytes) => FleetRequest::CreateWorldFor(bytes),
+        None => FleetRequest::CreateWorld,
+    }))
 }
 
 fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {

@@ -52,6 +52,12 @@ pub fn create_world_for(
     Rule::CreateWorldFor.call(&((name.to_owned(), nonce, token), bytes, lost))
 }
 
+/// The same for the owner, even on nodes that are crammed.
+pub fn force_world(name: &str, nonce: u64, bytes: u64, lost: &[DiskId]) -> Invocation {
+    let lost = Vec::from_iter(lost.iter().map(|disk| disk.0));
+    Rule::ForceWorld.call(&((name.to_owned(), nonce, None::<u64>), bytes, lost))
+}
+
 /// Removes a world, and so has every node drop its copy. The next of its name begins beyond `last`.
 pub fn delete_world(world: WorldId, last: Position) -> Invocation {
     Rule::DeleteWorldAt.call(&(world, last.0))

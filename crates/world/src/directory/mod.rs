@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::deletions::{deletion_runs, is_deleted};
 pub(crate) use self::growth::{grow, hash};
-pub use self::overheads::{WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
+pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::rows::*;
 pub(crate) use self::rules::run;

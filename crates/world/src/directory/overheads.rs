@@ -10,6 +10,9 @@ use crate::limits::{LEAST_NEWS, OVERHEAD_NEWS_ONE_IN};
 /// How much of a node's memory its worlds may use.
 pub const WORLDS_MEMORY_PERCENT: u64 = 75;
 
+/// How the refusal of a creation ends, if it is for want of that.
+pub const CRAMMED: &str = "has no memory for another world, and no other can take its place; add a node, or delete a world";
+
 /// How much of a copy's rows its world's listed weight may never come to count.
 pub fn unweighed_bytes(used: u64, listed: u64) -> u64 {
     used.saturating_sub(listed).min(LEAST_NEWS.bytes)

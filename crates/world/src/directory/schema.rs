@@ -60,10 +60,11 @@ pub(super) enum Rule {
     CreateWorldFor,
     DeleteUnmovedWorld,
     NoteOverhead,
+    ForceWorld,
 }
 
 impl Rule {
-    const ALL: [Self; 24] = [
+    const ALL: [Self; 25] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -88,6 +89,7 @@ impl Rule {
         Self::CreateWorldFor,
         Self::DeleteUnmovedWorld,
         Self::NoteOverhead,
+        Self::ForceWorld,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -147,6 +149,7 @@ impl Rule {
                 parameters.extend([field::<u64>("bytes"), field::<Vec<u64>>("lost_disks")]);
                 ("create_world_for", parameters)
             }
+            Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
             Self::DeleteUnmovedWorld => {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
@@ -157,7 +160,7 @@ impl Rule {
             trigger: Trigger::Owner,
             parameters,
             returns: match self {
-                Self::CreateWorld | Self::CreateWorldFor => Type::U64,
+                Self::CreateWorld | Self::CreateWorldFor | Self::ForceWorld => Type::U64,
                 _ => Type::UNIT,
             },
             budget_us: None,

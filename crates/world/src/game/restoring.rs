@@ -6,7 +6,8 @@ use std::sync::Arc;
 use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
-use reprise_types::{Bytes, Digest, Revision, Schema, TableId};
+use reprise_types::limits::UNCAPPED_QUOTA_BYTES;
+use reprise_types::{Bytes, Digest, Identity, Revision, Schema, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
@@ -63,6 +64,7 @@ impl Game {
         &mut self,
         table: TableId,
         rows: &[Bytes],
+        caller: Identity,
         revision: Revision,
     ) -> Result<(), String> {
         if usize::from(table.0) >= self.tables().schema().tables.len() {
@@ -72,8 +74,12 @@ impl Game {
             .iter()
             .try_for_each(|row| self.store.put_back(table, row));
         let written = written.map_err(|error| error.to_string());
-        let allowed =
-            written.and_then(|()| self.check_quota(None, revision).map_err(|it| it.message));
+        let is_uncapped =
+            caller == Identity::OWNER && self.limits.quota_bytes() == Some(UNCAPPED_QUOTA_BYTES);
+        let allowed = written.and_then(|()| match is_uncapped {
+            true => Ok(()),
+            false => self.check_quota(None, revision).map_err(|it| it.message),
+        });
         self.settle(allowed)
     }
 

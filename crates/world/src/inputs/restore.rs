@@ -103,7 +103,8 @@ impl World {
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
             Restoration::Rows { table, rows } => {
-                self.game.put_back(*table, rows, self.clock.revision)
+                self.game
+                    .put_back(*table, rows, caller, self.clock.revision)
             }
             Restoration::Carry {
                 counters,

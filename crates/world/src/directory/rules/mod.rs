@@ -51,13 +51,20 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::Drain => nodes::drain(store, unpack(arguments), revision)?,
         Rule::Retire => nodes::retire(store, unpack(arguments))?,
         Rule::CreateWorld => {
-            let choose = |chart: &Chart, seats| chart.voters_for_new_world(seats, 0, &[]);
+            let choose = |chart: &Chart, seats| {
+                worlds::with_room(chart, chart.voters_for_new_world(seats, 0, &[]))
+            };
             return Ok(worlds::create(store, unpack(arguments), 0, choose)?.to_packed());
         }
-        Rule::CreateWorldFor => {
+        Rule::CreateWorldFor | Rule::ForceWorld => {
             let (world, bytes, lost): (_, _, Vec<u64>) = unpack(arguments);
             let choose = |chart: &Chart, seats| {
-                chart.voters_for_new_world(chart.seats_on_offer().max(seats), bytes, &lost)
+                let seats = chart.seats_on_offer().max(seats);
+                let voters = chart.voters_for_new_world(seats, bytes, &lost);
+                match rule {
+                    Rule::ForceWorld => Ok(voters),
+                    _ => worlds::with_room(chart, voters),
+                }
             };
             return Ok(worlds::create(store, world, bytes, choose)?.to_packed());
         }

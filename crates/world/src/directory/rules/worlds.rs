@@ -11,8 +11,8 @@ use super::{Refusal, Ruled, check_name, copies};
 use crate::directory::chart::Chart;
 use crate::directory::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
 use crate::directory::{
-    self, Burden, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
-    copy_key, key, tokens,
+    self, Burden, CRAMMED, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight,
+    WorldRow, copy_key, key, tokens,
 };
 use crate::limits::MAX_SHARED_POSITION;
 
@@ -26,11 +26,19 @@ pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
     most.ok_or_else(|| Refusal("the cluster is still being founded".into()))
 }
 
+/// Refuses the voters of a new world if one of them is crammed.
+pub(super) fn with_room(chart: &Chart, voters: Vec<NodeId>) -> Ruled<Vec<NodeId>> {
+    match (voters.iter().map(|it| &chart.nodes[it])).find(|it| it.is_crammed()) {
+        Some(site) => Err(Refusal(format!("node `{}` {CRAMMED}", site.row.name))),
+        None => Ok(voters),
+    }
+}
+
 pub(super) fn create(
     store: &mut Store,
     (name, nonce, token): (String, u64, Option<u64>),
     bytes: u64,
-    choose: impl FnOnce(&Chart, usize) -> Vec<NodeId>,
+    choose: impl FnOnce(&Chart, usize) -> Ruled<Vec<NodeId>>,
 ) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
@@ -40,14 +48,7 @@ pub(super) fn create(
     if let Some(token) = token {
         tokens::check_room_for_world(tables, token)?;
     }
-    let chart = Chart::of(tables);
-    let voters = choose(&chart, seats(tables)?);
-    if let Some(site) = (voters.iter().map(|it| &chart.nodes[it])).find(|it| it.is_crammed()) {
-        return Err(Refusal(format!(
-            "node `{}` has no memory for another world, and no other can take its place; add a node, or delete a world",
-            site.row.name
-        )));
-    }
+    let voters = choose(&Chart::of(tables), seats(tables)?)?;
     let rows = voters.iter().filter_map(|&it| directory::node(tables, it));
     let founders = rows.map(|row| row.sighting.life).collect();
 
