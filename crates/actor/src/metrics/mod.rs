@@ -42,6 +42,10 @@ impl Metrics {
     /// The meter of this node's copy of a world, which the caller is part of.
     pub fn meter(&self, world: WorldId) -> Arc<CopyMeter> {
         let mut copies = lock(&self.copies);
+        // Even a dead meter's memory is held by its entry, and there may never be a scrape.
+        if !copies.contains_key(&world) {
+            copies.retain(|_, meter| meter.strong_count() > 0);
+        }
         let known = copies.entry(world).or_default();
         known.upgrade().unwrap_or_else(|| {
             let meter = Arc::default();
@@ -100,6 +104,11 @@ impl Metrics {
         }
     }
 
+    /// Whether this node has heard that a world is gone for good.
+    pub fn is_deleted(&self, world: WorldId) -> bool {
+        (lock(&self.listing).as_ref()).is_some_and(|it| directory::is_deleted(it.tables(), world))
+    }
+
     /// Adds the figures of every copy, and the name of every world.
     pub fn write(&self, page: &mut Page, now: Moment) {
         if let Some(listing) = self.listing() {
@@ -133,4 +142,20 @@ fn starting() -> Error {
 /// Figures are still worth having after whoever was writing them has panicked.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_meters_of_copies_that_have_gone_are_freed_without_a_scrape() {
+        let metrics = Metrics::default();
+        let lasting = metrics.meter(WorldId(1));
+
+        (2..1000).for_each(|it| drop(metrics.meter(WorldId(it))));
+
+        assert_eq!(lock(&metrics.copies).len(), 2);
+        assert!(Arc::ptr_eq(&lasting, &metrics.meter(WorldId(1))));
+    }
 }

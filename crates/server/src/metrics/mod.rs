@@ -81,6 +81,18 @@ pub(crate) struct LogGauges {
 struct Reported {
     peers: BTreeMap<String, bool>,
     events: BTreeMap<(String, Option<WorldId>), u64>,
+    /// How many of those were left when the deleted worlds' were last removed.
+    kept: usize,
+}
+
+impl Reported {
+    fn count(&mut self, subject: (String, Option<WorldId>), is_deleted: impl Fn(WorldId) -> bool) {
+        *self.events.entry(subject).or_default() += 1;
+        if self.events.len() > 2 * self.kept {
+            (self.events).retain(|(_, world), _| !world.is_some_and(&is_deleted));
+            self.kept = self.events.len();
+        }
+    }
 }
 
 impl LogGauges {
@@ -119,7 +131,7 @@ impl Gauges {
             reported.peers.insert(peer.clone(), *up);
         }
         if report.severity() != Severity::Info {
-            *reported.events.entry(report.subject()).or_default() += 1;
+            reported.count(report.subject(), |it| self.actors.is_deleted(it));
         }
     }
 
@@ -156,7 +168,7 @@ impl Gauges {
     }
 
     fn write_reported(&self, page: &mut Page) {
-        let Reported { peers, events } = self.reported.lock().clone();
+        let Reported { peers, events, .. } = self.reported.lock().clone();
         for (peer, is_up) in peers {
             page.add_flag(PEER, &[("peer", &peer)], is_up);
         }
@@ -166,5 +178,25 @@ impl Gauges {
                 page.add(EVENTS, &[("event", &event), ("world", &world)], count);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_warnings_of_deleted_worlds_are_not_counted_for_ever() {
+        let mut reported = Reported::default();
+        let subject = |world| ("serving".to_owned(), Some(WorldId(world)));
+
+        for newest in 2..1000 {
+            for world in [1, newest] {
+                reported.count(subject(world), |it| (2..newest).contains(&it.0));
+            }
+        }
+
+        assert!(reported.events.len() <= 4);
+        assert_eq!(reported.events[&subject(1)], 998);
     }
 }
