@@ -10,13 +10,14 @@
 Indexes and epochs are used again after disks are put back from images, so they cannot show that the archive has this history. A copy's log therefore records
 the last entry that it has compared with the archive's or sent there, with a digest. Nothing later is taken, and nothing at all unless the archive still has that very entry.
 
-**Test.** The three in `cluster/archive_loans.rs`. The last offers an archive of another history, as does one in `archive/src/lending.rs`.
+**A log too long to hold.** At first the world waited if the node had no memory for all those entries. Now it puts back at most `--archive-backlog-bytes` of them. Beyond that it loads the archive's
+snapshot in a job, runs the archived log a segment at a time, and goes on into its own committed log (`keeper/remaking.rs`). It saves the first state, from its log's base on, whose hashes a majority
+attested at that very position. That is the executor's own rule for a proof, and its own code. The snapshot is read back before the proof is recorded.
 
-**Cost.** The log since the archived snapshot is held in memory and on disk until the next snapshot. Peers get the first two to five seconds.
+A primary that does this for a peer holds two states. If it has no room for both, and its log has stopped committing, it saves its own as an unproven snapshot and lets go of it. If the attempt fails it loads that again.
+If the log shows no majority, as after a copy had to trust itself, the entries may take all the memory that is free, as they did before.
 
-## What is left
+**Tests.** The six in `cluster/archive_loans.rs`. The third offers an archive of another history, as does one in `archive/src/lending.rs`. The last three have more log than the nodes could hold.
 
-If the node has not that much memory to spare it says so, and the world waits as before. `--archive-backlog-bytes` allows more. `tests/known-bugs/run N28` shows it.
-
-A copy keeps all its log in memory, and lends only a snapshot that its log goes on from. The fix to try is to replay the archived log a segment at a time, as `sql --at` does, checking the hashes that it holds,
-and to save the state at the last comparison that a majority bore out.
+**Cost.** Up to `--archive-backlog-bytes` of log is held in memory and on disk until the next snapshot. Peers get the first two to five seconds. A longer log takes as long as it takes to run, and the state is
+written and loaded once more. That has not been timed at full size. A restart begins it again.

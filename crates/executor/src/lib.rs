@@ -7,6 +7,7 @@ mod candidates;
 mod checks;
 mod limits;
 mod offenders;
+mod rerun;
 mod running;
 mod timings;
 mod verify;
@@ -23,6 +24,7 @@ use reprise_types::{Moment, WorldId, whereabouts};
 use reprise_world::World;
 
 pub(crate) use self::checks::{Checks, Jury};
+pub use self::rerun::Rerun;
 use self::running::Running;
 use self::timings::Metered;
 pub use self::verify::{Verified, Verifier};

@@ -114,3 +114,71 @@ fn nothing_is_taken_from_an_archive_of_another_history() {
         assert_eq!(stage.copy(node, "amber")["serving"], false);
     }
 }
+
+/// It has room for 750 kB of rows or of borrowed entries.
+const SMALL_NODE: [&str; 2] = ["--memory-mb=1", "--archive-backlog-bytes=100000"];
+
+/// Logs 2 MB, by writing so many different batches of 50 kB again and again.
+fn log_much(stage: &Stage, batches: u32) {
+    (0..40).for_each(|it| stage.add_scores(it % batches * 100, 100));
+}
+
+#[test]
+fn lost_snapshots_are_made_again_from_more_log_than_their_nodes_could_hold() {
+    let (_archive, mut stage) = cluster();
+    let crowd = Crowd::gather(&stage);
+    outrun_the_log(&stage, &crowd);
+    log_much(&stage, 40);
+    outrun_the_log(&stage, &crowd);
+    let tallies = crowd.disperse();
+    stage.wait_for_archive();
+    stage.kill_together(&NODES);
+    for node in NODES {
+        lose_packs(&stage, node);
+        stage.launch(node, &SMALL_NODE).unwrap();
+    }
+
+    NODES.iter().for_each(|&node| stage.wait_to_serve(node));
+    tallies.assert_kept(&stage);
+    assert_eq!(
+        stage.rows("SELECT * FROM score").as_array().unwrap().len(),
+        4000
+    );
+}
+
+/// Returns how often the lender let go of its state.
+fn lend_from_a_small_node(batches: u32) -> usize {
+    let (behind, lender, gone) = (0, 1, 2);
+    let (_archive, mut stage) = cluster();
+    let crowd = Crowd::gather(&stage);
+    outrun_the_log(&stage, &crowd);
+    log_much(&stage, batches);
+    stage.kill(behind).unwrap();
+    outrun_the_log(&stage, &crowd);
+    stage.kill(lender).unwrap();
+    stage.launch(lender, &SMALL_NODE).unwrap();
+    stage.wait_to_serve(lender);
+    // A world at rest stands where a majority has borne it out, and needs no archive.
+    crowd.make_progress();
+    let alone = says(&stage, lender, "cannot reach its peers");
+    stage.kill(gone).unwrap();
+    wait_until("the lender to be alone", || {
+        says(&stage, lender, "cannot reach its peers") > alone
+    });
+    lose_packs(&stage, lender);
+
+    stage.restart(behind).unwrap();
+    stage.wait_to_serve(behind);
+    crowd.disperse().assert_kept_by(&stage, &[behind, lender]);
+    says(&stage, lender, "no memory to make one beside the state")
+}
+
+#[test]
+fn a_primary_that_cannot_hold_the_archived_log_makes_a_snapshot_beside_its_state() {
+    assert_eq!(lend_from_a_small_node(1), 0);
+}
+
+#[test]
+fn a_primary_that_cannot_hold_a_second_state_either_lets_go_of_its_own_meanwhile() {
+    lend_from_a_small_node(40);
+}

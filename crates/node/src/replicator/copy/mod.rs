@@ -266,7 +266,10 @@ impl WorldCopy {
             self.keeper.recall_for_peers(self.group.log().base(), turn);
         }
         let (archive, sources) = (self.archivist.vouched(), Sources::of(&self.group, None));
-        if let Some((after, entries)) = self.keeper.borrow(archive, is_peer_behind, sources, turn)
+        let delivery = &mut self.delivery;
+        if let Some((after, entries)) =
+            self.keeper
+                .borrow(archive, is_peer_behind, sources, delivery, turn)
             && let Some(write) = self.group.prepend(after, entries, turn)
         {
             self.keeper.on_recalled(None, after, write, turn);

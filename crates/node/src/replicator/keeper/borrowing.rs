@@ -6,6 +6,10 @@
 //! **Only what is of this copy's history is taken.** That is whatever comes before an entry that the copy has
 //! compared with the archive's, or sent there, and that the archive still has. The entries come first, the last of
 //! them first, so the log must also have the snapshot's own entry before any of its files is written.
+//!
+//! If they are too many to hold, the snapshot is [made again](super::remaking) instead. That takes the memory of a
+//! state. A copy that has one and no room for a second *gives way*: if the world cannot go on anyway, it saves its
+//! own, lets go of it, and loads it again should the attempt fail.
 
 use std::sync::Arc;
 
@@ -16,18 +20,25 @@ use reprise_disk::snapshot::{Proof, Receiver, Snapshot, SnapshotError};
 use reprise_disk::{Archived, Entry, Folder};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
-use reprise_types::{LogIndex, Moment};
+use reprise_types::{LogIndex, Moment, Position};
 
 use super::fetch::{Stored, store};
+use super::need::Need;
+use super::remaking::{Remaking, UNPROVEN};
+use super::restore::Restore;
 use super::transfer::Piece;
 use super::{Keeper, Sources};
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIES_PER_ARCHIVED_SNAPSHOT};
 use crate::replicator::archivist::Share;
+use crate::replicator::delivery::Delivery;
 use crate::replicator::turn::Turn;
+
+const GIVING_WAY: &str =
+    "a peer needs a snapshot, and there is no memory to make one beside the state";
 
 /// Entries, and the one before them.
 type Earlier = (EntryId, Vec<Entry>);
-type Job<T> = Pending<Result<T, String>>;
+pub(super) type Job<T> = Pending<Result<T, String>>;
 
 #[derive(Default)]
 pub(super) struct Borrowing {
@@ -39,6 +50,14 @@ pub(super) struct Borrowing {
     /// The entries that have been put back, and their part of all that the node has.
     bytes: u64,
     share: Share,
+    /// The entry before those.
+    first: Option<LogIndex>,
+    /// No state could be proven by making it again, so the entries may take all the memory that is free.
+    must_hold_log: bool,
+    /// The size of the copy's own state, if it has one.
+    state_bytes: Option<u64>,
+    /// The commit when there was last no room for a second state, if entries were waiting beyond it.
+    stuck_at: Option<LogIndex>,
 }
 
 #[derive(Default)]
@@ -51,11 +70,14 @@ enum Step {
     Recalling(Origin, Job<Earlier>),
     Reading(Arc<dyn Folder>, Box<Receiver>, Job<Vec<Piece>>),
     Storing(Arc<dyn Folder>, Pending<Result<Stored, SnapshotError>>),
+    Remaking(Remaking),
 }
 
 enum Borrowed {
     Entries(Earlier),
     Snapshot(Snapshot),
+    /// Nothing, for as long as the copy keeps its own state.
+    NoRoom,
 }
 
 impl Keeper {
@@ -65,8 +87,17 @@ impl Keeper {
         archive: Option<(&Archive, Archived)>,
         is_peer_behind: bool,
         sources: Sources<'_>,
+        delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) -> Option<Earlier> {
+        let has_failed = archive.is_none() || self.borrowing.problem.is_some();
+        self.has_given_way &= self.restore.is_some();
+        if self.has_given_way
+            && has_failed
+            && self.restore.as_ref().is_some_and(Restore::is_recalling)
+        {
+            self.rebuild(Need::ANY, delivery, turn);
+        }
         let (is_needed, is_quiet) = match &self.restore {
             Some(restore) => (
                 restore.has_asked_in_vain(),
@@ -78,9 +109,15 @@ impl Keeper {
             ),
         };
         let Some(archive) = archive.filter(|_| is_needed && !self.is_outdated) else {
-            if !matches!(&self.borrowing.step, Step::Storing(_, job) if !job.has_ended()) {
-                self.borrowing = Borrowing::default();
+            let is_over = match &self.borrowing.step {
+                Step::Storing(_, job) => job.has_ended(),
+                Step::Remaking(remaking) => remaking.abandon(turn),
+                _ => true,
+            };
+            if is_over {
+                self.borrowing.reset(sources.log.base().index);
                 self.shelf.expect(None);
+                self.shelf.is_being_added_to = false;
             }
             return None;
         };
@@ -91,7 +128,19 @@ impl Keeper {
             self.shelf.expect(Some(snapshot));
         }
 
-        match self.borrowing.advance(archive, sources, turn)? {
+        self.borrowing.state_bytes = (self.restore.is_none()).then(|| delivery.progress().bytes);
+        let borrowed = self.borrowing.advance(archive, sources, turn);
+        self.shelf.is_being_added_to = self.borrowing.is_writing();
+        match borrowed? {
+            Borrowed::NoRoom if self.shelf.has_unproven() => {
+                reached("node: a copy lets go of its state to make a snapshot again");
+                let (world, reason) = (turn.world, GIVING_WAY.to_owned());
+                turn.report(Report::Rebuilding { world, reason });
+                self.borrowing.reset(sources.log.base().index);
+                self.rebuild(Need::astray_after(Position(0)), delivery, turn);
+                self.has_given_way = true;
+            }
+            Borrowed::NoRoom => self.saver.want_unproven(LogIndex(1)),
             Borrowed::Entries(earlier) => return Some(earlier),
             Borrowed::Snapshot(snapshot) => match &mut self.restore {
                 Some(restore) => restore.look_again(turn),
@@ -104,9 +153,25 @@ impl Keeper {
 }
 
 impl Borrowing {
+    /// Entries that were put back count for as long as the log has them.
+    fn reset(&mut self, base: LogIndex) {
+        let old = std::mem::take(self);
+        if old.first.is_some_and(|first| base <= first) {
+            (self.bytes, self.share, self.first) = (old.bytes, old.share, old.first);
+        }
+        self.must_hold_log = old.must_hold_log;
+    }
+
     /// Whether a job is writing snapshots' files.
     pub(super) fn is_writing(&self) -> bool {
-        matches!(self.step, Step::Storing(..))
+        match &self.step {
+            Step::Remaking(remaking) => remaking.is_writing(),
+            step => matches!(step, Step::Storing(..)),
+        }
+    }
+
+    pub(super) fn is_remaking(&self) -> bool {
+        matches!(self.step, Step::Remaking(_))
     }
 
     fn advance(
@@ -119,6 +184,7 @@ impl Borrowing {
         let (step, borrowed) = self
             .next(step, archive, sources, turn)
             .unwrap_or_else(|problem| {
+                self.must_hold_log |= problem == UNPROVEN;
                 if self.problem.replace(problem.clone()).as_ref() != Some(&problem) {
                     let (world, problem) = (
                         turn.world,
@@ -171,7 +237,9 @@ impl Borrowing {
             Step::Recalling(origin, job) => match job.take().transpose()? {
                 None => Step::Recalling(origin, job),
                 Some((after, entries)) => {
-                    self.count(after, &entries, base, turn)?;
+                    if !self.count(after, &entries, base, turn)? {
+                        return Ok(self.remake(origin, sources, turn));
+                    }
                     turn.again();
                     return Ok((
                         Step::Found(origin),
@@ -197,8 +265,37 @@ impl Borrowing {
                     }
                 }
             }
+            Step::Remaking(mut remaking) => {
+                match remaking.advance((archive, known), sources, turn)? {
+                    None => Step::Remaking(remaking),
+                    Some(snapshot) => {
+                        reached("node: a snapshot is made again from the archive");
+                        turn.again();
+                        return Ok((self.rest(turn), Some(Borrowed::Snapshot(snapshot))));
+                    }
+                }
+            }
         };
         Ok((next, None))
+    }
+
+    /// A world that still commits will prove a snapshot of its own, and must not be stopped for this one.
+    fn remake(
+        &mut self,
+        origin: Origin,
+        sources: Sources<'_>,
+        turn: &mut Turn<'_>,
+    ) -> (Step, Option<Borrowed>) {
+        if self.state_bytes <= Some(free_bytes(turn)) {
+            return (Step::Remaking(Remaking::begin(origin, turn)), None);
+        }
+        let stuck_at = Some(sources.commit).filter(|it| *it < sources.log.last().index);
+        let is_stuck = std::mem::replace(&mut self.stuck_at, stuck_at) == stuck_at;
+        let rest = Step::Waiting(turn.wake_after(turn.tuning().node_lost));
+        (
+            rest,
+            stuck_at.filter(|_| is_stuck).map(|_| Borrowed::NoRoom),
+        )
     }
 
     /// Asks for more entries until the log reaches back to the origin, and then for its files.
@@ -246,14 +343,14 @@ impl Borrowing {
         ))
     }
 
-    /// Fails unless the entries end where the log begins, and the node has the memory for them.
+    /// Fails unless the entries end where the log begins. Says whether the node has the memory for them.
     fn count(
         &mut self,
         after: EntryId,
         entries: &[Entry],
         base: EntryId,
         turn: &Turn<'_>,
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
         let index = LogIndex(after.index.0 + entries.len() as u64);
         if entries.last().map(|it| (index, it.epoch)) != Some((base.index, base.epoch)) {
             return Err(format!(
@@ -261,24 +358,28 @@ impl Borrowing {
             ));
         }
         let backlog = (turn.config().archiving.as_ref()).map_or(0, |it| it.backlog_bytes);
-        let room = backlog.max(turn.host.fullness.memory.map_or(0, |it| it.free_bytes));
+        let room = match self.must_hold_log {
+            true => backlog.max(free_bytes(turn)),
+            false => backlog,
+        };
         let more: u64 = entries.iter().map(|it| it.data.len() as u64).sum();
         if self.share.set(self.bytes, &turn.host.borrowed) + more > room {
-            return Err(
-                "the log since its snapshot needs more memory than this node has to spare"
-                    .to_owned(),
-            );
+            return Ok(false);
         }
         reached("node: entries are taken from the archive");
-        self.bytes += more;
+        (self.bytes, self.first) = (self.bytes + more, Some(after.index));
         self.share.set(self.bytes, &turn.host.borrowed);
-        Ok(())
+        Ok(true)
     }
 
     fn rest(&mut self, turn: &mut Turn<'_>) -> Step {
         self.tries += 1;
         Step::Waiting(turn.wake_after(MAX_RETRY_WAIT))
     }
+}
+
+fn free_bytes(turn: &Turn<'_>) -> u64 {
+    turn.host.fullness.memory.map_or(0, |it| it.free_bytes)
 }
 
 fn read(source: Arc<dyn Folder>, receiver: Box<Receiver>, turn: &mut Turn<'_>) -> Step {
@@ -295,7 +396,7 @@ fn read(source: Arc<dyn Folder>, receiver: Box<Receiver>, turn: &mut Turn<'_>) -
 }
 
 /// Such a job may hang, so it writes nothing, and nothing waits for it.
-fn ask<T: Send + 'static, E: ToString>(
+pub(super) fn ask<T: Send + 'static, E: ToString>(
     name: &'static str,
     turn: &mut Turn<'_>,
     work: impl FnOnce() -> Result<T, E> + Send + 'static,

@@ -113,6 +113,7 @@ impl Keeper {
     }
 
     pub(super) fn rebuild(&mut self, need: Need, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        self.has_given_way = false;
         delivery.retire(turn);
         self.saver.cancel();
         self.shelf.distrust();

@@ -18,6 +18,7 @@ mod faults;
 mod fetch;
 mod loans;
 mod need;
+mod remaking;
 mod restore;
 mod retraction;
 mod save;
@@ -59,6 +60,8 @@ pub(super) struct Keeper {
     shelf: Shelf,
     storing: Storing,
     borrowing: Borrowing,
+    /// It has let go of a state that was not doubted, to have the memory for borrowing.
+    has_given_way: bool,
     pub retraction: Retraction,
     /// The entry that a rebuilt state must get past to have outlived the last fault.
     strike: Option<LogIndex>,
@@ -129,6 +132,7 @@ impl Keeper {
             shelf: Shelf::default(),
             storing: Storing::default(),
             borrowing: Borrowing::default(),
+            has_given_way: false,
             retraction: Retraction::default(),
             strike: None,
             rebuilds: 0,
@@ -183,7 +187,11 @@ impl Keeper {
 
     /// What it is doing to get a state, if it has none.
     pub(super) fn explain(&self) -> Option<&'static str> {
-        self.restore.as_ref().map(Restore::explain)
+        let restore = self.restore.as_ref()?;
+        Some(match self.has_given_way || self.borrowing.is_remaking() {
+            true => "this copy is making its snapshot again from the archive",
+            false => restore.explain(),
+        })
     }
 
     pub(super) fn rebuild_so_far(&self) -> Rebuild {
@@ -196,11 +204,13 @@ impl Keeper {
 
     /// Whether it may yet find a state on its own disk.
     pub(super) fn is_loading(&self) -> bool {
-        self.stopped.is_none() && self.restore.as_ref().is_some_and(Restore::is_loading)
+        let is_loading = |it: &Restore| it.is_loading() || self.has_given_way;
+        self.stopped.is_none() && self.restore.as_ref().is_some_and(is_loading)
     }
 
     pub(super) fn gap(&self, log: &Log) -> Option<Gap> {
-        self.restore.as_ref()?.gap(log.base())
+        let restore = self.restore.as_ref().filter(|_| !self.has_given_way);
+        restore?.gap(log.base())
     }
 
     /// The latest entry whose state a copy with a gap can still load.
@@ -318,7 +328,8 @@ impl Keeper {
             return (self.storing).advance(is_too_long, sources, &mut self.shelf, turn);
         }
 
-        match restore.advance(sources, turn)? {
+        // Another try at a damaged snapshot would take the memory of a second state.
+        match restore.advance(sources, !self.borrowing.is_remaking(), turn)? {
             Restored::Listed(proven) => self.shelf.take_stock(proven, sources.log.base().index),
             Restored::Fetched(snapshot) => return Some(snapshot),
             Restored::Outdated(revision) => self.refuse(revision, delivery, turn),

@@ -203,6 +203,7 @@ impl Restore {
     pub(super) fn advance(
         &mut self,
         sources: Sources<'_>,
+        may_think_again: bool,
         turn: &mut Turn<'_>,
     ) -> Option<Restored> {
         let terms = self.terms(sources);
@@ -234,7 +235,7 @@ impl Restore {
             }
             Step::Fetching(fetch) => match fetch.advance(terms, turn) {
                 Some(snapshot) => return Some(Restored::Fetched(self.load(snapshot, turn))),
-                None if fetch.is_in_vain() => self.think_again(turn),
+                None if fetch.is_in_vain() && may_think_again => self.think_again(turn),
                 None => {}
             },
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),

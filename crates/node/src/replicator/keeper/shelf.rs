@@ -26,6 +26,8 @@ pub(super) struct Shelf {
     held: Option<Snapshot>,
     /// The one that is coming from the archive.
     expected: Option<Snapshot>,
+    /// Files are being written that no snapshot here names yet, so none may be removed.
+    pub is_being_added_to: bool,
     /// The last that had a sector which could not be read.
     unreadable: Option<LogIndex>,
     scrubber: Scrubber,
@@ -196,7 +198,8 @@ impl Shelf {
             .chain(self.loans.snapshots())
             .chain(&self.held)
             .chain(&self.expected);
-        let kept = (is_settled && self.is_cluttered).then(|| kept.cloned().collect())?;
+        let is_due = is_settled && self.is_cluttered && !self.is_being_added_to;
+        let kept = is_due.then(|| kept.cloned().collect())?;
         self.is_cluttered = false;
         Some(kept)
     }
