@@ -118,9 +118,11 @@ fn nothing_is_taken_from_an_archive_of_another_history() {
 /// It has room for 750 kB of rows or of borrowed entries.
 const SMALL_NODE: [&str; 2] = ["--memory-mb=1", "--archive-backlog-bytes=100000"];
 
-/// Logs 2 MB, by writing so many different batches of 50 kB again and again.
-fn log_much(stage: &Stage, batches: u32) {
-    (0..40).for_each(|it| stage.add_scores(it % batches * 100, 100));
+/// Logs 2 MB, by writing so many different rows again and again.
+fn log_much(stage: &Stage, rows: u32) {
+    for tickets in [0..2000, 2000..4000] {
+        stage.add_scores(tickets.map(|it| it % rows));
+    }
 }
 
 #[test]
@@ -128,7 +130,7 @@ fn lost_snapshots_are_made_again_from_more_log_than_their_nodes_could_hold() {
     let (_archive, mut stage) = cluster();
     let crowd = Crowd::gather(&stage);
     outrun_the_log(&stage, &crowd);
-    log_much(&stage, 40);
+    log_much(&stage, 4000);
     outrun_the_log(&stage, &crowd);
     let tallies = crowd.disperse();
     stage.wait_for_archive();
@@ -147,12 +149,12 @@ fn lost_snapshots_are_made_again_from_more_log_than_their_nodes_could_hold() {
 }
 
 /// Returns how often the lender let go of its state.
-fn lend_from_a_small_node(batches: u32) -> usize {
+fn lend_from_a_small_node(rows: u32) -> usize {
     let (behind, lender, gone) = (0, 1, 2);
     let (_archive, mut stage) = cluster();
     let crowd = Crowd::gather(&stage);
     outrun_the_log(&stage, &crowd);
-    log_much(&stage, batches);
+    log_much(&stage, rows);
     stage.kill(behind).unwrap();
     outrun_the_log(&stage, &crowd);
     stage.kill(lender).unwrap();
@@ -175,10 +177,10 @@ fn lend_from_a_small_node(batches: u32) -> usize {
 
 #[test]
 fn a_primary_that_cannot_hold_the_archived_log_makes_a_snapshot_beside_its_state() {
-    assert_eq!(lend_from_a_small_node(1), 0);
+    assert_eq!(lend_from_a_small_node(100), 0);
 }
 
 #[test]
 fn a_primary_that_cannot_hold_a_second_state_either_lets_go_of_its_own_meanwhile() {
-    lend_from_a_small_node(40);
+    lend_from_a_small_node(4000);
 }

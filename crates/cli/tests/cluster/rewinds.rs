@@ -142,7 +142,8 @@ fn a_rewind_on_crammed_nodes_is_refused_with_nothing_changed() {
 fn a_tenant_cannot_force_a_world_on_its_nodes() {
     let stage = Stage::with("mischief");
     let grant = json!({"worlds": ["t-*"], "write": true, "max_worlds": 2}).to_string();
-    let issued = stage.post(0, "tokens/tenant", &stage.token, grant.as_bytes());
+    let issue = |it| stage.http(it, "POST", "tokens/tenant", &stage.token, grant.as_bytes());
+    let issued = stage.insist([0], issue);
     let token = issued.body["token"].as_str().unwrap();
     let put = |path| stage.insist([0], |it| stage.http(it, "PUT", path, token, b""));
 
@@ -153,7 +154,7 @@ fn a_tenant_cannot_force_a_world_on_its_nodes() {
 /// A world of some megabytes has got its spare, and then the nodes have become full.
 fn run_out_of_memory() -> Poisoning {
     let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
-    (0..16).for_each(|it| stage.add_scores(it * 500, 500));
+    (0..16).for_each(|it| stage.add_scores(it * 500..(it + 1) * 500));
     let mut poisoning = Poisoning::of(stage, "panic");
     cut_short_before_the_deletion(&poisoning);
     shrink(&mut poisoning.stage);

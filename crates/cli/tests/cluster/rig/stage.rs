@@ -145,13 +145,13 @@ impl Stage {
     }
 
     /// Writes rows of about 500 bytes into a world of `mischief`.
-    pub(crate) fn add_scores(&self, first: u32, count: u32) {
+    pub(crate) fn add_scores(&self, tickets: impl Iterator<Item = u32>) {
         let row = |ticket| {
             let player = format!("{ticket}{}", "a".repeat(500));
             serde_json::json!({"player": player, "level": 0, "points": 0, "ticket": ticket})
                 .to_string()
         };
-        let rows = String::from_iter((first..first + count).map(row));
+        let rows = String::from_iter(tickets.map(row));
         let path = format!("worlds/{}/import/score", self.world());
         let import = |node| self.http(node, "POST", &path, &self.token, rows.as_bytes());
         self.insist(self.running(), import).success().unwrap();

@@ -260,8 +260,7 @@ impl Borrowing {
                     Some(Stored::More(receiver)) => read(source, receiver, turn),
                     Some(Stored::Done(snapshot)) => {
                         reached("node: a snapshot is taken from the archive");
-                        turn.again();
-                        return Ok((self.rest(turn), Some(Borrowed::Snapshot(snapshot))));
+                        return Ok(self.finish(snapshot, turn));
                     }
                 }
             }
@@ -270,8 +269,7 @@ impl Borrowing {
                     None => Step::Remaking(remaking),
                     Some(snapshot) => {
                         reached("node: a snapshot is made again from the archive");
-                        turn.again();
-                        return Ok((self.rest(turn), Some(Borrowed::Snapshot(snapshot))));
+                        return Ok(self.finish(snapshot, turn));
                     }
                 }
             }
@@ -370,6 +368,11 @@ impl Borrowing {
         (self.bytes, self.first) = (self.bytes + more, Some(after.index));
         self.share.set(self.bytes, &turn.host.borrowed);
         Ok(true)
+    }
+
+    fn finish(&mut self, snapshot: Snapshot, turn: &mut Turn<'_>) -> (Step, Option<Borrowed>) {
+        turn.again();
+        (self.rest(turn), Some(Borrowed::Snapshot(snapshot)))
     }
 
     fn rest(&mut self, turn: &mut Turn<'_>) -> Step {
