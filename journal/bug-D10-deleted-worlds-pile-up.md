@@ -17,5 +17,14 @@ which forgets worlds under crashes and damage. The scenarios `deleted_while_cut_
 
 **Cost.** Three kinds of record in log format 5, and a table in the directory under revision 5. After a restart, the files of a copy that was being dropped are removed only once the directory is within reach.
 
-**Still open.** The same 8,000 worlds still leave 12 KB each just after a restart, and 6 KB if the directory's log is kept short. A heap profile has found the directory's log, its history for views and its receipts
-there. Each has a bound of its own, and is trimmed or expires, but no run has been long enough to see the sum level off.
+**Two more leaks** were in the metrics. A dead copy's meter was freed only by a scrape, so never on a node that no one scrapes. And the counts of a world's warnings were never removed. Both now go as
+new ones come: `the_meters_of_copies_that_have_gone_are_freed_without_a_scrape` and `the_warnings_of_deleted_worlds_are_not_counted_for_ever`.
+
+**It levels off.** A tenant created and deleted 85,000 worlds in 22 minutes, with default settings. From the third minute to the last each node held between 205 and 325 MB, with no trend, and one held 335 MB
+just after a restart. The folders swung between 8 and 130 MB, as the directory's snapshots let segments of the log go. With `--snapshot-log-bytes=300000` and no keys, 48,000 worlds gave 190 to 285 MB.
+
+**A folder of format 4** with 5,000 deleted worlds took 380 to 460 MB on each node. This release started on it with 225 to 290 MB, kept the six living worlds and their ids, and `verify` found it sound.
+One node that was restarted just after a deletion logged once that the deleted world had `stopped`.
+
+**Still listed.** The script divides what a node has grown by among 8,000 worlds, when the directory's log, history and receipts have yet to reach their bounds, and the heap grows 32 MB at a time. So it cannot tell a
+bounded cost from a leak. It has yet to be replaced by a test as strict that can.
