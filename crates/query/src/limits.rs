@@ -103,6 +103,8 @@ pub(crate) const REBINDING_CHARGE: usize = 32;
 pub(crate) const REBINDING_CHARGE_PER_VALUE: usize = 4;
 /// ...and each anchor of that plain one, if no one had it yet.
 pub(crate) const ANCHOR_CHARGE: usize = 8;
+/// The first time, this much of those three is not idle. Opening a plain query can take more.
+pub(crate) const OPENING_WORK: usize = 2048;
 /// Feeds that are bound afresh together are charged in updates, if there are this many of them.
 pub(crate) const LEAST_KIN: usize = 8;
 /// What following another in that counts as.

@@ -33,6 +33,8 @@ struct Heir {
     /// The new one. Under the same rule, the store's sieve still depends on the order of the columns.
     cover: Cover,
     keeps_cover: bool,
+    /// Whether it has the same number and definition, and each column is the one that it was.
+    is_untouched: bool,
 }
 
 impl Passage {
@@ -66,7 +68,10 @@ impl Passage {
             let is_secret = new.visibility == Visibility::Private && !descent.keeps_rows;
             let sources = (descent.columns.clone().into_iter()).filter(|_| !descent.keeps_rows);
             let sources = sources.collect();
+            let is_unmoved = (0..).zip(&places).all(|(was, &is)| is == Some(was));
+            let is_untouched = id == from && old == new && keeps_cover && is_unmoved;
             (is_same && !is_secret).then_some(Heir {
+                is_untouched,
                 id,
                 places,
                 sources,
@@ -99,7 +104,16 @@ impl Passage {
         self.heirs[usize::from(old.0)].as_ref()
     }
 
-    /// Whether a query's plan is right just as it stands, as most are.
+    pub(super) fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    /// Whether all that a query reads is as it was. Then so is what it comes to, and what that depends on.
+    pub(super) fn leaves_alone(&self, query: &LiveQuery) -> bool {
+        (query.tables()).all(|id| self.heir(id).is_some_and(|it| it.is_untouched))
+    }
+
+    /// Whether a plain query's plan is right just as it stands, as most are.
     pub(super) fn spares(&self, query: &LiveQuery) -> bool {
         let is_unmoved = |(number, side): (usize, &Selection)| {
             self.heir(side.table).is_some_and(|heir| {
@@ -112,8 +126,7 @@ impl Passage {
             })
         };
         let mut ends = query.link().into_iter().flatten();
-        query.is_plain()
-            && !self.loosens(query)
+        !self.loosens(query)
             && query.sides().enumerate().all(is_unmoved)
             && ends.all(|it| self.end(it) == Some(*it))
     }

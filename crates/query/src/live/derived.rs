@@ -7,31 +7,30 @@
 //!
 //! Opening a feed reads no table, so it is first bound in the next batch, as of that batch's start.
 
+mod passing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
-use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{Error, IndexId, probe};
-use rustc_hash::FxHashMap;
+use reprise_types::{Error, probe};
 
 use super::audit::check;
-use super::form::{Form, Tallies};
+use super::form::Tallies;
 use super::kin::{Kinship, Leaders};
-use super::open::OpenFeeds;
-use super::query::OUTPUT;
+use super::open::{Feed, OpenFeeds};
 use super::replay::Replay;
 use super::segment::Time;
-use super::step::{NetSteps, Step};
+use super::step::Step;
 use super::triggers::{Fired, TriggerId, Triggers};
-use super::{FeedChanges, FeedId, Feeds, LiveQuery, Past};
+use super::{FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
-    ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_BATCH_UPDATES,
-    MAX_DERIVED_BATCH_ROWS, MAX_KINSHIP_BYTES, OWN_BATCH_ROWS, OWN_BATCH_ROWS_WHEN_OVERDRAWN,
-    REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE, TOTAL_CHARGE,
+    ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION,
+    MAX_BATCH_UPDATES, MAX_DERIVED_BATCH_ROWS, MAX_KINSHIP_BYTES, OPENING_WORK, OWN_BATCH_ROWS,
+    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE,
 };
-use crate::plan::{Dependency, RowRef};
+use crate::plan::Dependency;
 
 pub(super) struct Derived {
     pub(super) bound: BTreeMap<FeedId, Binding>,
@@ -59,9 +58,6 @@ impl Binding {
         self.triggers.binary_search(&trigger).is_ok()
     }
 }
-
-/// A row's form before a batch, by its key, for one table.
-type Earlier<'a> = FxHashMap<&'a [u8], Option<&'a [u8]>>;
 
 impl Derived {
     pub(super) fn new(hasher: FixedState) -> Self {
@@ -118,11 +114,14 @@ impl Feeds {
         self.derived.unbound.remove(&id);
     }
 
-    pub(super) fn unbind_all(&mut self) {
-        while let Some((&id, _)) = self.derived.bound.first_key_value() {
-            self.unbind(id);
+    /// Unbinds the feeds that an upgrade concerns.
+    pub(super) fn unbind_unless(&mut self, stays: impl Fn(&Feed) -> bool) {
+        for id in Vec::from_iter(self.derived.bound.keys().copied()) {
+            if !stays(self.open.get(id)) {
+                self.unbind(id);
+            }
         }
-        self.derived.triggers.clear();
+        self.derived.triggers.forget_idle_tables();
     }
 
     /// Begins a batch: binds the feeds that are new, and those that it has put out of date.
@@ -232,6 +231,9 @@ impl Feeds {
         let anchors = anchors.map_or(0, |anchors| anchors.list.len());
         let size: usize = query.sides().map(|side| side.filter.size()).sum();
         let charge = REBINDING_CHARGE + size * REBINDING_CHARGE_PER_VALUE + anchors * ANCHOR_CHARGE;
+        // A crowd may open its views all at once, and each is bound once for that.
+        let is_first = !self.derived.bound.contains_key(&id);
+        let opening = usize::from(is_first) * charge.min(OPENING_WORK);
 
         let common = self.add_triggers(id, dependencies, tables);
         let (inner, own) = inner.unzip();
@@ -245,7 +247,8 @@ impl Feeds {
             triggers,
             inner.map(|query| Kinship { query, own, common }),
         );
-        self.open.charge(id, charge);
+        self.open.charge(id, charge - opening);
+        (self.open).charge_updates(id, opening / COMPARISONS_PER_UPDATE);
         Some(plain)
     }
 
@@ -343,117 +346,6 @@ impl Feeds {
             }
         }
         result.ok()
-    }
-
-    /// Ends a batch: gives derived feeds what came of their plain ones, in their own forms. A plain
-    /// feed that only they hold is not mentioned.
-    pub(super) fn pass_on(
-        &mut self,
-        changes: &mut FeedChanges,
-        tables: &Tables,
-        net: &NetSteps<'_>,
-    ) {
-        let replayed = std::mem::take(&mut self.derived.replayed);
-        let mut earlier = BTreeMap::new();
-        for (source, range) in std::mem::take(&mut changes.feeds) {
-            let is_owed = |id: &FeedId| *id == source || !replayed.contains(id);
-            for id in Vec::from_iter(self.audience(source).filter(is_owed)) {
-                if !self.open.is_wanted(id) {
-                    continue;
-                }
-                let Some(form) = self.open.get(id).query.form() else {
-                    changes.feeds.push((id, range.clone()));
-                    continue;
-                };
-                // Named columns are copied for each feed, so they count towards the ceiling.
-                if !form.is_totals() && changes.operations.len() + range.len() > self.ceiling.bytes
-                {
-                    self.open.give_up_on(id);
-                    continue;
-                }
-                let table = self.open.get(id).query.table();
-                let rows = || net.of(table).iter().map(|it| (it.key, it.before)).collect();
-                let earlier = earlier.entry(table).or_insert_with(rows);
-                match self.reform(id, &changes.operations[range.clone()], tables, earlier) {
-                    Some(operations) => changes.add(id, &operations),
-                    None => self.open.give_up_on(id),
-                }
-            }
-        }
-        changes.feeds.sort_unstable_by_key(|(id, _)| *id);
-    }
-
-    /// The feeds that are told what becomes of one.
-    pub(super) fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
-        let feed = self.open.get(id);
-        let is_watched = feed.holders > feed.followers.len();
-        (feed.followers.iter().copied()).chain(is_watched.then_some(id))
-    }
-
-    /// Turns operations on whole rows into a feed's own, and charges it for those that it drops.
-    fn reform(
-        &mut self,
-        id: FeedId,
-        operations: &[u8],
-        tables: &Tables,
-        earlier: &Earlier<'_>,
-    ) -> Option<Vec<u8>> {
-        let query = self.query(id);
-        let form = query.form().expect("it has a form");
-        let own = match form.is_totals() {
-            true => self.update_totals(id, form, operations, tables, earlier)?,
-            false => form.project(tables.schema().table(query.table()), operations),
-        };
-        let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
-        let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
-        (self.open).charge(id, (taken - given) * adding_up.max(JOIN_ROWS_PER_OPERATION));
-        self.open.charge_updates(id, given);
-        Some(own)
-    }
-
-    fn update_totals(
-        &mut self,
-        id: FeedId,
-        form: &Form,
-        operations: &[u8],
-        tables: &Tables,
-        earlier: &Earlier<'_>,
-    ) -> Option<Vec<u8>> {
-        let plain = self.query(self.derived.bound[&id].plain);
-        let Some(tallies) = self.derived.tallies.get_mut(&id) else {
-            let add_up =
-                |_: &mut Self, budget: &mut _| form.add_up(plain.side(OUTPUT), tables, budget);
-            let tallies = self.work_for(&[id], add_up)?;
-            return form
-                .put(self.derived.tallies.entry(id).or_insert(tallies))
-                .ok();
-        };
-
-        let (old, table) = (form.put(tallies), tables.schema().table(plain.table()));
-        let mut put_key = Vec::new();
-        for operation in delta::operations(operations) {
-            let (key, was_held, is_held) = match operation.expect("it was just written") {
-                Operation::Put(row) => {
-                    put_key.clear();
-                    table.write_key(&mut put_key, IndexId::PRIMARY, row);
-                    (&put_key[..], false, true)
-                }
-                Operation::Patch { key, .. } => (key, true, true),
-                Operation::Remove(key) => (key, true, false),
-                Operation::Event(_) => unreachable!("events have no totals"),
-            };
-            let after = tables.get(plain.table(), key);
-            let before = earlier.get(key).copied().unwrap_or(after);
-            let [before, after] = [(before, was_held), (after, is_held)]
-                .map(|(row, is_held)| row.filter(|_| is_held).map(|it| RowRef::new(table, it)));
-            form.replace(tallies, before, after);
-        }
-        let new = form.put(tallies).ok()?;
-        Some(if old.as_ref() == Ok(&new) {
-            Vec::new()
-        } else {
-            new
-        })
     }
 
     fn query(&self, id: FeedId) -> LiveQuery {

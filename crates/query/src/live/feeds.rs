@@ -208,8 +208,16 @@ impl Feeds {
     /// Goes on under a new schema, with the same ids. Returns, in order, the feeds that cannot.
     /// They get no more operations, and must still be closed.
     pub fn carry_over(&mut self, passage: &Passage) -> Vec<FeedId> {
-        self.unbind_all();
-        let moving = (self.open).lift(|feed| !feed.has_ended && !passage.spares(&feed.query));
+        let stays = |feed: &Feed| match feed.query.is_plain() {
+            true => passage.spares(&feed.query),
+            false => !feed.is_given_up && passage.leaves_alone(&feed.query),
+        };
+        self.unbind_unless(stays);
+        let moving = self.open.lift(|feed| !feed.has_ended && !stays(feed));
+        let staying = self.open.feeds.iter_mut().flatten();
+        for feed in staying.filter(|it| !it.has_ended && !it.query.is_plain()) {
+            feed.query.set_schema(passage.schema());
+        }
         for (id, feed) in &moving {
             self.unregister(*id, feed);
         }

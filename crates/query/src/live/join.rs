@@ -149,6 +149,11 @@ impl Join {
             })
     }
 
+    #[cfg(test)]
+    pub(super) fn cover_mut(&mut self) -> &mut Cover {
+        &mut self.cover
+    }
+
     /// Says whether it got to the end without being interrupted.
     pub(super) fn follow(
         &mut self,

@@ -145,7 +145,8 @@ impl Feed {
         self.comparisons + self.patterns * LIGHT_VIEW_COMPARISONS
     }
 
-    /// It never changes, so what was charged for the feed is what is given back.
+    /// It may rise once from none, when someone first asks for a feed that others had only come to. So
+    /// totals are added up afresh, and never kept.
     pub(super) fn unindexed_comparisons(&self) -> usize {
         self.unindexed_comparisons
     }

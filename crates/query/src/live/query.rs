@@ -130,6 +130,11 @@ impl LiveQuery {
         }
     }
 
+    /// For one that has the query's tables just as they were.
+    pub(super) fn set_schema(&mut self, schema: &Arc<Schema>) {
+        self.schema = Arc::clone(schema);
+    }
+
     pub(super) fn seal(&self) -> u64 {
         self.seal
     }

@@ -171,10 +171,9 @@ impl Triggers {
         check(is_found, "triggers");
     }
 
-    /// Forgets the tables, whose numbers are about to change. No trigger may be left.
-    pub(super) fn clear(&mut self) {
-        assert!(self.ids.is_empty(), "every feed has let go");
-        self.tables.clear();
+    /// Forgets the tables that have no trigger left, whose numbers may be about to change.
+    pub(super) fn forget_idle_tables(&mut self) {
+        self.tables.retain(|_, (matcher, _)| !matcher.is_empty());
     }
 
     /// As for a [`Finder`].

@@ -210,7 +210,6 @@ fn a_crowd_keeps_joins_of_many_rows_to_one_under_a_rule_with_exceptions() {
 
 /// Each player joins nine places. They come a few at a time, and are all bound again after the upgrade.
 #[test]
-#[should_panic = "N50"]
 fn a_crowd_keeps_its_joins_through_an_upgrade_under_a_rule_with_a_subquery() {
     let mut game = sea("cloak <> 1 OR :caller IN (SELECT player FROM feud)", "");
     for id in 0..5000 {
@@ -227,5 +226,5 @@ fn a_crowd_keeps_its_joins_through_an_upgrade_under_a_rule_with_a_subquery() {
     let plan = Plan::new(schema.clone(), schema, &[]).unwrap();
     assert_eq!(game.feeds.carry_over(&Passage::new(&plan, |_| false)), []);
     put(&mut game, "ship", 1, 499);
-    assert_eq!(game.advance().overrun().len(), 0, "N50");
+    assert_eq!(game.advance().overrun().len(), 0);
 }

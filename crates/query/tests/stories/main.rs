@@ -2,6 +2,7 @@
 
 mod allowance;
 mod blame;
+mod crowds;
 mod derived;
 mod exceptions;
 mod feeds;

@@ -8,6 +8,7 @@ use reprise_types::{Field, Identity, Index, Schema, Table, TableId, TableKind, T
 
 use super::*;
 use crate::Catalog;
+use crate::plan::{Cover, Filter};
 
 const TABLE: TableId = TableId(0);
 const FEED: FeedId = FeedId(0);
@@ -153,6 +154,25 @@ fn a_flip_in_what_a_derived_feed_has_come_to_is_caught() {
         feeds.open.get_mut(plain(feeds)).followers = [FeedId(2)].into();
     });
     assert_caught(DERIVED, |feeds| feeds.derived.triggers.flip_bit());
+}
+
+/// A join has a copy of its far table's cover, by which it passes over that table's rows.
+#[test]
+fn a_flip_in_what_a_join_takes_for_visible_is_caught() {
+    let sql = "SELECT a.* FROM spot a JOIN spot b ON b.id = a.id WHERE b.x = 7";
+    let flips: [fn(&mut Cover); 3] = [
+        |it| it.sieve = None,
+        |it| it.sieve = Some(Arc::new(Filter::NEVER)),
+        |it| it.exceptions = it.exceptions.with(1),
+    ];
+    for flip in flips {
+        for step in [audit, |feeds: &mut Feeds| feeds.close(FEED)] {
+            let [_, rule] = rules();
+            let mut feeds = watching(sql, rule);
+            flip(feeds.joins.values_mut().next().unwrap().cover_mut());
+            assert_caught_by(feeds, step);
+        }
+    }
 }
 
 /// A flip in a tree's inner node hides the feeds below, until another feed is added there and the node is
