@@ -67,7 +67,8 @@ pub(super) fn is_unique(table: &Table, place: u16) -> bool {
 /// passes it is hidden from few.
 pub(super) fn private_rows(schema: &Schema, rows: &Selection, side: usize) -> Option<Anchors> {
     let (table, rule) = (schema.table(rows.table), rows.filter.rule_of(side));
-    if !rows.exceptions().all(|it| hides_few(it, table)) {
+    // A far row is put to the sieve each time that it is looked up, and no one can be charged for that.
+    if rows.cover.is_slow || !rows.exceptions().all(|it| hides_few(it, table)) {
         return None;
     }
     let private = match &rows.cover.sieve {

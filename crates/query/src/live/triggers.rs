@@ -173,7 +173,7 @@ impl Triggers {
 
     /// Forgets the tables that have no trigger left, whose numbers may be about to change.
     pub(super) fn forget_idle_tables(&mut self) {
-        self.tables.retain(|_, (matcher, _)| !matcher.is_empty());
+        self.tables.retain(|_, (matcher, _)| matcher.len() > 0);
     }
 
     /// As for a [`Finder`].

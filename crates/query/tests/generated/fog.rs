@@ -37,8 +37,10 @@ pub(crate) fn reshape(dice: &mut Dice, table: &mut Table) {
             columns,
             unique: place == 0,
         };
-        let columns = [vec![0], by_place, vec![OWNER as u16]];
-        table.indexes = columns.into_iter().enumerate().map(index).collect();
+        // Without the last, the node keeps one of its own.
+        let columns = [vec![0], by_place, vec![OWNER as u16]].into_iter();
+        let columns = columns.take(if dice.random_bool(0.7) { 3 } else { 2 });
+        table.indexes = columns.enumerate().map(index).collect();
     }
 }
 
@@ -58,10 +60,14 @@ pub(crate) fn add_rule(dice: &mut Dice, table: &mut Table, tables: &[Table]) -> 
     let terms = Terms::new(dice, tables);
     terms.subqueries.set(1);
     let list = Subquery::generate(dice, &terms, &Type::Identity, false).unwrap();
+    terms.subqueries.set(1);
     let [friends, moderator] =
         [column(OWNER), Operand::Caller].map(|it| InSubquery(it, list.clone().into()));
 
-    let rule = match dice.random_range(0..12) {
+    let level = Subquery::generate(dice, &terms, &Type::U8, true);
+    let level = level.map(|it| Compare(column(CLOAK), "<=", Operand::Subquery(it.into())));
+
+    let rule = match dice.random_range(0..15) {
         0 | 1 => shown,
         2..5 => Or(vec![shown, own]),
         5 => And(vec![shown, others]),
@@ -69,6 +75,9 @@ pub(crate) fn add_rule(dice: &mut Dice, table: &mut Table, tables: &[Table]) -> 
         7 => Or(vec![shown, friends]),
         8 => Or(vec![shown, own, moderator]),
         9 => [others, friends].choose(dice).unwrap().clone(),
+        10 => level?,
+        11 => Or(vec![shown, moderator]),
+        12 => others,
         _ => return None,
     };
     table.visibility = Visibility::Rule(rule.sql(&[&table.name]));

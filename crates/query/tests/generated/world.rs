@@ -67,6 +67,8 @@ impl World {
         let count = dice.random_range(0..30);
         (0..count / 2).for_each(|_| world.transact(dice, &mut Vec::new()));
         (world.catalog.sieves()).for_each(|(id, sieve)| world.store.sieve(id, sieve));
+        (world.catalog.extra_indexes())
+            .for_each(|(id, it)| world.store.keep_extra_indexes(id, &it));
         (count / 2..count).for_each(|_| world.transact(dice, &mut Vec::new()));
         world
     }
