@@ -11,6 +11,7 @@ use reprise_types::{Table, TableId, probe};
 
 use super::feeds::Watched;
 use super::finder::Finder;
+use super::join::{Join, SievedSteps};
 use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
 use super::step::{Event, NetSteps, Step};
@@ -120,11 +121,16 @@ impl Feeds {
 
     /// A join keeps lists of feeds while it works, so one that is interrupted begins again.
     fn follow_joins(&mut self, tables: &Tables, net: &NetSteps<'_>) {
+        let mut sieved = SievedSteps::default();
         for link in Vec::from_iter(self.joins.keys().copied()) {
             loop {
                 self.silence();
                 let (sent, join) = (self.outbox.sent(), self.joins.get_mut(&link));
-                if join.is_none_or(|it| it.follow(tables, net, &mut self.open, &mut self.outbox)) {
+                let follow = |join: &mut Join| {
+                    let steps = sieved.for_join(join, tables, net);
+                    join.follow(tables, steps, &mut self.open, &mut self.outbox)
+                };
+                if join.is_none_or(follow) {
                     break;
                 }
                 self.outbox.take_back(sent);

@@ -120,6 +120,18 @@ impl Feeds {
     }
 
     fn open_within(&mut self, query: LiveQuery, payer: Option<Watcher>) -> Result<FeedId, Error> {
+        let join = query.link().and_then(|link| self.joins.get(link));
+        match join.is_none_or(|it| it.has_room_for(&query)) || self.by_query.contains_key(&query) {
+            true => self.open_as_it_is(query, payer),
+            false => self.open_as_it_is(query.to_subquery(), payer),
+        }
+    }
+
+    pub(super) fn open_as_it_is(
+        &mut self,
+        query: LiveQuery,
+        payer: Option<Watcher>,
+    ) -> Result<FeedId, Error> {
         if let Some(id) = self.hold_again(&query) {
             self.count_if_uncounted(id, payer)
                 .inspect_err(|_| self.close(id))?;
@@ -295,7 +307,7 @@ impl Feeds {
         if is_derived {
             self.derived.add(id);
         } else if let Some(link) = feed.query.link() {
-            let new_join = || Join::new(*link, feed.query.far(), hasher, self.ceiling.rows);
+            let new_join = || Join::new(*link, &feed.query, hasher, self.ceiling.rows);
             let join = self.joins.entry(*link).or_insert_with(new_join);
             join.insert(id, &feed.query, feed.anchors.as_ref());
         } else {

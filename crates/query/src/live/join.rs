@@ -9,12 +9,15 @@
 //! Anyone can ask for a join on a column that a million rows share. So what is read for a change,
 //! beyond what its output justifies, is charged to the feeds that it was read for.
 
+mod charging;
 mod excepted;
 mod partners;
 mod sieved;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
@@ -22,23 +25,28 @@ use reprise_types::{Error, ErrorCode, IndexId, Table, Visibility, probe};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::excepted::{Excluders, is_excepted};
+pub(super) use self::sieved::SievedSteps;
 use super::anchor::Anchors;
 use super::finder::Finder;
 use super::open::OpenFeeds;
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
-use super::step::{NetSteps, Step};
+use super::step::Step;
 use super::{FeedId, LiveQuery};
 use crate::Budget;
-use crate::limits::{JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION};
-use crate::plan::{ColumnCounts, ColumnSet, Cover, Datum, RowRef, Selection};
+use crate::limits::JOIN_ROWS_PER_CHANGE;
+use crate::plan::{ColumnCounts, ColumnSet, Cover, Datum, Filter, RowRef};
 
 /// The feeds that join the same two columns, the same way round.
 pub(super) struct Join {
     link: Link,
     /// That of its far side, if it has one.
     cover: Cover,
+    /// Those of its ends that are sieved.
+    sieves: [Option<Arc<Filter>>; 2],
     excluders: Excluders,
+    /// The feed whose turn it is to pay for rows that only some may be charged for.
+    next_payer: Cell<FeedId>,
     /// By side, as are the matchers. Each feed is on one; those with no anchors on the partner's. One that
     /// may see private rows is on the far side too.
     feeds: [BTreeSet<FeedId>; 2],
@@ -84,13 +92,15 @@ struct Pass<'a> {
 impl Join {
     pub(super) fn new(
         link: Link,
-        far: Option<&Selection>,
+        query: &LiveQuery,
         hasher: &FixedState,
         max_batch_rows: usize,
     ) -> Self {
         Self {
             link,
-            cover: far.map(|it| it.cover.clone()).unwrap_or_default(),
+            cover: query.far().map(|it| it.cover.clone()).unwrap_or_default(),
+            sieves: [OUTPUT, PARTNER].map(|side| query.sieve(side).cloned()),
+            next_payer: Cell::new(FeedId(0)),
             excluders: Excluders::default(),
             feeds: Default::default(),
             matchers: [OUTPUT, PARTNER].map(|_| Finder::new(hasher)),
@@ -140,6 +150,7 @@ impl Join {
     pub(super) fn finds(&self, feed: FeedId, query: &LiveQuery, anchors: Option<&Anchors>) -> bool {
         query.link() == Some(&self.link)
             && query.far().is_none_or(|it| it.cover == self.cover)
+            && (0..2).all(|side| query.sieve(side) == self.sieves[side].as_ref())
             && self
                 .tested
                 .covers(query.side(PARTNER).filter.columns(PARTNER))
@@ -150,19 +161,18 @@ impl Join {
     }
 
     #[cfg(test)]
-    pub(super) fn cover_mut(&mut self) -> &mut Cover {
-        &mut self.cover
+    pub(super) fn copies_mut(&mut self) -> (&mut Cover, &mut [Option<Arc<Filter>>; 2]) {
+        (&mut self.cover, &mut self.sieves)
     }
 
     /// Says whether it got to the end without being interrupted.
     pub(super) fn follow(
         &mut self,
         tables: &Tables,
-        net: &NetSteps<'_>,
+        [outputs, partners]: [&[Step<'_>]; 2],
         open: &mut OpenFeeds,
         outbox: &mut Outbox,
     ) -> bool {
-        let [outputs, partners] = self.link.map(|end| net.of(end.table));
         let earned = (outputs.len() + partners.len()) * JOIN_ROWS_PER_CHANGE;
         if earned == 0 {
             return true;
@@ -246,8 +256,9 @@ impl<'a> Pass<'a> {
             for row in [step.before, step.after].into_iter().flatten() {
                 let row = RowRef::new(table, row);
                 self.disturbed.insert(row.datum(column));
-                let mut is_wanted =
-                    !self.join.feeds[OUTPUT].is_empty() && !self.join.is_private(PARTNER, row);
+                let mut is_wanted = !self.join.feeds[OUTPUT].is_empty()
+                    && !self.join.is_private(PARTNER, row)
+                    && !self.is_excepted_from_all(PARTNER, row);
                 self.join.matchers[PARTNER].candidates(row, |feed| {
                     self.open.charge_updates(feed, 1);
                     is_wanted = true;
@@ -287,6 +298,12 @@ impl<'a> Pass<'a> {
             self.open.rations.count_once(&members[0], &members[1]);
             outbox.send_step(table, step, &members[0], &members[1]);
             let unclaimed = self.charge_recipients(start, outbox);
+            if unclaimed > 0 && self.has_many_partners(OUTPUT) {
+                let rows = [step.before, step.after].into_iter().flatten();
+                let rows = Vec::from_iter(rows.map(|it| RowRef::new(table, it)));
+                self.charge_viewers(OUTPUT, &rows, unclaimed);
+                continue;
+            }
             let side = match self.join.feeds[PARTNER].is_empty() {
                 true => OUTPUT,
                 false => PARTNER,
@@ -304,7 +321,7 @@ impl<'a> Pass<'a> {
         if is_hidden {
             self.join.matchers[OUTPUT].candidates(row, |_| is_hidden = false);
         }
-        is_hidden
+        is_hidden || self.is_excepted_from_all(OUTPUT, row)
     }
 
     /// Moves the rows that did not change themselves, but whose partners did.
@@ -342,37 +359,6 @@ impl<'a> Pass<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Charges the feeds that have been sent something since `start` for what else has been read.
-    /// If there are none, returns those rows.
-    fn charge_recipients(&mut self, (rows, sent): (usize, usize), outbox: &Outbox) -> usize {
-        let read = (rows - self.budget.rows).saturating_sub(JOIN_ROWS_PER_CHANGE);
-        let recipients = outbox.recipients(sent);
-        if read == 0 || recipients.len() == 0 {
-            return read;
-        }
-        let share = (read / recipients.len()).saturating_sub(JOIN_ROWS_PER_OPERATION);
-        for feed in recipients {
-            self.open.refund_test(feed);
-            self.open.charge(feed, share);
-        }
-        0
-    }
-
-    /// Charges the feeds on whose account a change to these partners was followed.
-    fn charge_for_partners(&mut self, value: &Datum<'a>, rows: usize) {
-        let [_, after] = &self.known[&(value.clone(), true, Vec::new())];
-        let arrived = self.rows[after.rows.clone()].iter();
-        let arrived = arrived.filter(|row| self.arrived.contains(row.bytes));
-        let mut feeds = Vec::new();
-        for &row in arrived.chain(departed_from(&self.departed, value)) {
-            self.join.matchers[PARTNER].candidates(row, |feed| feeds.push(feed));
-        }
-        match feeds.len() {
-            0 => self.unshared[OUTPUT] += rows,
-            count => (feeds.iter()).for_each(|&feed| self.open.charge(feed, rows / count)),
-        }
     }
 
     /// Leaves in `members`, sorted, the feeds that have `row` when it has these partners.

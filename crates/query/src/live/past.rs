@@ -139,7 +139,9 @@ impl Past {
     ) -> Option<Vec<Bytes>> {
         // The budget has paid for every anchor, so there are too few for collisions to matter.
         let mut feeds = Feeds::with_ceiling(0, budget.clone());
-        let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
+        let ids = queries
+            .iter()
+            .map(|query| feeds.open_as_it_is(query.clone(), None).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 
         // No plain query cares about the order of one table's steps against another's.
@@ -261,7 +263,8 @@ impl Search<'_> {
             .map(|value| Anchor::exact(link[far].column, value))
             .collect();
         let Some(rows) = query.far() else {
-            return self.search(link[far].table, (Some(&anchors), ANY_ROW));
+            let shown = query.sieve(far).map_or(ANY_ROW, |it| it);
+            return self.search(link[far].table, (Some(&anchors), shown));
         };
         let exceptions = rows.exceptions().map(|it| it.unmarked().on_first_side());
         let shown = rows.cover.sieve.as_deref().cloned().into_iter();

@@ -1,23 +1,22 @@
 //! A live query: rows of one table, perhaps only those with a partner in another.
 
-use std::collections::BTreeSet;
+mod loading;
+
 use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use reprise_store::Tables;
-use reprise_types::protocol::delta::Operation;
 use reprise_types::{Bytes, Error, ErrorCode, IndexId, Schema, Table, TableId, TableKind};
 
 use super::anchor::{Anchors, Detail};
 use super::audit::{check, seal_of};
 use super::form::Form;
 use super::link::plan_join;
-use super::semijoin::{as_subquery, keeps_secrets, marked, private_rows};
+use super::semijoin::{as_subquery, keeps_secrets, marked, own_narrowness, private_rows};
 use crate::limits::MAX_JOIN_BATCH_ROWS;
 use crate::plan::{
-    Access, Datum, FINDS_TOO_MUCH, Filter, Hidden, Resolver, RowRef, Scope, Selection, Toll, Top,
-    unknown_qualifier,
+    Access, FINDS_TOO_MUCH, Filter, Resolver, Scope, Selection, Top, unknown_qualifier,
 };
 use crate::sql::{Item, Select, Term};
 use crate::{Budget, bad_query};
@@ -59,6 +58,8 @@ pub(super) struct LinkEnd {
     pub(super) index: IndexId,
     /// Set if its table has a rule, and feeds are found by the other.
     pub(super) is_far: bool,
+    /// Set if its rule shows just the rows that pass the sieve, and the join is to come upon no others.
+    pub(super) is_sieved: bool,
 }
 
 impl LiveQuery {
@@ -106,7 +107,9 @@ impl LiveQuery {
             (Selection::new(&scope.sources[OUTPUT], filter), None)
         } else {
             let (output, join) = plan_join(scope, filter)?;
-            match keeps_secrets(schema, [&output, &join.0], &join.1) {
+            let is_direct =
+                form.is_none() && top.is_none() && output.is_resolved() && join.0.is_resolved();
+            match keeps_secrets(schema, [&output, &join.0], &join.1, is_direct) {
                 true => (output, Some(join)),
                 false => (as_subquery(schema, [&output, &join.0], &join.1), None),
             }
@@ -114,13 +117,14 @@ impl LiveQuery {
         let output = Selection { top, ..output };
         Ok(Self {
             footprint: scope.footprint(),
-            ..Self::new(schema, Definition { output, join, form })
+            ..Self::new(schema, Definition { output, join, form }, true)
         })
     }
 
-    pub(super) fn new(schema: &Arc<Schema>, mut definition: Definition) -> Self {
+    /// It is direct unless it is what a derived query has come to.
+    pub(super) fn new(schema: &Arc<Schema>, mut definition: Definition, is_direct: bool) -> Self {
         if let Some((partner, link)) = &mut definition.join {
-            *link = marked(schema, [&definition.output, partner], *link);
+            *link = marked(schema, [&definition.output, partner], *link, is_direct);
         }
         Self {
             schema: Arc::clone(schema),
@@ -264,101 +268,11 @@ impl LiveQuery {
             None => None,
         };
         let form = None;
-        Ok(Self::new(&self.schema, Definition { output, join, form }))
-    }
-
-    fn load_plain(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
-        let mut operations = Vec::new();
-        if !self.is_on_events() {
-            self.read_result(tables, budget, |row, budget| {
-                let start = operations.len();
-                Operation::Put(row.bytes).write(&mut operations);
-                budget.spend_bytes(operations.len() - start)
-            })?;
-        }
-        Ok(operations.into())
-    }
-
-    fn read_result<'a>(
-        &self,
-        tables: &'a Tables,
-        budget: &mut Budget,
-        mut visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let outputs = self.access(OUTPUT);
-        let mut visit_if_wanted =
-            |row, budget: &mut Budget| match self.side(OUTPUT).filter.admits(row, budget)? {
-                true => visit(row, budget),
-                false => Ok(()),
-            };
-        let Some(link) = self.link() else {
-            return outputs.read(tables, budget, visit_if_wanted);
-        };
-
-        let partners = self.access(PARTNER);
-        if partners.merit >= outputs.merit {
-            let values = self.link_values(PARTNER, &partners, tables, budget)?;
-            let mut toll = self.toll(OUTPUT, tables);
-            return values.iter().try_for_each(|value| {
-                toll.pay(budget)?;
-                link[OUTPUT].read(tables, value, budget, &mut visit_if_wanted)
-            });
-        }
-        let mut hidden = (Hidden::default(), self.toll(PARTNER, tables));
-        outputs.read(tables, budget, |row, budget| {
-            match self.side(OUTPUT).filter.admits(row, budget)?
-                && self.has_partner(row, link, tables, &mut hidden, budget)?
-            {
-                true => visit_if_wanted(row, budget),
-                false => Ok(()),
-            }
-        })
-    }
-
-    fn toll(&self, side: usize, tables: &Tables) -> Toll {
-        Toll::new(&self.side(side).filter, self.side(side).table, tables)
-    }
-
-    fn has_partner(
-        &self,
-        row: RowRef<'_>,
-        link: &Link,
-        tables: &Tables,
-        (hidden, toll): &mut (Hidden, Toll),
-        budget: &mut Budget,
-    ) -> Result<bool, Error> {
-        toll.pay(budget)?;
-        let mut is_found = false;
-        link[PARTNER].read(
-            tables,
-            &row.datum(link[OUTPUT].column),
-            budget,
-            |partner, budget| {
-                let filter = &self.side(PARTNER).filter;
-                is_found |= filter.holds(&[partner; 2], PARTNER, hidden, budget)?;
-                Ok(())
-            },
-        )?;
-        Ok(is_found)
-    }
-
-    /// The join column's values, in the rows that pass one side's filter.
-    pub(super) fn link_values<'a>(
-        &self,
-        side: usize,
-        access: &Access,
-        tables: &'a Tables,
-        budget: &mut Budget,
-    ) -> Result<BTreeSet<Datum<'a>>, Error> {
-        let column = self.link().expect("only a join is asked")[side].column;
-        let mut values = BTreeSet::new();
-        access.read(tables, budget, |row, budget| {
-            if self.side(side).filter.admits(row, budget)? && values.insert(row.datum(column)) {
-                budget.spend_bytes(size_of::<Datum<'_>>())?;
-            }
-            Ok::<_, Error>(())
-        })?;
-        Ok(values)
+        Ok(Self::new(
+            &self.schema,
+            Definition { output, join, form },
+            false,
+        ))
     }
 
     pub(super) fn access(&self, side: usize) -> Access {
@@ -378,10 +292,18 @@ impl LiveQuery {
             let far = Some(Box::new(far));
             return Some(Anchors { far, ..near });
         }
+        let merit = |&Anchors {
+                         side, narrowness, ..
+                     }: &Anchors| {
+            match self.link().is_some_and(|link| link[side].is_sieved) {
+                true => (false, own_narrowness(&self.schema, self.side(side), side)),
+                false => (self.side(side).has_rule(), narrowness),
+            }
+        };
         self.sides()
             .enumerate()
             .filter_map(on_side)
-            .max_by_key(|anchors| (self.side(anchors.side).has_rule(), anchors.narrowness))
+            .max_by_key(merit)
     }
 
     #[inline]
@@ -395,6 +317,27 @@ impl LiveQuery {
     pub(super) fn sides(&self) -> impl Iterator<Item = &Selection> {
         let partner = self.definition.join.iter().map(|(partner, _)| partner);
         [&self.definition.output].into_iter().chain(partner)
+    }
+
+    /// A join's rows, by way of a subquery.
+    pub(super) fn to_subquery(&self) -> Self {
+        let link = self.link().expect("only a join is asked");
+        let output = as_subquery(&self.schema, [self.side(OUTPUT), self.side(PARTNER)], link);
+        let (join, form) = (None, None);
+        Self {
+            footprint: self.footprint,
+            ..Self::new(&self.schema, Definition { output, join, form }, true)
+        }
+    }
+
+    pub(super) fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// That of an end of its join which is sieved.
+    pub(super) fn sieve(&self, side: usize) -> Option<&Arc<Filter>> {
+        let is_sieved = self.link()?[side].is_sieved;
+        self.side(side).cover.sieve.as_ref().filter(|_| is_sieved)
     }
 
     pub(super) fn far_side(&self) -> Option<usize> {

@@ -193,7 +193,7 @@ fn the_node_keeps_the_indexes_that_a_rule_needs() {
             "SELECT * FROM flag WHERE id BETWEEN 1 AND 28 ORDER BY id",
             "SELECT * FROM flag WHERE id < 9 OR id BETWEEN 5 AND 30 ORDER BY id DESC LIMIT 3",
         ] {
-            let found = game.ask_within(300, captain(1), sql);
+            let found = game.ask_within(SHIPS as usize / 10, captain(1), sql);
             assert_eq!(found, Ok(bare.ask(captain(1), sql)), "{sql} under `{rule}`");
             assert_ne!(found, Ok(json!([])));
         }
@@ -215,7 +215,6 @@ fn an_index_is_used_under_any_rule() {
 
 /// Each ship is joined to its owner's profile, and several ships may have one owner.
 #[test]
-#[should_panic = "N50"]
 fn a_crowd_keeps_joins_of_many_rows_to_one_under_a_rule_with_exceptions() {
     let owner = ("owner", Type::Identity);
     let ship = [("id", Type::U64), ("x", Type::U64), owner.clone()];
@@ -243,7 +242,7 @@ fn a_crowd_keeps_joins_of_many_rows_to_one_under_a_rule_with_exceptions() {
     }
     for round in 1..20 {
         sail(&mut game, round);
-        assert!(game.advance().overrun().is_empty(), "N50");
+        assert!(game.advance().overrun().is_empty());
     }
 }
 

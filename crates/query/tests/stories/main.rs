@@ -9,6 +9,7 @@ mod feeds;
 mod fog;
 mod game;
 mod guessing;
+mod many_to_one;
 mod prying;
 mod refusals;
 mod resuming;

@@ -169,9 +169,24 @@ fn a_flip_in_what_a_join_takes_for_visible_is_caught() {
         for step in [audit, |feeds: &mut Feeds| feeds.close(FEED)] {
             let [_, rule] = rules();
             let mut feeds = watching(sql, rule);
-            flip(feeds.joins.values_mut().next().unwrap().cover_mut());
+            flip(feeds.joins.values_mut().next().unwrap().copies_mut().0);
             assert_caught_by(feeds, step);
         }
+    }
+}
+
+#[test]
+fn a_flip_in_the_sieve_of_a_joins_end_is_caught() {
+    let sql = "SELECT a.* FROM spot a JOIN spot b ON b.id = a.id WHERE b.x = 7";
+    for (side, step) in [(0, audit as fn(&mut Feeds)), (1, |feeds| feeds.close(FEED))] {
+        let mut schema = Schema::clone(catalog(rules()[1].clone()).schema());
+        schema.tables[0].indexes[0].columns.push(2);
+        let (catalog, mut feeds) = (Catalog::new(schema.into()).unwrap(), Feeds::default());
+        feeds.open(catalog.live(sql, GUEST).unwrap()).unwrap();
+        audit(&mut feeds);
+        let (_, sieves) = feeds.joins.values_mut().next().unwrap().copies_mut();
+        *sieves[side].as_mut().unwrap() = Arc::new(Filter::NEVER);
+        assert_caught_by(feeds, step);
     }
 }
 

@@ -2,13 +2,55 @@
 //!
 //! Those feeds are tried only on the far rows that everyone may see, so a hidden row is as a missing one.
 //! A far row that only a few may see, such as its owner, finds their feeds by the rule instead.
+//!
+//! If the sieve is all there is to a rule, its end of the join may be *sieved*: the join then sees neither
+//! the rows that fail it nor their changes, however many share a value.
+
+use std::collections::BTreeMap;
+
+use reprise_store::Tables;
+use reprise_types::TableId;
 
 use super::excepted::is_excepted;
 use super::{Join, Pass};
 use crate::live::FeedId;
 use crate::live::open::work_if_hidden;
 use crate::live::query::{OUTPUT, PARTNER};
+use crate::live::step::{NetSteps, Step};
 use crate::plan::RowRef;
+
+/// A batch's changes as sieved ends see them. A sieve may be slow, so it is tried once for all joins.
+#[derive(Default)]
+pub(in crate::live) struct SievedSteps<'a>(BTreeMap<TableId, Vec<Step<'a>>>);
+
+impl<'a> SievedSteps<'a> {
+    /// The changes that a join is to follow, by side.
+    pub(in crate::live) fn for_join<'s>(
+        &'s mut self,
+        join: &Join,
+        tables: &Tables,
+        net: &'s NetSteps<'a>,
+    ) -> [&'s [Step<'a>]; 2] {
+        for (end, sieve) in join.link.iter().zip(&join.sieves) {
+            let Some(sieve) = sieve else { continue };
+            let passes =
+                |row: &&[u8]| sieve.accepts(RowRef::new(tables.schema().table(end.table), row));
+            let shown = net.of(end.table).iter().filter_map(|step| {
+                let [before, after] = [step.before, step.after].map(|it| it.filter(passes));
+                before.or(after).map(|_| Step {
+                    before,
+                    after,
+                    ..*step
+                })
+            });
+            self.0.entry(end.table).or_insert_with(|| shown.collect());
+        }
+        join.link.map(|end| match end.is_sieved {
+            true => &self.0[&end.table][..],
+            false => net.of(end.table),
+        })
+    }
+}
 
 impl Join {
     /// Whether a row of one side is a far one that not everyone may see.
