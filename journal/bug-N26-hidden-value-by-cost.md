@@ -39,7 +39,7 @@ games. Every generated test also runs on worlds with such rules, and `a_query_co
 - Under `owner <> :caller`, following 45,000 joins over 30,000 moves took 2.5 s where it had taken 1.3, on a busy machine and in a build with more checks.
 - A box that is itself the rule costs 324 rows to load, where it had cost 238, and takes about 40% longer to follow.
 
-The queries that lost their index are a bug, [N50](bug-N50-rules-that-no-index-serves.md).
+The queries that lost their index are a bug, [N50](bug-N50-rules-that-no-index-serves.md). Most have it back.
 
 **What a second reader found.**
 
@@ -49,6 +49,7 @@ The queries that lost their index are a bug, [N50](bug-N50-rules-that-no-index-s
 - **A live join whose unnarrowed table has `owner <> :caller` closed all 45,000 views.** It now stays a join if both its columns are unique, and none is closed. A row that an exception hides is passed over
   free, for up to 64 feeds that rule out one value. Any more pay for every change, whatever they have guessed (`live/join/excepted.rs`). The tests are in `exceptions.rs`.
 - **No audit covered the test that the store applies,** once a publish had replaced the catalog that it came from, nor a join's copy of it. The store now takes the new catalog's at each publish
-  (`a_sieve_that_is_given_again_takes_the_place_of_the_last`), and the audit of feeds compares a join's with theirs.
+  (`a_sieve_that_is_given_again_takes_the_place_of_the_last`), and the audit of feeds compares a join's with theirs
+  (`a_flip_in_what_a_join_takes_for_visible_is_caught`).
 
 What costs still show is [N40](bug-N40-what-costs-still-show.md).

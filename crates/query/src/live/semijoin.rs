@@ -88,7 +88,7 @@ fn is_all_in_sieve(rows: &Selection) -> bool {
 
 /// The side by which its feed is found, behind any gates. Each value must be in one row at most of a table
 /// that has a rule, and a rule on the other side must suit [`private_rows`]. If that has exceptions, each
-/// value must be in one row at most of both, since a change to a row that they hide is still followed.
+/// value must as a rule be in one row at most of both, since a change to a row that they hide is still followed.
 fn near_side(schema: &Schema, sides: [&Selection; 2], link: &Link, means: Means) -> Option<usize> {
     let is_unique = |side: usize| is_unique(schema.table(link[side].table), link[side].column);
     let has_rule = |side: usize| sides[side].has_rule() && !means.is_sieved[side];

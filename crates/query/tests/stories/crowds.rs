@@ -122,3 +122,15 @@ fn guests_who_open_costly_subqueries_all_at_once_are_still_closed() {
         assert!(!game.advance().overrun().is_empty(), "{test}");
     }
 }
+
+/// What is left of N50.
+#[test]
+#[should_panic = "N50"]
+fn a_crowd_keeps_long_limits_that_it_opens_all_at_once() {
+    let mut game = sea("", "");
+    for id in 0..2000 {
+        let sql = format!("SELECT * FROM ship WHERE id >= {id} ORDER BY id LIMIT 1000");
+        game.watch(captain(id), &sql);
+    }
+    assert_eq!(game.advance().overrun().len(), 0, "N50");
+}

@@ -27,6 +27,7 @@ fn fleet(ship_rule: &str, profile_rule: &str) -> Game {
         cloak,
         ("name", Type::String),
         ("owner", Type::Identity),
+        ("heir", Type::Identity),
     ];
     let visibility = |rule: &str| match rule {
         "" => Visibility::Public,
@@ -35,7 +36,7 @@ fn fleet(ship_rule: &str, profile_rule: &str) -> Game {
     let tables = vec![
         table("ship", visibility(ship_rule), &columns, &[&[0], &[1], &[4]]),
         table("profile", visibility(profile_rule), &columns, &[&[4]]),
-        table("moderator", Visibility::Private, &columns[4..], &[&[0]]),
+        table("moderator", Visibility::Private, &columns[4..5], &[&[0]]),
     ];
     let reducers = Vec::new();
     Game::with_schema(Schema { tables, reducers })
@@ -43,7 +44,17 @@ fn fleet(ship_rule: &str, profile_rule: &str) -> Game {
 
 fn put(game: &mut Game, table: &str, [id, x, cloak, owner]: [u64; 4]) {
     let owner = captain(owner).to_string();
-    game.put(table, json!([id, x, cloak, cloak.to_string(), owner]));
+    game.put(
+        table,
+        json!([
+            id,
+            x,
+            cloak,
+            cloak.to_string(),
+            owner,
+            captain(0).to_string()
+        ]),
+    );
 }
 
 /// Each player has a query of their own for one place, and the ships move a few at a time.
@@ -147,6 +158,24 @@ fn only_those_who_may_see_a_row_pay_for_its_partners() {
             closed.extend_from_slice(game.advance().overrun());
         }
         assert_eq!(closed, other, "{sql}");
+    }
+}
+
+/// The same for a cloaked profile, which only its owner sees.
+#[test]
+fn only_its_owner_pays_for_the_partners_of_a_private_row() {
+    for sql in JOINS {
+        let mut game = fleet("", "(cloak <> 1 OR owner = :caller) AND heir <> :caller");
+        (0..5000).for_each(|id| put(&mut game, "ship", [id, 0, 0, 7]));
+        game.commit();
+        let sql = sql.replace('?', "1") + " AND p.x <> 9999";
+        let [owner, _] = [7, 8].map(|it| game.watch(captain(it), &sql));
+        let mut closed = Vec::new();
+        for round in 0..2000 {
+            put(&mut game, "profile", [7, round, 1, 7]);
+            closed.extend_from_slice(game.advance().overrun());
+        }
+        assert_eq!(closed, [owner], "{sql}");
     }
 }
 

@@ -48,17 +48,25 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Charges for what was read in vain for a far row, in its one or two forms. Feeds from which an exception
-    /// hides it pay nothing. The others take turns, so that charging is no more work than reading was.
+    /// Charges for what was read in vain for a far row, in its one or two forms. Feeds from which it is hidden
+    /// pay nothing. The others take turns, so that charging is no more work than reading was.
     pub(super) fn charge_viewers(&mut self, far: usize, forms: &[RowRef<'_>], rows: usize) {
-        let (feeds, next) = (&self.join.feeds[1 - far], self.join.next_payer.get());
-        let sees = |&feed: &FeedId| {
-            !forms
-                .iter()
-                .all(|&it| is_excepted(self.open, feed, far, it))
-        };
-        let in_turn = feeds.range(next..).chain(feeds.range(..next)).copied();
-        let payers = Vec::from_iter(in_turn.filter(sees).take(rows));
+        let is_private = |row: &RowRef<'_>| self.join.is_private(far, *row);
+        let (private, shown): (Vec<_>, Vec<_>) = forms.iter().copied().partition(is_private);
+        let mut payers = Vec::new();
+        for row in private {
+            self.join.matchers[far].candidates(row, |feed| payers.push(feed));
+        }
+        if !shown.is_empty() {
+            let (feeds, next) = (&self.join.feeds[1 - far], self.join.next_payer.get());
+            let sees = |&feed: &FeedId| {
+                !shown
+                    .iter()
+                    .all(|&it| is_excepted(self.open, feed, far, it))
+            };
+            let in_turn = feeds.range(next..).chain(feeds.range(..next)).copied();
+            payers.extend(in_turn.filter(sees).take(rows));
+        }
         for &feed in &payers {
             self.open.charge(feed, rows.div_ceil(payers.len()));
             self.join.next_payer.set(FeedId(feed.0 + 1));
