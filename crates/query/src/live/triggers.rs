@@ -173,7 +173,9 @@ impl Triggers {
 
     /// Forgets the tables that have no trigger left, whose numbers may be about to change.
     pub(super) fn forget_idle_tables(&mut self) {
-        self.tables.retain(|_, (matcher, _)| matcher.len() > 0);
+        // A matcher is empty even if it has triggers that no row can set off.
+        let used = BTreeSet::from_iter(self.ids.keys().map(|it| it.rows.table));
+        self.tables.retain(|table, _| used.contains(table));
     }
 
     /// As for a [`Finder`].
