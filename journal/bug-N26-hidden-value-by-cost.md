@@ -39,7 +39,7 @@ games. Every generated test also runs on worlds with such rules, and `a_query_co
 - Under `owner <> :caller`, following 45,000 joins over 30,000 moves took 2.5 s where it had taken 1.3, on a busy machine and in a build with more checks.
 - A box that is itself the rule costs 324 rows to load, where it had cost 238, and takes about 40% longer to follow.
 
-The queries that lost their index are a bug, [N50](bug-N50-rules-that-no-index-serves.md). Most have it back.
+The queries that lost their index are a bug, [N50](bug-N50-rules-that-no-index-serves.md).
 
 **What a second reader found.**
 

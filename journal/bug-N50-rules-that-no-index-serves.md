@@ -1,44 +1,38 @@
 # N50. Under some rules, honest queries have lost their index
 
-**This is open, though most of it is fixed.** The fix for [N26](bug-N26-hidden-value-by-cost.md) caused it. That fix stays, because the old bug gave away hidden values, and this one refuses a query with a clear error.
+**This is open, though two parts are fixed.** The fix for [N26](bug-N26-hidden-value-by-cost.md) caused it. That fix stays, because the old bug gave away hidden values, and this one refuses a query with a clear error.
 
-**How it showed.**
+**How it shows.** [SQL.md](../docs/SQL.md#cost) promises that an index is used for `=`, `IN`, ranges and orders. A player's conditions now choose only ranges that hold no hidden row, and there are none:
 
-- Under `cloak <> 1 OR :caller IN (SELECT …)`, an upgrade closed 40,252 of a crowd's 45,000 live joins. So did opening them all at once, as after a failover.
-- A query read the whole table under a rule with a pattern or over 16 comparisons, and under `owner = :caller` or `level <= (SELECT …)` if no index started with that column.
-- A live join became a subquery, and was closed in a crowd, if a table with a rule was joined by a column that is not unique, or if many rows were joined to one under `owner <> :caller`.
+- under a rule with a pattern, with over 16 comparisons, or on a column that follows a list of texts or structs;
+- under a rule such as `cloak <> 1 OR owner = :caller`, if no index starts with `owner`;
+- under `level <= (SELECT …)`, if no index starts with `level`.
 
-**The causes.** A feed's first binding counted as work that leads to no update, and an upgrade bound every feed again. A player's conditions may choose only ranges that hold no hidden row, and under those rules
-there were none. A join shared what it read for a change among all its feeds, so it could not be allowed to read for a hidden row.
+Such a query reads the whole table. It is refused from one or two million rows, and 1,830 of 5,000 live boxes were closed under the last rule, where none had been.
+
+A live join becomes a subquery, and is closed in a crowd, if a table whose rule has a pattern or differs between players is joined by a column that is not unique, or the unnarrowed table has one of the rules above.
+So does one whose unnarrowed table has `owner <> :caller`, if the other's column is not unique or `owner` is optional. A join that stays one is closed too if over a thousand different queries rule out the same value,
+since each pays for every change. And the rows that a feed's first binding reads beyond 64 are work that leads to no update, which may come to two million for a crowd that opens its views all at once.
 
 **What is fixed.**
 
-- Setting up a feed's first binding counts towards the far larger ration of updates, up to less than opening a plain query can take. An upgrade leaves bound the feeds whose tables it leaves alone.
-- The store keeps *extra indexes*: one for each column that a rule tests personally, and each declared index with a level in front (`plan/cover.rs`, `store/src/sieve.rs`). A plan names one by its columns, and
-  never relies on it for an order, so a store that lacks it gives the same answer. They are audited, mirrored and counted as the sieve's copies are.
-- A sieve may have 64 comparisons, and two patterns or eight tests past a list. Under `name NOT LIKE … OR owner = :caller` the two alternatives are read apart.
-- If the sieve is all there is to a rule, a join reads only its copy of the index, and sees only the changes that pass it (`live/join/sieved.rs`).
-- What a join reads for a row that `owner <> :caller` hides from some is charged only to the others, and is not read if there are none (`live/join/charging.rs`). A player's 65th such query becomes a subquery.
+- Under `cloak <> 1 OR :caller IN (SELECT …)`, an upgrade closed 40,252 of a crowd's 45,000 live joins. So did opening them all at once, as after a failover. A feed's first binding counted as work that leads to no
+  update, and an upgrade bound every feed again. Setting up a first binding now counts towards the far larger ration of updates, up to less than opening a plain query can take. An upgrade leaves bound the feeds
+  whose tables it leaves alone. The tests are in `crowds.rs`, `refits.rs` and `fog.rs`.
+- Under `cloak <> 1`, a join by a column that is not unique became a subquery. If the sieve is all there is to a rule, a join now reads only its copy of the index, and sees only the changes that pass it
+  (`live/join/sieved.rs`). The tests are in `many_to_one.rs`.
 
-**The tests.** `crowds.rs`, `many_to_one.rs` and `fog.rs` in the query crate, and `the_node_keeps_an_index_that_a_rule_needs_also_after_a_restart` in `tenants/hidden.rs`. `guessing.rs` has three more rules, and the
-generated worlds now have levels, and tables that lack their rule's index.
+**What was tried, and undone.** Each of these cured its case, and did more harm than a refusal does. The times are from a very busy machine and a build with more checks. `upkeep.rs` and the last test in
+`many_to_one.rs` guard against the harm.
 
-**What it cost.**
+- *The store kept the index that a rule lacks.* It was built on the world's thread at the switch of an upgrade, which stopped play for 2 to 7 s for 2 million rows. It was in no quota, and was made in one step
+  that no cap could refuse: with long keys and four personal columns, 4 MB of quota held 36 MB more, which is [X14](bug-X14-indexes-and-the-quota.md) again. It would have to be built in steps and counted, as a declared index is.
+- *A sieve took two patterns, and 64 comparisons.* No call pays for a sieve. Rewriting a row of 1 MB and undoing that took 40 to 66 ms where it had taken 6, and a short row of 64 columns took 57 µs where 16
+  comparisons take 14. A write would have to pay, which makes outcomes depend on the planner. Or the sieve could leave out long rows, and a query read those apart.
+- *Many rows were joined to one under `owner <> :caller`,* with what was read charged only to those who may see the row. But the owner's own feeds were passed over for each partner. With 900 ships and 64 queries,
+  one guest made each change to her profile take 4 to 7 ms instead of 0.2, and was never closed. Charging her would show the hidden change, and charging the others would let her have them closed.
 
-These are CPU times for 2 million short rows, on a very busy machine and in a build with more checks. No write pays for any of it in metered work, so no outcome has changed.
+A first binding need read nothing if the load, which has found the same plain query, handed it over. That has not been tried.
 
-- An extra index is built on the world's thread when a copy starts, and at the switch of an upgrade that changes its table. That took 2 s for a level, 4 s for `owner`, and 7 s with a sieved copy. They took 48, 56 and
-  128 MB, which is in no quota. A game avoids the wait by declaring the index.
-- An insert into a table with one index took 0.3 µs, 4 µs with an extra one on scattered owners, and 7 µs with its sieved copy too.
-- Replacing a row of 1 MB took 0.7 ms, 9 ms under a rule with a pattern, and 25 ms with two.
-
-**What is left.** None of these has been tried.
-
-- A query reads all that its rule leads to if the rule tests a text personally and no index starts with it, has three patterns, or shows a range that is not `level <= …` below 128. The last could be read
-  by leaping from one level to the next. `an_index_is_used_under_any_rule` is expected to fail.
-- A join is still a subquery if a table under `cloak <> 1 OR owner = :caller` is joined by a column that is not unique, if its unnarrowed table has levels or an optional `owner`, or if many rows are joined to one under
-  `owner NOT IN (SELECT …)`. The first could read the sieve's copy, and the private rows by their owner.
-  `a_crowd_keeps_its_joins_by_a_column_that_is_not_unique_under_a_personal_rule` is expected to fail.
-- A join is closed if over a thousand different queries rule out the same value. A pattern counts as 16 comparisons for each query that a join tries, so such a crowd must be thinner.
-- The rows that a first binding reads beyond 64 are still idle work, and may come to two million in all. `a_crowd_keeps_long_limits_that_it_opens_all_at_once` is expected to fail. The load has found the
-  same plain query already, and could hand it over.
+**The tests of what is left** are expected to fail: `an_index_is_used_under_any_rule` and `a_crowd_keeps_joins_of_many_rows_to_one_under_a_rule_with_exceptions` in `fog.rs`,
+`a_crowd_keeps_its_joins_by_a_column_that_is_not_unique_under_a_personal_rule` in `many_to_one.rs`, and `a_crowd_keeps_long_limits_that_it_opens_all_at_once` in `crowds.rs`.

@@ -89,12 +89,6 @@ impl Catalog {
         })
     }
 
-    /// The same for [extra indexes](reprise_store::Store::keep_extra_indexes), which come after the sieves.
-    pub fn extra_indexes(&self) -> impl Iterator<Item = (TableId, Vec<Vec<u16>>)> {
-        let tables = (0..).map(TableId).zip(&self.schema.tables);
-        tables.map(|(id, table)| (id, self.cover(id).extra_indexes(table)))
-    }
-
     fn seal_of_rules(&self) -> u64 {
         seal_of((format!("{:?}", self.rules), &self.covers))
     }

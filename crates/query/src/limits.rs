@@ -43,13 +43,8 @@ pub(crate) const PASSED_BYTES_PER_WORK: usize = 4;
 pub(crate) const RULE_WORK: usize = 4 * WORK_PER_ROW_CHARGE;
 /// The hidden rows that a read steps over count as this many rows, or as the next power of two.
 pub(crate) const LEAST_HIDDEN_CHARGE: usize = 32;
-/// Comparisons in the part of a rule that the store tries on every write...
-pub(crate) const MAX_SIEVE_COMPARISONS: usize = 64;
-/// ...and its passes along the row, of which a pattern makes four. The write pays for a few of its own.
-pub(crate) const MAX_SIEVE_PASSES: usize = 8;
-/// The columns of a rule that the store keeps extra indexes for, and the columns in such an index.
-pub(crate) const MAX_PERSONAL_COLUMNS: usize = 4;
-pub(crate) const MAX_EXTRA_INDEX_COLUMNS: usize = 8;
+/// Comparisons in the part of a rule that the store tries on every write.
+pub(crate) const MAX_SIEVE_COMPARISONS: usize = 16;
 /// A rule that shows no more than this many of the lowest values, such as levels, has a range for each.
 pub(crate) const MAX_LEVELS: u128 = 128;
 /// Choosing indexes counts as a row for each this many comparisons times values.

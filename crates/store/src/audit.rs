@@ -14,7 +14,7 @@ pub struct Audit {
     /// The indexes still to be read, the current one first.
     indexes: VecDeque<(Tally, Sweep)>,
     /// These are read last.
-    sieved: BTreeMap<(TableId, usize), SievedAudit>,
+    sieved: BTreeMap<TableId, SievedAudit>,
     /// What the store believed about each table, and its counter.
     claims: Vec<(Totals, u64)>,
     hash: Digest,
@@ -27,9 +27,9 @@ impl Audit {
         let claims = tables.tables.iter().map(|it| (it.totals, it.counter));
         let (claims, hash) = (claims.collect(), tables.hash());
         let stored = (0..).map(TableId).zip(&mut tables.tables);
-        let sieved = stored.flat_map(|(id, table)| {
-            let all = table.sieved.drain(..).enumerate();
-            all.map(move |(place, it)| ((id, place), SievedAudit::new(it)))
+        let sieved = stored.filter_map(|(id, table)| {
+            let audit = SievedAudit::new(table.sieved.take()?, table.plan.clone());
+            Some((id, audit))
         });
         let sieved = sieved.collect();
         let sweeps = tables.into_sweeps();
@@ -47,12 +47,12 @@ impl Audit {
     pub fn step(&mut self, bytes: usize) -> Result<Option<Digest>, Corruption> {
         let mut read = 0;
         while let Some((tally, sweep)) = self.indexes.front_mut() {
-            let sieved = (self.sieved).range_mut((tally.table, 0)..(tally.table, usize::MAX));
-            let mut sieved = Vec::from_iter(sieved.filter(|_| tally.index == IndexId::PRIMARY));
+            let sieved = self.sieved.get_mut(&tally.table);
+            let mut sieved = sieved.filter(|_| tally.index == IndexId::PRIMARY);
             let inspected = sweep.inspect(|entry| {
                 read += entry.len();
                 tally.count(entry)?;
-                (sieved.iter_mut()).for_each(|it| it.1.expect(tally.layout.value(entry)));
+                (sieved.iter_mut()).for_each(|it| it.expect(tally.layout.value(entry)));
                 Ok(())
             });
             let sums = &self.recount.tables[usize::from(tally.table.0)];
@@ -65,7 +65,7 @@ impl Audit {
             }
         }
         while let Some(mut audit) = self.sieved.first_entry() {
-            let sums = &self.recount.tables[usize::from(audit.key().0.0)];
+            let sums = &self.recount.tables[usize::from(audit.key().0)];
             let stepped = audit.get_mut().step();
             match stepped.map_err(|(index, problem)| sums.corruption(index, problem.0))? {
                 Some(leaf_bytes) => read += leaf_bytes,
@@ -180,31 +180,10 @@ mod tests {
             (1, &[8, 1, 1], Edit::Put(&[8, 1, 1])),
         ] {
             let mut tables = store.freeze();
-            let trees = &mut tables.tables[0].sieved[0].trees;
+            let trees = &mut tables.tables[0].sieved.as_mut().unwrap().trees;
             trees[index].write(key, Generation::RESTORED, |_| damage);
             let report = Audit::new(tables).finish().unwrap_err().to_string();
             assert!(report.contains("its copy for visible rows"), "{report}");
-        }
-    }
-
-    #[test]
-    fn damage_to_an_extra_index_or_its_sieved_copy_is_found() {
-        let mut store = Store::holding(veins());
-        store.sieve(TableId(0), Arc::new(|row| row[1] % 2 == 1));
-        store.keep_extra_indexes(TableId(0), &[vec![1]]);
-        assert_eq!(Audit::new(store.freeze()).finish(), Ok(veins().hash()));
-
-        for place in [1, 2] {
-            for (key, damage) in [
-                ([7, 1, 1], Edit::Remove),
-                ([8, 1, 1], Edit::Put(&[8, 1, 1])),
-            ] {
-                let mut tables = store.freeze();
-                let tree = &mut tables.tables[0].sieved[place].trees[0];
-                tree.write(&key, Generation::RESTORED, |_| damage);
-                let report = Audit::new(tables).finish().unwrap_err().to_string();
-                assert!(report.contains("an extra index"), "{report}");
-            }
         }
     }
 

@@ -51,24 +51,10 @@ impl Tables {
         range: &'r KeyRange,
         direction: Direction,
     ) -> Entries<'a, 'r> {
-        let copies = self.table(table).sieved_copies();
-        match copies.and_then(|it| it.trees.get(usize::from(index.0))) {
+        match self.table(table).sieved_trees().get(usize::from(index.0)) {
             None => self.entries(table, index, range, direction),
             tree => self.walk(table, (tree, false), range, direction),
         }
-    }
-
-    /// The entries of an [extra index](crate::Store::keep_extra_indexes), or of its sieved copy, if it has that.
-    pub fn extra_entries<'a, 'r>(
-        &'a self,
-        table: TableId,
-        (columns, is_sieved): (&[u16], bool),
-        range: &'r KeyRange,
-    ) -> Option<Entries<'a, 'r>> {
-        let mut all = self.table(table).sieved.iter();
-        let extra = all.find(|it| it.is_extra && it.sieve.is_some() == is_sieved)?;
-        let (_, tree) = extra.by_columns().find(|it| it.0 == columns)?;
-        Some(self.walk(table, (Some(tree), false), range, Direction::Forward))
     }
 
     fn walk<'a, 'r>(

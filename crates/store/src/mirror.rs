@@ -25,7 +25,7 @@ impl Mirror {
         for (id, table) in (0..).map(TableId).zip(&mut tables.tables) {
             if !held.contains(&id) {
                 table.trees.clear();
-                table.sieved.clear();
+                table.sieved = None;
             }
         }
         tables.generation = tables.generation.next();
@@ -65,8 +65,9 @@ impl Mirror {
             let replaced = before.map_or(0, <[u8]>::len);
             self.own_bytes = (self.own_bytes + row.len()).saturating_sub(replaced);
         }
-        for sieved in &mut stored.sieved {
-            self.own_bytes += sieved.follow(key, (before, row), (now, true), scratch);
+        if let Some(sieved) = &mut stored.sieved {
+            let place = (&*stored.plan, key);
+            self.own_bytes += sieved.follow(place, (before, row), (now, true), scratch);
         }
         if (before.zip(row)).is_some_and(|(before, row)| stored.keeps_indexes(before, row)) {
             return;
@@ -103,7 +104,7 @@ impl Mirror {
             ..
         } = &self.tables;
         let differs = |(ours, theirs): (&StoredTable, &StoredTable)| {
-            let sieved = ours.sieved_trees().zip(theirs.sieved_trees());
+            let sieved = ours.sieved_trees().iter().zip(theirs.sieved_trees());
             let mut trees = ours.trees.iter().zip(&theirs.trees).chain(sieved);
             !trees.all(|(ours, theirs)| ours.mirrors(theirs, *generation))
         };

@@ -1,12 +1,10 @@
 //! Copies of a table's indexes that name only some of its rows: those that its rule shows to everyone.
 //!
-//! A rule that differs between players may also call for *extra* indexes, which the schema lacks.
-//!
-//! All these follow from the rows, so they are in no hash, quota or snapshot, and decide no outcome.
+//! They follow from the rows, so they are in no hash, quota or snapshot, and decide no outcome.
 
 use std::sync::Arc;
 
-use reprise_types::{Index, IndexId, Malformed};
+use reprise_types::{IndexId, Malformed};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Sweep;
@@ -19,20 +17,15 @@ pub type Sieve = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 #[derive(Clone)]
 pub(crate) struct Sieved {
-    /// With none, every row is kept.
-    pub(crate) sieve: Option<Sieve>,
-    /// The table's own, or one with only its primary key and the extra indexes.
-    plan: Arc<Plan>,
-    pub(crate) is_extra: bool,
-    /// One for each [index](Self::indexes). All their values are primary keys, even the first's.
+    pub(crate) sieve: Sieve,
+    /// One for each index. All their values are primary keys, even the first's.
     pub(crate) trees: Vec<Tree>,
 }
 
 /// A check that such trees have the very entries that the rows call for.
 pub(crate) struct SievedAudit {
-    sieve: Option<Sieve>,
+    sieve: Sieve,
     plan: Arc<Plan>,
-    indexes: Vec<IndexId>,
     /// Those still to be read, the current one last.
     sweeps: Vec<(Sweep, Layout)>,
     /// For each index, the hashes of the entries called for, less those of the entries found.
@@ -52,10 +45,6 @@ fn layout(plan: &Plan, index: IndexId) -> Layout {
         },
         (_, layout) => layout,
     }
-}
-
-fn keeps(sieve: Option<&Sieve>, row: &[u8]) -> bool {
-    sieve.is_none_or(|it| it(row))
 }
 
 impl Sieved {
@@ -78,79 +67,22 @@ impl Sieved {
             }
         }
         trees[0] = kept.finish();
-        Self {
-            sieve: Some(sieve),
-            plan: plan.clone(),
-            is_extra: false,
-            trees,
-        }
-    }
-
-    /// One pass over the rows, and a sort, for each index.
-    pub(crate) fn extra(
-        table: &StoredTable,
-        indexes: &[Vec<u16>],
-        sieve: Option<Sieve>,
-        now: Generation,
-    ) -> Self {
-        let mut definition = table.plan.definition.clone();
-        definition.indexes.truncate(1);
-        definition.indexes.extend(indexes.iter().map(|it| Index {
-            name: String::new(),
-            columns: it.clone(),
-            unique: false,
-        }));
-        let (plan, rows) = (Plan::new(&definition), &table.trees[0]);
-        let build = |index| {
-            let (layout, mut scratch) = (plan.layout(index), Scratch::default());
-            let (mut bytes, mut extents) = (Vec::new(), Vec::new());
-            let mut cursor = rows.seek(Some(&[]));
-            while let Some(entry) = cursor.forward() {
-                let (primary_key, row) = (rows.layout.key(entry), rows.layout.value(entry));
-                if keeps(sieve.as_ref(), row) {
-                    (plan.tree_key(&mut scratch.key, index, &plan.locate(row))).expect(CHECKED);
-                    let start = bytes.len();
-                    bytes.extend(layout.entry(&scratch.key, primary_key, &mut scratch.entry));
-                    extents.push(start..bytes.len());
-                }
-            }
-            extents.sort_by_key(|it| layout.key(&bytes[it.clone()]));
-            let mut tree = Builder::new(layout, now);
-            extents.into_iter().for_each(|it| tree.push(&bytes[it]));
-            tree.finish()
-        };
-        Self {
-            trees: plan.secondaries().map(build).collect(),
-            sieve,
-            plan: Arc::new(plan),
-            is_extra: true,
-        }
-    }
-
-    fn indexes(&self) -> impl Iterator<Item = IndexId> + use<> {
-        self.plan.indexes().skip(usize::from(self.is_extra))
-    }
-
-    /// Each tree, after the columns of its index.
-    pub(crate) fn by_columns(&self) -> impl Iterator<Item = (&Vec<u16>, &Tree)> {
-        let columns = |it: IndexId| &self.plan.definition.indexes[usize::from(it.0)].columns;
-        self.indexes().map(columns).zip(&self.trees)
+        Self { sieve, trees }
     }
 
     /// Follows a row's change. Returns the size of the leaves that it was the first to write in this
     /// generation, if `is_weighed`.
     pub(crate) fn follow(
         &mut self,
-        primary_key: &[u8],
+        (plan, primary_key): (&Plan, &[u8]),
         (before, after): (Option<&[u8]>, Option<&[u8]>),
         (now, is_weighed): (Generation, bool),
         Scratch { key, entry }: &mut Scratch,
     ) -> usize {
-        let plan = &*self.plan;
-        let kept = [before, after].map(|row| row.filter(|it| keeps(self.sieve.as_ref(), it)));
+        let kept = [before, after].map(|row| row.filter(|it| (self.sieve)(it)));
         let [before, after] = kept.map(|row| row.map(|it| plan.locate(it)));
         let (before, after, mut bytes) = (before.as_ref(), after.as_ref(), 0);
-        for (index, tree) in self.indexes().zip(&mut self.trees) {
+        for (index, tree) in plan.indexes().zip(&mut self.trees) {
             if (before.zip(after)).is_some_and(|(old, new)| plan.has_same_key(index, old, new)) {
                 continue;
             }
@@ -172,11 +104,7 @@ impl Sieved {
 }
 
 impl SievedAudit {
-    pub(crate) fn new(sieved: Sieved) -> Self {
-        let indexes = sieved.indexes().collect();
-        let Sieved {
-            sieve, plan, trees, ..
-        } = sieved;
+    pub(crate) fn new(Sieved { sieve, trees }: Sieved, plan: Arc<Plan>) -> Self {
         let sweep = |tree: Tree| {
             let layout = tree.layout;
             (tree.into_sweep(), layout)
@@ -186,7 +114,6 @@ impl SievedAudit {
             sweeps: trees.into_iter().map(sweep).collect(),
             sieve,
             plan,
-            indexes,
             last_key: Vec::new(),
             primary_key: Vec::new(),
             scratch: Scratch::default(),
@@ -195,13 +122,13 @@ impl SievedAudit {
 
     /// Counts one of the table's rows, which has been checked with all its keys.
     pub(crate) fn expect(&mut self, row: &[u8]) {
-        if !keeps(self.sieve.as_ref(), row) {
+        if !(self.sieve)(row) {
             return;
         }
         let (plan, Scratch { key, entry }) = (&self.plan, &mut self.scratch);
         let row = plan.locate(row);
         (plan.tree_key(&mut self.primary_key, IndexId::PRIMARY, &row)).expect(CHECKED);
-        for (&index, balance) in self.indexes.iter().zip(&mut self.balances) {
+        for (index, balance) in plan.indexes().zip(&mut self.balances) {
             plan.tree_key(key, index, &row).expect(CHECKED);
             let entry = layout(plan, index).entry(key, &self.primary_key, entry);
             *balance = balance.wrapping_add(xxh3_64(entry));
@@ -214,17 +141,8 @@ impl SievedAudit {
             return Ok(None);
         };
         let ((sweep, layout), balance) = (&mut self.sweeps[place], &mut self.balances[place]);
-        let (index, astray) = match self.indexes[0] {
-            IndexId::PRIMARY => (
-                self.indexes[place],
-                "its copy for visible rows does not match them",
-            ),
-            _ => (
-                IndexId::PRIMARY,
-                "an extra index for its rule does not match it",
-            ),
-        };
-        let (astray, mut bytes) = (Malformed(astray), 0);
+        let (index, mut bytes) = (IndexId(place as u16), 0);
+        let astray = Malformed("its copy for visible rows does not match them");
         let has_more = sweep.inspect(|entry| {
             let key = layout.checked_key(entry);
             let key = key.filter(|&key| key > &self.last_key[..]).ok_or(astray)?;

@@ -136,27 +136,10 @@ impl Store {
     /// new test, which must pass the same rows.
     pub fn sieve(&mut self, table: TableId, sieve: Sieve) {
         let stored = &mut self.tables.tables[usize::from(table.0)];
-        for kept in stored.sieved.iter_mut().flat_map(|it| &mut it.sieve) {
-            *kept = sieve.clone();
-        }
-        if stored.sieved_copies().is_none() && !stored.trees.is_empty() {
-            (stored.sieved).push(Sieved::new(stored, sieve, self.tables.generation));
-        }
-    }
-
-    /// Likewise keeps [extra indexes](Tables::extra_entries) on these lists of columns, and copies of them if
-    /// the table has a sieve by now. No write is refused for them, so each key must be short in any row.
-    pub fn keep_extra_indexes(&mut self, table: TableId, indexes: &[Vec<u16>]) {
-        let stored = &mut self.tables.tables[usize::from(table.0)];
-        let is_right = |it: &Sieved| it.by_columns().map(|it| it.0).eq(indexes);
-        stored.sieved.retain(|it| !it.is_extra || is_right(it));
-        let sieve = stored.sieved_copies().and_then(|it| it.sieve.clone());
-        for sieve in [None].into_iter().chain(sieve.map(Some)) {
-            let is_it = |it: &Sieved| it.is_extra && it.sieve.is_some() == sieve.is_some();
-            if !indexes.is_empty() && !stored.trees.is_empty() && !stored.sieved.iter().any(is_it) {
-                let extra = Sieved::extra(stored, indexes, sieve, self.tables.generation);
-                stored.sieved.push(extra);
-            }
+        if let Some(sieved) = &mut stored.sieved {
+            sieved.sieve = sieve;
+        } else if !stored.trees.is_empty() {
+            stored.sieved = Some(Sieved::new(stored, sieve, self.tables.generation));
         }
     }
 

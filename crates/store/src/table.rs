@@ -49,7 +49,7 @@ pub(crate) struct StoredTable {
     pub(crate) plan: Arc<Plan>,
     /// One for each index. A stream of events has none.
     pub(crate) trees: Vec<Tree>,
-    pub(crate) sieved: Vec<Sieved>,
+    pub(crate) sieved: Option<Sieved>,
     pub(crate) totals: Totals,
     /// The highest number that the auto-increment column has held.
     pub(crate) counter: u64,
@@ -108,7 +108,7 @@ impl StoredTable {
         Self {
             trees: plan.indexes().map(tree).collect(),
             plan: Arc::new(plan),
-            sieved: Vec::new(),
+            sieved: None,
             totals: Totals::default(),
             counter: 0,
         }
@@ -236,17 +236,12 @@ impl StoredTable {
 
     /// About the size of the leaves that a write of this row touches, and of the row.
     pub(crate) fn leaf_bytes(&self, key: &[u8], row: Option<&[u8]>) -> usize {
-        let indexes = self.trees.len() - 1 + self.sieved_trees().count();
+        let indexes = self.trees.len() - 1 + self.sieved_trees().len();
         self.trees[0].leaf_bytes(key) + indexes * LEAF_BYTES + row.map_or(0, <[u8]>::len)
     }
 
-    pub(crate) fn sieved_trees(&self) -> impl Iterator<Item = &Tree> {
-        self.sieved.iter().flat_map(|it| &it.trees)
-    }
-
-    /// The copies of the indexes that it declares.
-    pub(crate) fn sieved_copies(&self) -> Option<&Sieved> {
-        self.sieved.iter().find(|it| !it.is_extra)
+    pub(crate) fn sieved_trees(&self) -> &[Tree] {
+        self.sieved.as_ref().map_or(&[], |it| &it.trees)
     }
 
     /// Brings those into line with a row's change, which may concern them even if no key has changed.
@@ -258,8 +253,8 @@ impl StoredTable {
         now: Generation,
         scratch: &mut Scratch,
     ) {
-        for sieved in &mut self.sieved {
-            sieved.follow(primary_key, rows, (now, false), scratch);
+        if let Some(sieved) = &mut self.sieved {
+            sieved.follow((&self.plan, primary_key), rows, (now, false), scratch);
         }
     }
 

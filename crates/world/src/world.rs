@@ -142,11 +142,6 @@ impl World {
         self.game.sieve(table, sieve);
     }
 
-    /// As [`Store::keep_extra_indexes`](reprise_store::Store::keep_extra_indexes). Nor has this.
-    pub fn keep_extra_indexes(&mut self, table: TableId, indexes: &[Vec<u16>]) {
-        self.game.keep_extra_indexes(table, indexes);
-    }
-
     /// Whether the world has rules.
     pub fn is_published(&self) -> bool {
         self.game.is_published()

@@ -31,9 +31,6 @@ impl Running {
         for (table, sieve) in catalog.sieves() {
             self.world.sieve(table, sieve);
         }
-        for (table, indexes) in catalog.extra_indexes() {
-            self.world.keep_extra_indexes(table, &indexes);
-        }
 
         let (changes, events) = (&mut self.output.changes, &mut self.output.events);
         let is_written = |table: TableId| {

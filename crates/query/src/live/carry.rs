@@ -154,7 +154,7 @@ impl Passage {
         let (output, join) = match join {
             Some((partner, link))
                 if self.loosens(query)
-                    && !keeps_secrets(&self.schema, [&output, &partner], &link, false) =>
+                    && !keeps_secrets(&self.schema, [&output, &partner], &link) =>
             {
                 let rows = as_subquery(&self.schema, [&output, &partner], &link);
                 let top = output.top;
@@ -170,7 +170,6 @@ impl Passage {
         Some(LiveQuery::new(
             &self.schema,
             Definition { output, join, form },
-            true,
         ))
     }
 

@@ -120,18 +120,6 @@ impl Feeds {
     }
 
     fn open_within(&mut self, query: LiveQuery, payer: Option<Watcher>) -> Result<FeedId, Error> {
-        let join = query.link().and_then(|link| self.joins.get(link));
-        match join.is_none_or(|it| it.has_room_for(&query)) || self.by_query.contains_key(&query) {
-            true => self.open_as_it_is(query, payer),
-            false => self.open_as_it_is(query.to_subquery(), payer),
-        }
-    }
-
-    pub(super) fn open_as_it_is(
-        &mut self,
-        query: LiveQuery,
-        payer: Option<Watcher>,
-    ) -> Result<FeedId, Error> {
         if let Some(id) = self.hold_again(&query) {
             self.count_if_uncounted(id, payer)
                 .inspect_err(|_| self.close(id))?;

@@ -14,7 +14,6 @@ mod excepted;
 mod partners;
 mod sieved;
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -45,8 +44,6 @@ pub(super) struct Join {
     /// Those of its ends that are sieved.
     sieves: [Option<Arc<Filter>>; 2],
     excluders: Excluders,
-    /// The feed whose turn it is to pay for rows that only some may be charged for.
-    next_payer: Cell<FeedId>,
     /// By side, as are the matchers. Each feed is on one; those with no anchors on the partner's. One that
     /// may see private rows is on the far side too.
     feeds: [BTreeSet<FeedId>; 2],
@@ -100,7 +97,6 @@ impl Join {
             link,
             cover: query.far().map(|it| it.cover.clone()).unwrap_or_default(),
             sieves: [OUTPUT, PARTNER].map(|side| query.sieve(side).cloned()),
-            next_payer: Cell::new(FeedId(0)),
             excluders: Excluders::default(),
             feeds: Default::default(),
             matchers: [OUTPUT, PARTNER].map(|_| Finder::new(hasher)),
@@ -256,9 +252,8 @@ impl<'a> Pass<'a> {
             for row in [step.before, step.after].into_iter().flatten() {
                 let row = RowRef::new(table, row);
                 self.disturbed.insert(row.datum(column));
-                let mut is_wanted = !self.join.feeds[OUTPUT].is_empty()
-                    && !self.join.is_private(PARTNER, row)
-                    && !self.is_excepted_from_all(PARTNER, row);
+                let mut is_wanted =
+                    !self.join.feeds[OUTPUT].is_empty() && !self.join.is_private(PARTNER, row);
                 self.join.matchers[PARTNER].candidates(row, |feed| {
                     self.open.charge_updates(feed, 1);
                     is_wanted = true;
@@ -298,12 +293,6 @@ impl<'a> Pass<'a> {
             self.open.rations.count_once(&members[0], &members[1]);
             outbox.send_step(table, step, &members[0], &members[1]);
             let unclaimed = self.charge_recipients(start, outbox);
-            if unclaimed > 0 && self.has_many_partners(OUTPUT) {
-                let rows = [step.before, step.after].into_iter().flatten();
-                let rows = Vec::from_iter(rows.map(|it| RowRef::new(table, it)));
-                self.charge_viewers(OUTPUT, &rows, unclaimed);
-                continue;
-            }
             let side = match self.join.feeds[PARTNER].is_empty() {
                 true => OUTPUT,
                 false => PARTNER,
@@ -321,7 +310,7 @@ impl<'a> Pass<'a> {
         if is_hidden {
             self.join.matchers[OUTPUT].candidates(row, |_| is_hidden = false);
         }
-        is_hidden || self.is_excepted_from_all(OUTPUT, row)
+        is_hidden
     }
 
     /// Moves the rows that did not change themselves, but whose partners did.

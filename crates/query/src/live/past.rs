@@ -139,9 +139,7 @@ impl Past {
     ) -> Option<Vec<Bytes>> {
         // The budget has paid for every anchor, so there are too few for collisions to matter.
         let mut feeds = Feeds::with_ceiling(0, budget.clone());
-        let ids = queries
-            .iter()
-            .map(|query| feeds.open_as_it_is(query.clone(), None).ok());
+        let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 
         // No plain query cares about the order of one table's steps against another's.

@@ -107,9 +107,7 @@ impl LiveQuery {
             (Selection::new(&scope.sources[OUTPUT], filter), None)
         } else {
             let (output, join) = plan_join(scope, filter)?;
-            let is_direct =
-                form.is_none() && top.is_none() && output.is_resolved() && join.0.is_resolved();
-            match keeps_secrets(schema, [&output, &join.0], &join.1, is_direct) {
+            match keeps_secrets(schema, [&output, &join.0], &join.1) {
                 true => (output, Some(join)),
                 false => (as_subquery(schema, [&output, &join.0], &join.1), None),
             }
@@ -117,14 +115,13 @@ impl LiveQuery {
         let output = Selection { top, ..output };
         Ok(Self {
             footprint: scope.footprint(),
-            ..Self::new(schema, Definition { output, join, form }, true)
+            ..Self::new(schema, Definition { output, join, form })
         })
     }
 
-    /// It is direct unless it is what a derived query has come to.
-    pub(super) fn new(schema: &Arc<Schema>, mut definition: Definition, is_direct: bool) -> Self {
+    pub(super) fn new(schema: &Arc<Schema>, mut definition: Definition) -> Self {
         if let Some((partner, link)) = &mut definition.join {
-            *link = marked(schema, [&definition.output, partner], *link, is_direct);
+            *link = marked(schema, [&definition.output, partner], *link);
         }
         Self {
             schema: Arc::clone(schema),
@@ -268,11 +265,7 @@ impl LiveQuery {
             None => None,
         };
         let form = None;
-        Ok(Self::new(
-            &self.schema,
-            Definition { output, join, form },
-            false,
-        ))
+        Ok(Self::new(&self.schema, Definition { output, join, form }))
     }
 
     pub(super) fn access(&self, side: usize) -> Access {
@@ -317,21 +310,6 @@ impl LiveQuery {
     pub(super) fn sides(&self) -> impl Iterator<Item = &Selection> {
         let partner = self.definition.join.iter().map(|(partner, _)| partner);
         [&self.definition.output].into_iter().chain(partner)
-    }
-
-    /// A join's rows, by way of a subquery.
-    pub(super) fn to_subquery(&self) -> Self {
-        let link = self.link().expect("only a join is asked");
-        let output = as_subquery(&self.schema, [self.side(OUTPUT), self.side(PARTNER)], link);
-        let (join, form) = (None, None);
-        Self {
-            footprint: self.footprint,
-            ..Self::new(&self.schema, Definition { output, join, form }, true)
-        }
-    }
-
-    pub(super) fn schema(&self) -> &Schema {
-        &self.schema
     }
 
     /// That of an end of its join which is sieved.

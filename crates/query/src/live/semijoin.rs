@@ -11,97 +11,76 @@ use super::query::{Link, OUTPUT, PARTNER};
 use crate::limits::LEAST_NARROWNESS;
 use crate::plan::{Column, Filter, Region, Selection, Subquery};
 
-/// How a join gets round the hidden rows.
-#[derive(Clone, Copy, Default)]
-struct Means {
-    /// By side, whether it reads only the rows that pass the sieve. To the join that is a table with no rule.
-    is_sieved: [bool; 2],
-    /// Whether a far row that an exception hides may have many partners. Only a query that is opened just as
-    /// it stands can have this, since it may have to be [turned away](super::join::Join::has_room_for).
-    is_many_to_one: bool,
-}
+/// By side, whether a join reads only the rows that pass the sieve. To it that is a table with no rule.
+type Sieved = [bool; 2];
 
 /// Whether it may be followed as a join, whatever its subqueries find.
-pub(super) fn keeps_secrets(
-    schema: &Schema,
-    sides: [&Selection; 2],
-    link: &Link,
-    is_direct: bool,
-) -> bool {
+pub(super) fn keeps_secrets(schema: &Schema, sides: [&Selection; 2], link: &Link) -> bool {
     // With more, the rule may come to something that neither example does.
     let may_sieve = sides.map(|it| it.filter.rules().flat_map(Filter::subqueries).count() <= 1);
     [false, true].into_iter().all(|does_caller_pass| {
         let examples = sides.map(|it| it.with_filter(it.filter.example(does_caller_pass)));
-        let (near, _) = find_means(schema, examples.each_ref(), link, may_sieve, is_direct);
+        let (near, _) = find_means(schema, examples.each_ref(), link, may_sieve);
         near.is_some() || !examples.iter().any(Selection::has_rule)
     })
 }
 
 /// The link of a plain join, with each end that has a rule marked as far or as sieved, if it is.
-pub(super) fn marked(
-    schema: &Schema,
-    sides: [&Selection; 2],
-    mut link: Link,
-    is_direct: bool,
-) -> Link {
+pub(super) fn marked(schema: &Schema, sides: [&Selection; 2], mut link: Link) -> Link {
     let is_plain = sides.iter().all(|it| it.is_resolved());
-    let (near, means) = match is_plain && sides.iter().any(|it| it.has_rule()) {
-        true => find_means(schema, sides, &link, [true; 2], is_direct),
+    let (near, is_sieved) = match is_plain && sides.iter().any(|it| it.has_rule()) {
+        true => find_means(schema, sides, &link, [true; 2]),
         false => Default::default(),
     };
     for side in [OUTPUT, PARTNER] {
-        link[side].is_sieved = means.is_sieved[side];
-        link[side].is_far =
-            near == Some(1 - side) && sides[side].has_rule() && !means.is_sieved[side];
+        link[side].is_sieved = is_sieved[side];
+        link[side].is_far = near == Some(1 - side) && sides[side].has_rule() && !is_sieved[side];
     }
     link
 }
 
-/// The first means that give it a near side, or else the sieves alone.
+/// Its near side, if it has one. The sieves are used unless it has one without them.
 fn find_means(
     schema: &Schema,
     sides: [&Selection; 2],
     link: &Link,
     may_sieve: [bool; 2],
-    is_direct: bool,
-) -> (Option<usize>, Means) {
-    let sieves = Means {
-        is_sieved: [OUTPUT, PARTNER].map(|it| may_sieve[it] && is_all_in_sieve(sides[it])),
-        is_many_to_one: false,
-    };
-    let many_to_one = Means {
-        is_many_to_one: is_direct,
-        ..sieves
-    };
-    let mut all = [Means::default(), sieves, many_to_one].into_iter();
-    let found = all.find_map(|it| Some((Some(near_side(schema, sides, link, it)?), it)));
-    found.unwrap_or((None, sieves))
+) -> (Option<usize>, Sieved) {
+    if let Some(near) = near_side(schema, sides, link, [false; 2]) {
+        return (Some(near), [false; 2]);
+    }
+    let is_sieved = [OUTPUT, PARTNER].map(|it| may_sieve[it] && is_all_in_sieve(sides[it]));
+    (near_side(schema, sides, link, is_sieved), is_sieved)
 }
 
 /// Whether its rule shows the viewer the very rows that pass the sieve.
 fn is_all_in_sieve(rows: &Selection) -> bool {
     let [rule, _] = rows.filter.split_rules();
     rows.has_rule()
-        && rows.cover.personal.is_empty()
+        && rows.cover.exceptions.is_empty()
+        && rows.cover.found.is_empty()
         && (rows.cover.sieve.as_ref()).is_some_and(|it| it.keeps_all(&rule, &Region::default()))
 }
 
 /// The side by which its feed is found, behind any gates. Each value must be in one row at most of a table
 /// that has a rule, and a rule on the other side must suit [`private_rows`]. If that has exceptions, each
-/// value must as a rule be in one row at most of both, since a change to a row that they hide is still followed.
-fn near_side(schema: &Schema, sides: [&Selection; 2], link: &Link, means: Means) -> Option<usize> {
+/// value must be in one row at most of both, since a change to a row that they hide is still followed.
+fn near_side(
+    schema: &Schema,
+    sides: [&Selection; 2],
+    link: &Link,
+    is_sieved: Sieved,
+) -> Option<usize> {
     let is_unique = |side: usize| is_unique(schema.table(link[side].table), link[side].column);
-    let has_rule = |side: usize| sides[side].has_rule() && !means.is_sieved[side];
+    let has_rule = |side: usize| sides[side].has_rule() && !is_sieved[side];
     if (0..2).any(|side| has_rule(side) && !is_unique(side)) {
         return None;
     }
     let suits = |&near: &usize| {
         let far = 1 - near;
-        let is_few = is_unique(near) || means.is_many_to_one;
         narrowness(schema, sides[near], near) >= LEAST_NARROWNESS
-            && (!means.is_sieved[near]
-                || own_narrowness(schema, sides[near], near) >= LEAST_NARROWNESS)
-            && (sides[far].exceptions().next().is_none() || is_few)
+            && (!is_sieved[near] || own_narrowness(schema, sides[near], near) >= LEAST_NARROWNESS)
+            && (sides[far].exceptions().next().is_none() || is_unique(near))
             && (!has_rule(far) || private_rows(schema, sides[far], far).is_some())
     };
     [OUTPUT, PARTNER]
@@ -128,8 +107,7 @@ pub(super) fn is_unique(table: &Table, place: u16) -> bool {
 /// passes it is hidden from few.
 pub(super) fn private_rows(schema: &Schema, rows: &Selection, side: usize) -> Option<Anchors> {
     let (table, rule) = (schema.table(rows.table), rows.filter.rule_of(side));
-    // A far row is put to the sieve each time that it is looked up, and no one can be charged for that.
-    if rows.cover.is_slow || !rows.exceptions().all(|it| hides_few(it, table)) {
+    if !rows.exceptions().all(|it| hides_few(it, table)) {
         return None;
     }
     let private = match &rows.cover.sieve {

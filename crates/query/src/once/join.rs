@@ -65,7 +65,7 @@ impl Reach {
             Some(sieve) if sieve.keeps_all(&rule, &Region::default()) => None,
             Some(sieve) => {
                 let others = sieve.failing(source.table).on_side(side);
-                Some(Filter::all(vec![filter.beyond(sieve, side), others]))
+                Some(Filter::all(vec![filter.clone(), others]))
             }
             None => Some(filter.clone()),
         };

@@ -20,15 +20,8 @@ pub(crate) struct Merit {
     is_ordered: bool,
 }
 
-#[derive(Clone, Debug)]
-pub(super) enum Which {
-    Declared(IndexId),
-    /// By its columns. It is never relied on for an order, since a store may lack it.
-    Extra(Vec<u16>),
-}
-
 pub(super) struct Fit<'a> {
-    pub(super) index: Which,
+    pub(super) index: IndexId,
     /// The sets on its leading columns. All but the last are lists.
     sets: Vec<(&'a Type, &'a ValueSet)>,
     pub(super) cross: Option<Cross>,
@@ -52,26 +45,12 @@ impl Merit {
 impl<'a> Fit<'a> {
     pub(super) fn new(
         (source, rule): (&Source<'a>, &Filter),
-        id: Which,
+        id: IndexId,
         (region, may_sieve): (&'a Region, bool),
         order: Option<&[SortKey]>,
         max_ranges: usize,
     ) -> Self {
-        let table = source.table;
-        let (index, order) = match &id {
-            Which::Declared(id) => (&table.indexes[usize::from(id.0)], order),
-            Which::Extra(columns) => {
-                let (name, columns, unique) = (String::new(), columns.clone(), false);
-                (
-                    &Index {
-                        name,
-                        columns,
-                        unique,
-                    },
-                    None,
-                )
-            }
-        };
+        let (table, index) = (source.table, &source.table.indexes[usize::from(id.0)]);
         let (mut sets, mut merit, mut ranges) = (Vec::new(), Merit::default(), 1);
 
         // An entry that need not be unique ends with the primary key, so a range can start among ties.

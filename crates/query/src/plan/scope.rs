@@ -204,17 +204,6 @@ impl<'a> Scope<'a> {
         }
         let sieve = Filter::all(parts).with_variants_listed(table);
         cover.sieve = sieve.quick_part(table).map(Arc::new);
-        cover.is_slow = cover.sieve.as_ref().is_some_and(|it| it.passes(table) > 0);
-
-        // The same tests are bound again, and must not count twice towards the plan's size.
-        self.is_sieve = false;
-        self.footprint.set(0);
-        for test in rule.personal_tests() {
-            cover.personal =
-                (self.bind(test)?.columns(0).places()).fold(cover.personal, ColumnSet::with);
-        }
-        self.footprint.set(0);
-        cover.level = self.bind(rule)?.level();
         Ok(cover)
     }
 

@@ -14,7 +14,7 @@ use reprise_types::{Error, Table, TableId, Type};
 use super::{Column, Cut, Datum, Filter, Region, ValueSet, without_option};
 use crate::Budget;
 use crate::limits::{
-    LEAST_HIDDEN_CHARGE, MAX_SIEVE_COMPARISONS, MAX_SIEVE_PASSES, PASSED_BYTES_PER_WORK, RULE_WORK,
+    LEAST_HIDDEN_CHARGE, MAX_SIEVE_COMPARISONS, PASSED_BYTES_PER_WORK, RULE_WORK,
     WORK_PER_ROW_CHARGE,
 };
 
@@ -96,17 +96,13 @@ impl Filter {
         listed
     }
 
-    /// What of it the store can afford to try on each write: all, or else the tests whose work does not grow
-    /// with a row's length.
+    /// The same without its tests whose work grows with a row's length, if that is worth the store's while.
     pub(super) fn quick_part(&self, table: &Table) -> Option<Self> {
         let Ok(quick) = self.replace(&mut |test| match test.passes(table) {
             0 => Ok::<_, Infallible>(test.clone()),
             _ => Ok(Self::NEVER),
         });
-        [self.clone(), quick].into_iter().find(|it| {
-            (1..=MAX_SIEVE_COMPARISONS).contains(&it.comparisons())
-                && it.passes(table) <= MAX_SIEVE_PASSES
-        })
+        Some(quick).filter(|it| (1..=MAX_SIEVE_COMPARISONS).contains(&it.comparisons()))
     }
 
     /// For a sieve: whether it passes all the rows of a region that a rule shows.
@@ -131,7 +127,7 @@ impl Filter {
     }
 
     /// The most work that it may do on a row, as a number of passes along the whole of it.
-    pub(super) fn passes(&self, table: &Table) -> usize {
+    fn passes(&self, table: &Table) -> usize {
         let to = |column: &Column| {
             let passed = &table.columns[..=usize::from(column.place)];
             usize::from(passed.iter().any(|field| takes_walking(&field.ty)))

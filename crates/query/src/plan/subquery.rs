@@ -3,7 +3,6 @@
 //! A subquery cannot name the row that it is tested for. So for one viewer at one moment it stands
 //! for a few constants, and the test is an ordinary one.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use reprise_types::{Error, Field, Type};
@@ -126,12 +125,6 @@ impl Subquery {
             shift: 0,
             is_join: true,
         }))
-    }
-
-    /// The column, if this puts a ceiling on one.
-    pub(super) fn capped_column(&self) -> Option<Column> {
-        let is_ceiling = matches!(self.test, Test::Compare(it) if it.accepts(Ordering::Less) && !it.accepts(Ordering::Greater));
-        self.subject.column().filter(|_| is_ceiling)
     }
 
     /// The test that it comes to. `ty` is that of the column that it selects.

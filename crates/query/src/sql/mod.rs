@@ -140,17 +140,6 @@ impl Condition {
         }
     }
 
-    /// Those of its tests that are [personal](Self::is_personal_test).
-    pub(crate) fn personal_tests(&self) -> Vec<&Self> {
-        match self {
-            Self::And(parts) | Self::Or(parts) => {
-                parts.iter().flat_map(Self::personal_tests).collect()
-            }
-            Self::Not(inner) => inner.personal_tests(),
-            test => Vec::from_iter(test.is_personal_test().then_some(test)),
-        }
-    }
-
     /// Whether it is a single test, perhaps negated, that names the caller or has a subquery.
     pub(crate) fn is_personal_test(&self) -> bool {
         let is_caller = |it: &Literal| matches!(it, Literal::Caller);

@@ -12,6 +12,8 @@ use crate::world::value;
 
 /// The stream of the dice that make such worlds.
 pub(crate) const STREAM: u64 = 1;
+/// The same, with more rules that are the same for all, and with tables that lack their rule's index.
+pub(crate) const OTHER_STREAM: u64 = 2;
 const OWNER: usize = 2;
 const CLOAK: usize = 3;
 
@@ -37,10 +39,11 @@ pub(crate) fn reshape(dice: &mut Dice, table: &mut Table) {
             columns,
             unique: place == 0,
         };
-        // Without the last, the node keeps one of its own.
-        let columns = [vec![0], by_place, vec![OWNER as u16]].into_iter();
-        let columns = columns.take(if dice.random_bool(0.7) { 3 } else { 2 });
-        table.indexes = columns.enumerate().map(index).collect();
+        let columns = [vec![0], by_place, vec![OWNER as u16]];
+        table.indexes = columns.into_iter().enumerate().map(index).collect();
+        if dice.get_stream() == OTHER_STREAM && dice.random_bool(0.3) {
+            table.indexes.pop();
+        }
     }
 }
 
@@ -60,14 +63,14 @@ pub(crate) fn add_rule(dice: &mut Dice, table: &mut Table, tables: &[Table]) -> 
     let terms = Terms::new(dice, tables);
     terms.subqueries.set(1);
     let list = Subquery::generate(dice, &terms, &Type::Identity, false).unwrap();
-    terms.subqueries.set(1);
     let [friends, moderator] =
         [column(OWNER), Operand::Caller].map(|it| InSubquery(it, list.clone().into()));
 
-    let level = Subquery::generate(dice, &terms, &Type::U8, true);
-    let level = level.map(|it| Compare(column(CLOAK), "<=", Operand::Subquery(it.into())));
-
-    let rule = match dice.random_range(0..15) {
+    let choices = match dice.get_stream() {
+        OTHER_STREAM => 9..18,
+        _ => 0..12,
+    };
+    let rule = match dice.random_range(choices) {
         0 | 1 => shown,
         2..5 => Or(vec![shown, own]),
         5 => And(vec![shown, others]),
@@ -75,9 +78,14 @@ pub(crate) fn add_rule(dice: &mut Dice, table: &mut Table, tables: &[Table]) -> 
         7 => Or(vec![shown, friends]),
         8 => Or(vec![shown, own, moderator]),
         9 => [others, friends].choose(dice).unwrap().clone(),
-        10 => level?,
-        11 => Or(vec![shown, moderator]),
-        12 => others,
+        12 | 13 => shown,
+        14 | 15 => Or(vec![shown, moderator]),
+        16 => Or(vec![shown, own]),
+        17 => {
+            terms.subqueries.set(1);
+            let level = Subquery::generate(dice, &terms, &Type::U8, true)?;
+            Compare(column(CLOAK), "<=", Operand::Subquery(level.into()))
+        }
         _ => return None,
     };
     table.visibility = Visibility::Rule(rule.sql(&[&table.name]));

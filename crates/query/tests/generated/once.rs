@@ -72,7 +72,6 @@ fn check_cost(dice: &mut Dice, world: &World) {
         }
     }
     (world.catalog.sieves()).for_each(|(id, sieve)| visible.sieve(id, sieve));
-    (world.catalog.extra_indexes()).for_each(|(id, it)| visible.keep_extra_indexes(id, &it));
     let sql = format!("SELECT a.* {}", source.sql) + ["", " LIMIT 1"].choose(dice).unwrap();
     let query = world.catalog.query(&sql, source.viewer).unwrap();
     let live = world.catalog.live(&sql, source.viewer).ok();

@@ -41,7 +41,7 @@ impl World {
         let mut tables: Vec<_> = (0..=STORED_TABLES)
             .map(|id| table(dice, TableId(id), &palette))
             .collect();
-        let is_foggy = dice.get_stream() == fog::STREAM;
+        let is_foggy = dice.get_stream() >= fog::STREAM;
         if is_foggy {
             tables.iter_mut().for_each(|it| fog::reshape(dice, it));
         }
@@ -67,8 +67,6 @@ impl World {
         let count = dice.random_range(0..30);
         (0..count / 2).for_each(|_| world.transact(dice, &mut Vec::new()));
         (world.catalog.sieves()).for_each(|(id, sieve)| world.store.sieve(id, sieve));
-        (world.catalog.extra_indexes())
-            .for_each(|(id, it)| world.store.keep_extra_indexes(id, &it));
         (count / 2..count).for_each(|_| world.transact(dice, &mut Vec::new()));
         world
     }

@@ -23,7 +23,6 @@ fn upgrade(game: &mut Game, change: impl FnOnce(&mut Schema)) {
     game.store.migrate(new.clone()).unwrap();
     game.catalog = Catalog::new(new).unwrap();
     (game.catalog.sieves()).for_each(|(id, sieve)| game.store.sieve(id, sieve));
-    (game.catalog.extra_indexes()).for_each(|(id, it)| game.store.keep_extra_indexes(id, &it));
     game.feeds.forgive();
 }
 

@@ -120,7 +120,6 @@ impl Game {
         let schema = Arc::new(schema);
         let (catalog, mut store) = (Catalog::new(schema.clone()).unwrap(), Store::new(schema));
         (catalog.sieves()).for_each(|(id, sieve)| store.sieve(id, sieve));
-        (catalog.extra_indexes()).for_each(|(id, it)| store.keep_extra_indexes(id, &it));
         Self {
             catalog,
             store,

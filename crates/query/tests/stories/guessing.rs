@@ -7,16 +7,13 @@ use serde_json::json;
 use crate::game::{ANN, BOB, Game, table, told};
 
 /// Each hides Bob's cloaked ships from Ann.
-const RULES: [&str; 9] = [
+const RULES: [&str; 6] = [
     "cloak <> 1",
     "cloak = 0",
     "cloak <> 1 OR owner = :caller",
     "owner = :caller",
     "cloak = 0 AND owner IN (SELECT friend FROM ally WHERE player = :caller)",
     "owner NOT IN (SELECT friend FROM ally WHERE player = :caller AND friend <> :caller)",
-    "cloak <= x AND cloak = 0 OR owner = :caller",
-    "cloak <= (SELECT x - 7 FROM buoy WHERE id = 1)",
-    "cloak <> 1 OR :caller IN (SELECT friend FROM ally WHERE friend <> :caller)",
 ];
 const SHIP_INDEXES: [&[&[u16]]; 3] = [
     &[&[0], &[1]],
@@ -165,22 +162,12 @@ fn a_guess_at_what_a_rule_finds_costs_the_same_whether_it_is_right_or_wrong() {
     }
 }
 
-#[test]
-fn under_a_personal_rule_that_lacks_its_index_a_query_does_not_show_how_many_rows_are_hidden() {
-    let [few, many] = [1, 1000].map(|count| {
-        let mut game = sea("owner = :caller", SHIP_INDEXES[0]);
-        (0..count).for_each(|id| launch(&mut game, id, 7, BOB));
-        cost(&game, "SELECT * FROM ship WHERE x = 8")
-    });
-    assert_eq!(few, many);
-}
-
-/// What is left of N40. No range holds just the rows that pass both tests.
+/// What is left of N40.
 #[test]
 #[should_panic = "N40"]
 fn a_query_costs_the_same_however_many_rows_a_rule_hides_where_no_index_suits_it() {
     let [few, many] = [1, 1000].map(|count| {
-        let mut game = sea(RULES[4], SHIP_INDEXES[0]);
+        let mut game = sea("owner = :caller", SHIP_INDEXES[0]);
         (0..count).for_each(|id| launch(&mut game, id, 7, BOB));
         cost(&game, "SELECT * FROM ship WHERE x = 8")
     });
@@ -289,9 +276,7 @@ fn pinned(rule: &str) -> Game {
 
 #[test]
 fn a_costly_rule_is_paid_for_on_keys_that_are_looked_up_whether_or_not_they_are_there() {
-    // Each names the caller, so no sieve keeps the long rows out of reach.
-    let with_pattern = "text NOT LIKE '%z' AND :caller = :caller";
-    for (rule, bytes_per_row) in [(with_pattern, 512), ("owner = :caller", 2048)] {
+    for (rule, bytes_per_row) in [("text NOT LIKE '%z'", 512), ("owner = :caller", 2048)] {
         let game = pinned(rule);
         for sql in [
             "SELECT * FROM note WHERE id IN (?)",
@@ -310,19 +295,4 @@ fn a_costly_rule_is_paid_for_on_keys_that_are_looked_up_whether_or_not_they_are_
             assert!(game.ask_within(whole_table / 10, ANN, &one).is_ok());
         }
     }
-}
-
-#[test]
-fn a_pattern_that_is_the_same_for_all_is_not_tried_on_a_hidden_row_whose_key_is_guessed() {
-    let game = pinned("text NOT LIKE '%z'");
-    for sql in [
-        "SELECT * FROM note WHERE id IN (?)",
-        "SELECT p.* FROM pin p JOIN note n ON n.id = p.note WHERE p.id IN (?)",
-        "SELECT n.* FROM pin p JOIN note n ON n.id = p.note WHERE p.id IN (?)",
-    ] {
-        let [hidden, missing] =
-            ["0, 1, 2", "400, 401, 402"].map(|it| cost(&game, &sql.replace('?', it)));
-        assert_eq!(hidden, missing, "{sql}");
-    }
-    assert!(cost(&game, "SELECT * FROM note WHERE id IN (0, 1, 2)") < 10);
 }

@@ -11,10 +11,9 @@ const JOINS: [&str; 2] = [
     "SELECT p.* FROM profile p JOIN ship s ON s.owner = p.owner WHERE s.x = ?",
     "SELECT s.* FROM profile p JOIN ship s ON s.owner = p.owner WHERE s.x = ?",
 ];
-const SHARED_RULES: [&str; 4] = [
+const SHARED_RULES: [&str; 3] = [
     "cloak <> 1",
     "cloak = 0",
-    "name NOT LIKE '%1%'",
     "cloak <> 1 OR :caller IN (SELECT owner FROM moderator)",
 ];
 const EXCEPTION: &str = "owner <> :caller";
@@ -27,7 +26,6 @@ fn fleet(ship_rule: &str, profile_rule: &str) -> Game {
         cloak,
         ("name", Type::String),
         ("owner", Type::Identity),
-        ("heir", Type::Identity),
     ];
     let visibility = |rule: &str| match rule {
         "" => Visibility::Public,
@@ -44,27 +42,12 @@ fn fleet(ship_rule: &str, profile_rule: &str) -> Game {
 
 fn put(game: &mut Game, table: &str, [id, x, cloak, owner]: [u64; 4]) {
     let owner = captain(owner).to_string();
-    game.put(
-        table,
-        json!([
-            id,
-            x,
-            cloak,
-            cloak.to_string(),
-            owner,
-            captain(0).to_string()
-        ]),
-    );
+    game.put(table, json!([id, x, cloak, cloak.to_string(), owner]));
 }
 
 /// Each player has a query of their own for one place, and the ships move a few at a time.
 fn crowd_keeps_its_joins(ship_rule: &str, profile_rule: &str, sql: &str) -> bool {
-    // Trying a pattern for each player counts as 16 comparisons, so they must be further apart.
-    let places = if [ship_rule, profile_rule].concat().contains("LIKE") {
-        200
-    } else {
-        50
-    };
+    let places = 50;
     let mut game = fleet(ship_rule, profile_rule);
     let sail = |game: &mut Game, step: u64| {
         let (id, round) = (step % 4000, step / 4000);
@@ -94,8 +77,8 @@ fn crowd_keeps_its_joins(ship_rule: &str, profile_rule: &str, sql: &str) -> bool
 #[test]
 fn a_crowd_keeps_its_joins_of_many_rows_to_one() {
     let mut rules = Vec::from_iter(SHARED_RULES.map(|it| [it, ""]));
-    rules.extend([["", SHARED_RULES[2]], [SHARED_RULES[0]; 2], ["", EXCEPTION]]);
-    rules.extend([EXCEPTION, "cloak <> 1 OR owner = :caller"].map(|it| [SHARED_RULES[0], it]));
+    rules.push([SHARED_RULES[0]; 2]);
+    rules.push([SHARED_RULES[0], "cloak <> 1 OR owner = :caller"]);
     let cases = rules.into_iter().flat_map(|it| JOINS.map(|sql| (it, sql)));
     let closed =
         cases.filter(|([ships, profiles], sql)| !crowd_keeps_its_joins(ships, profiles, sql));
@@ -142,57 +125,17 @@ fn hidden_rows_that_share_a_joins_value_cost_nothing_to_load_follow_or_resume() 
     }
 }
 
-/// Her own profile is hidden from her, and has 5,000 ships. Another player, who may see it, pays for them.
+/// Her own profile is hidden from her, and has many ships. In a join, each of her feeds would be passed over for
+/// each ship whenever it changed, and neither she nor the other player could be charged for that.
 #[test]
-fn only_those_who_may_see_a_row_pay_for_its_partners() {
-    for (sql, is_alone) in JOINS.iter().flat_map(|it| [(it, true), (it, false)]) {
-        let mut game = fleet("", EXCEPTION);
-        (0..5000).for_each(|id| put(&mut game, "ship", [id, 0, 0, 7]));
+fn a_row_that_an_exception_hides_has_no_partners_to_be_tried_for_nothing() {
+    for (sql, rule) in JOINS.iter().flat_map(|it| [(it, ""), (it, "cloak <> 1")]) {
+        let mut game = fleet(rule, EXCEPTION);
+        put(&mut game, "profile", [8, 0, 0, 8]);
         game.commit();
-        let sql = sql.replace('?', "1") + " AND p.x <> 9999";
-        game.watch(captain(7), &sql);
-        let other = Vec::from_iter((!is_alone).then(|| game.watch(captain(8), &sql)));
-        let mut closed = Vec::new();
-        for round in 0..2000 {
-            put(&mut game, "profile", [7, round, 0, 7]);
-            closed.extend_from_slice(game.advance().overrun());
-        }
-        assert_eq!(closed, other, "{sql}");
+        let feed = game.watch(captain(7), &sql.replace('?', "0"));
+        put(&mut game, "ship", [8, 0, 0, 8]);
+        assert_eq!(told(&game.advance(), feed), ["put 8"]);
+        assert_eq!(game.feeds.len(), 2, "it is followed as a subquery");
     }
-}
-
-/// The same for a cloaked profile, which only its owner sees.
-#[test]
-fn only_its_owner_pays_for_the_partners_of_a_private_row() {
-    for sql in JOINS {
-        let mut game = fleet("", "(cloak <> 1 OR owner = :caller) AND heir <> :caller");
-        (0..5000).for_each(|id| put(&mut game, "ship", [id, 0, 0, 7]));
-        game.commit();
-        let sql = sql.replace('?', "1") + " AND p.x <> 9999";
-        let [owner, _] = [7, 8].map(|it| game.watch(captain(it), &sql));
-        let mut closed = Vec::new();
-        for round in 0..2000 {
-            put(&mut game, "profile", [7, round, 1, 7]);
-            closed.extend_from_slice(game.advance().overrun());
-        }
-        assert_eq!(closed, [owner], "{sql}");
-    }
-}
-
-/// As joins, each would be passed over for each of her ships whenever her profile changed, for nothing.
-#[test]
-fn one_players_joins_beyond_those_that_can_be_counted_are_followed_as_subqueries() {
-    let mut game = fleet("", EXCEPTION);
-    put(&mut game, "profile", [8, 0, 0, 8]);
-    game.commit();
-    let watch = |it| {
-        let sql = format!("{} AND s.id <> {it}", JOINS[0].replace('?', "0"));
-        game.watch(captain(7), &sql)
-    };
-    let feeds = Vec::from_iter((100..200).map(watch));
-    put(&mut game, "ship", [1, 0, 0, 8]);
-    let changes = game.advance();
-    assert!(feeds.iter().all(|&it| told(&changes, it) == ["put 8"]));
-    // The subqueries have all come to one plain query.
-    assert_eq!(game.feeds.len(), 101);
 }

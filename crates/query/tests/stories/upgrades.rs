@@ -122,13 +122,7 @@ fn a_feed_stays_right_if_an_upgrade_changes_which_rows_everyone_is_known_to_see(
         let [id, cloak, shield, x] = ["id", "cloak", "shield", "x"].map(|it| (it, Type::U64));
         let columns = [&[id, x, cloak], extra, &[shield]].concat();
         let rule = "cloak = 0 OR shield = 1 OR shield > x OR shield > id OR shield > cloak";
-        // With so many tests past a list, the store gives up on them.
-        let rule = format!(
-            "{rule} OR {}",
-            ["x", "id", "cloak"]
-                .map(|it| format!("shield > {it} AND shield <> {it}"))
-                .join(" OR ")
-        );
+        let rule = rule.to_owned();
         let camera = [("id", Type::U64), ("x", Type::U64)];
         let tables = vec![
             crate::game::table("ship", Visibility::Rule(rule), &columns, &[&[0], &[1]]),
@@ -152,7 +146,6 @@ fn a_feed_stays_right_if_an_upgrade_changes_which_rows_everyone_is_known_to_see(
     game.store.migrate(new.clone()).unwrap();
     game.catalog = Catalog::new(new).unwrap();
     (game.catalog.sieves()).for_each(|(id, sieve)| game.store.sieve(id, sieve));
-    (game.catalog.extra_indexes()).for_each(|(id, it)| game.store.keep_extra_indexes(id, &it));
     assert_eq!(ended, []);
 
     game.put("camera", json!([1, 7]));

@@ -129,9 +129,6 @@ impl Trial {
             Step::Sieve(table) => {
                 self.commit();
                 self.store.sieve(TableId(table), Arc::new(passes));
-                let definition = self.model.schema.table(TableId(table));
-                let extra = Vec::from_iter(definition.indexes.iter().map(|it| it.columns.clone()));
-                self.store.keep_extra_indexes(TableId(table), &extra);
                 self.mirror = mirror_of(&self.store);
             }
             Step::Scan {
@@ -275,14 +272,6 @@ fn check_rows(view: &Tables, model: &Model) {
             let mut entries = view.sieved_entries(id, index, &all, Direction::Forward);
             let sieved = std::iter::from_fn(|| entries.next().map(|it| entries.row(it)));
             assert!((sieved.filter(|it| passes(it))).eq(expected.iter().filter(|it| passes(it))));
-
-            for is_sieved in [false, true] {
-                let columns = &table.indexes[usize::from(index.0)].columns[..];
-                if let Some(mut entries) = view.extra_entries(id, (columns, is_sieved), &all) {
-                    let rows = std::iter::from_fn(|| entries.next().map(|it| entries.row(it)));
-                    assert!(rows.eq(expected.iter().filter(|it| !is_sieved || passes(it))));
-                }
-            }
         }
         bytes += view.rows(id).map(|row| row.len() as u64).sum::<u64>();
     }

@@ -159,10 +159,6 @@ impl Game {
         self.store.sieve(table, sieve);
     }
 
-    pub(crate) fn keep_extra_indexes(&mut self, table: TableId, indexes: &[Vec<u16>]) {
-        self.store.keep_extra_indexes(table, indexes);
-    }
-
     pub(crate) fn flip_bit(&mut self, choice: u64) -> Option<String> {
         self.store.flip_bit(choice)
     }

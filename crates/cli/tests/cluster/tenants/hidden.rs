@@ -108,29 +108,6 @@ fn an_index_keeps_to_visible_rows_after_a_restart_and_after_its_rule_has_changed
     check(&stage, 2, 2001);
 }
 
-/// No index starts with `aim`. The query names the table 17 times, and could not read all of it for each.
-#[test]
-fn the_node_keeps_an_index_that_a_rule_needs_also_after_a_restart() {
-    let mut stage = sea("aim = (SELECT aim FROM ship WHERE id = 0)");
-    let ship = |id: u32| json!({"id": id, "x": 0, "aim": id / 5, "cloak": 0, "log": ""});
-    for part in 0..7 {
-        launch(&stage, (part * 20_000..(part + 1) * 20_000).map(ship));
-    }
-    let pair = "SELECT a.x FROM ship a JOIN ship b ON b.x = a.x";
-    let tests =
-        (10..18).map(|it| format!("x IN ({pair} WHERE a.cloak <> {it} AND b.cloak <> {it})"));
-    let sql = format!(
-        "SELECT COUNT(*) FROM ship WHERE {}",
-        Vec::from_iter(tests).join(" AND ")
-    );
-    assert_eq!(answer(&stage, &sql), json!([{"count": 5}]));
-
-    stage.kill_together(&[0, 1, 2]);
-    stage.restart_all(&[0, 1, 2]);
-    stage.settle();
-    assert_eq!(answer(&stage, &sql), json!([{"count": 5}]));
-}
-
 #[test]
 fn a_costly_rule_is_not_tried_for_nothing_on_rows_that_are_looked_up() {
     let patterns = Vec::from_iter((0..13).map(|it| format!("log NOT LIKE '%a_{it}'")));

@@ -67,7 +67,7 @@ impl Access {
             return Ok(keys);
         }
         let mut passed = Passed::new(budget)?;
-        for scan in (self.exceptions.iter()).filter(|it| !it.is_missing(tables, self.table)) {
+        for scan in &self.exceptions {
             for range in &scan.ranges {
                 budget.spend_rows(1)?;
                 for entry in scan.entries(tables, self.table, range, Direction::Forward) {
@@ -118,7 +118,12 @@ impl Access {
         order: &[SortKey],
     ) -> Option<Self> {
         let sieve = source.cover.sieve.clone()?;
-        let passing = passing(source, side, filter, &sieve);
+        let passing = filter.replace_rules(|rule| {
+            match rule.reads(side) && !source.cover.is_exception(rule) {
+                true => sieve.on_side(side),
+                false => rule.clone(),
+            }
+        });
         let failing = Filter::all(vec![
             filter.clone(),
             sieve.failing(source.table).on_side(side),
@@ -127,29 +132,6 @@ impl Access {
         let access = Self::choose(source, side, &failing, None);
         let order = order.to_vec();
         (most.is_ordered() && !access.has_hidden_rows).then(|| Self {
-            rest: Some(Box::new(Rest {
-                access,
-                sieve,
-                order,
-            })),
-            ..most
-        })
-    }
-
-    /// Under `name NOT LIKE … OR owner = :caller` no range tells one alternative from the other. So the rows
-    /// that pass the sieve are read from its indexes, and the others by what is left of the rule.
-    pub(super) fn apart(
-        source: &Source<'_>,
-        side: usize,
-        filter: &Filter,
-        order: Option<&[SortKey]>,
-    ) -> Option<Self> {
-        let sieve = source.cover.sieve.clone()?;
-        let most = Self::choose(source, side, &passing(source, side, filter, &sieve), order);
-        let access = Self::choose(source, side, &filter.beyond(&sieve, side), None);
-        let order = order.unwrap_or_default().to_vec();
-        (!most.has_hidden_rows && !access.has_hidden_rows).then(|| Self {
-            merit: most.merit.min(access.merit),
             rest: Some(Box::new(Rest {
                 access,
                 sieve,
@@ -248,14 +230,4 @@ impl Access {
         let own: usize = self.scans.iter().map(|scan| scan.ranges.len()).sum();
         own + self.rest.as_ref().map_or(0, |it| it.access.seeks())
     }
-}
-
-/// The same filter for only the rows that pass the sieve.
-fn passing(source: &Source<'_>, side: usize, filter: &Filter, sieve: &Filter) -> Filter {
-    filter.replace_rules(
-        |rule| match rule.reads(side) && !source.cover.is_exception(rule) {
-            true => sieve.on_side(side),
-            false => rule.clone(),
-        },
-    )
 }

@@ -1,20 +1,17 @@
 //! Choosing the index ranges that hold a table's matching rows, and reading them.
 
 mod detours;
-mod lookup;
 
 use std::cmp::Reverse;
 
 use reprise_store::{Direction, Entries, KeyRange, Tables};
 use reprise_types::{Error, IndexId, Table, TableId};
 
-use self::detours::Rest;
-pub(crate) use self::lookup::{lookup, lookup_sieved};
-use self::lookup::{pay_for, rows};
+use self::detours::{Excepted, Rest};
 use super::cross::Cross;
-use super::fit::{Fit, Which};
+use super::fit::Fit;
 use super::secrecy::Passed;
-use super::{Cover, Filter, Merit, Region, RowRef, SortKey, Source, Toll};
+use super::{Filter, Merit, Region, RowRef, SortKey, Source, Toll};
 use crate::Budget;
 use crate::limits::{ENTRIES_PER_ROW_CHARGE, MAX_INDEX_RANGES};
 
@@ -47,7 +44,7 @@ pub(crate) struct Access {
 struct Scan {
     /// Holds for the rows of its region.
     region: Filter,
-    index: Which,
+    index: IndexId,
     /// In order, and apart.
     ranges: Vec<KeyRange>,
     cross: Option<Cross>,
@@ -81,22 +78,10 @@ impl Scan {
         range: &'r KeyRange,
         direction: Direction,
     ) -> Entries<'a, 'r> {
-        match (&self.index, self.is_sieved) {
-            (&Which::Declared(index), true) => {
-                tables.sieved_entries(table, index, range, direction)
-            }
-            (&Which::Declared(index), false) => tables.entries(table, index, range, direction),
-            (Which::Extra(columns), is_sieved) => {
-                let entries = tables.extra_entries(table, (columns, is_sieved), range);
-                entries.expect("it was looked for")
-            }
+        match self.is_sieved {
+            true => tables.sieved_entries(table, self.index, range, direction),
+            false => tables.entries(table, self.index, range, direction),
         }
-    }
-
-    /// Whether it needs an extra index that these tables were not given.
-    fn is_missing(&self, tables: &Tables, table: TableId) -> bool {
-        matches!(&self.index, Which::Extra(columns)
-            if tables.extra_entries(table, (columns, self.is_sieved), &KeyRange::all()).is_none())
     }
 }
 
@@ -108,15 +93,10 @@ impl Access {
         order: &[SortKey],
     ) -> Self {
         let is_ours = order.iter().all(|key| key.column.side == side);
-        let wanted = Some(order).filter(|_| is_ours);
-        let plan = Self::choose(source, side, filter, wanted);
+        let plan = Self::choose(source, side, filter, Some(order).filter(|_| is_ours));
         let may_merge = is_ours && !order.is_empty() && !plan.is_ordered() && plan.scans.len() > 1;
         let merging = may_merge.then(|| Self::merging(source, side, filter, order));
-        let apart = || {
-            plan.has_hidden_rows
-                .then(|| Self::apart(source, side, filter, wanted))?
-        };
-        (merging.flatten().or_else(apart).unwrap_or(plan)).whatever_is_guessed(source, side, filter)
+        (merging.flatten().unwrap_or(plan)).whatever_is_guessed(source, side, filter)
     }
 
     fn choose(
@@ -126,14 +106,6 @@ impl Access {
         order: Option<&[SortKey]>,
     ) -> Self {
         let rule = filter.rule_of(side);
-        // Extra indexes are for the rule's sake. One who is let off it has the table's own.
-        let source = match rule == Filter::ALWAYS && !source.cover.personal.is_empty() {
-            true => &Source {
-                cover: Cover::default(),
-                ..source.clone()
-            },
-            false => source,
-        };
         let sieve = source.cover.sieve_for(&rule).map(|it| &**it);
         let ways = [
             Self::level_by_level((source, &rule), side, filter, order),
@@ -175,12 +147,9 @@ impl Access {
         order: Option<&[SortKey]>,
     ) -> Option<Self> {
         let max_ranges = MAX_INDEX_RANGES / regions.len().max(1);
-        let extra = source.cover.extra_indexes(source.table);
         let best_fit = |region| {
             let region = (region, sieve.is_some_and(|it| it.keeps_all(rule, region)));
             let indexes = (0..source.table.indexes.len() as u16).map(IndexId);
-            let extra = extra.iter().cloned().map(Which::Extra);
-            let indexes = indexes.map(Which::Declared).chain(extra);
             let fits = indexes.map(|index| Fit::new(ruled, index, region, order, max_ranges));
             fits.filter(|fit| fit.is_all_visible || fit.merit.is_unique)
                 .min_by_key(|fit| (Reverse(fit.merit), fit.width()))
@@ -189,7 +158,7 @@ impl Access {
 
         let scan = |(fit, region): (&Fit<'_>, &Region)| Scan {
             region: region.to_filter(),
-            index: fit.index.clone(),
+            index: fit.index,
             ranges: fit.ranges(),
             cross: fit.cross.clone(),
             is_all_visible: fit.is_all_visible,
@@ -220,18 +189,7 @@ impl Access {
     /// How it reads, in words.
     pub(crate) fn describe(&self, table: &Table) -> String {
         let way = |scan: &Scan| {
-            let name = match &scan.index {
-                Which::Declared(index) => table.indexes[usize::from(index.0)].name.clone(),
-                Which::Extra(places) => {
-                    let names = places
-                        .iter()
-                        .map(|&it| &*table.columns[usize::from(it)].name);
-                    format!(
-                        "({}), which is kept for its rule",
-                        Vec::from_iter(names).join(", ")
-                    )
-                }
-            };
+            let name = &table.indexes[usize::from(scan.index.0)].name;
             let ranges = match scan.ranges.len() {
                 1 if scan.ranges[0] == KeyRange::all() => format!("all of index {name}"),
                 1 => format!("1 range of index {name}"),
@@ -276,10 +234,6 @@ impl Access {
         budget: &mut Budget,
         mut visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
     ) -> Result<(), E> {
-        if (self.scans.iter()).any(|it| it.is_missing(tables, self.table)) {
-            let table = tables.schema().table(self.table);
-            return pay_for(tables.rows(self.table), table, budget, visit);
-        }
         if self.has_hidden_rows {
             // Where it ran out would say where the hidden rows lie, so it keeps nothing back.
             let sifted = self.sift(tables, budget, visit);
@@ -378,4 +332,75 @@ impl Access {
         }
         self.scans[place].region.admits(row, budget)
     }
+}
+
+/// Shows `visit` the rows whose key in an index starts with `prefix`, a whole number of columns.
+pub(crate) fn lookup<'a, E: From<Error>>(
+    tables: &'a Tables,
+    (table, index): (TableId, IndexId),
+    prefix: &[u8],
+    budget: &mut Budget,
+    visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
+) -> Result<(), E> {
+    let definition = tables.schema().table(table);
+    if index == IndexId::PRIMARY && definition.indexes[0].columns.len() == 1 {
+        return pay_for(
+            tables.get(table, prefix).into_iter(),
+            definition,
+            budget,
+            visit,
+        );
+    }
+    let range = KeyRange::prefix(prefix);
+    let rows = tables.scan(table, index, &range, Direction::Forward);
+    pay_for(rows, definition, budget, visit)
+}
+
+/// The same, among the rows that pass the table's sieve.
+pub(crate) fn lookup_sieved<'a, E: From<Error>>(
+    tables: &'a Tables,
+    (table, index): (TableId, IndexId),
+    prefix: &[u8],
+    budget: &mut Budget,
+    visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
+) -> Result<(), E> {
+    let range = KeyRange::prefix(prefix);
+    let entries = tables.sieved_entries(table, index, &range, Direction::Forward);
+    let none = Excepted::default();
+    pay_for(
+        rows(entries, &none),
+        tables.schema().table(table),
+        budget,
+        visit,
+    )
+}
+
+fn rows<'a>(
+    mut entries: Entries<'a, '_>,
+    excepted: &Excepted<'_>,
+) -> impl Iterator<Item = &'a [u8]> {
+    std::iter::from_fn(move || {
+        let entry = entries.find(|it| !excepted.contains(it.primary_key))?;
+        Some(entries.row(entry))
+    })
+}
+
+/// The seek pays for the first row, so looking for a hidden row costs the same whether or not it
+/// is there.
+fn pay_for<'a, E: From<Error>>(
+    rows: impl Iterator<Item = &'a [u8]>,
+    table: &'a Table,
+    budget: &mut Budget,
+    mut visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
+) -> Result<(), E> {
+    budget.spend_rows(1)?;
+    for (place, row) in rows.enumerate() {
+        let mut row = RowRef::new(table, row);
+        row.is_sought = place == 0;
+        if !row.is_sought {
+            budget.spend_on_reading(row.bytes)?;
+        }
+        visit(row, budget)?;
+    }
+    Ok(())
 }

@@ -1,0 +1,36 @@
+//! What a rule makes the store keep and do is in no quota and no call's budget, so it must be little.
+
+use reprise_types::{Schema, TableId, Type, Visibility};
+use serde_json::json;
+
+use crate::game::{Game, table};
+
+fn notes(rule: &str) -> Game {
+    let flags = ["a", "b", "c", "d", "e"].map(|it| (it, Type::U8));
+    let columns = [&[("text", Type::String)], &flags[..]].concat();
+    let rule = Visibility::Rule(rule.to_owned());
+    let (tables, reducers) = (vec![table("note", rule, &columns, &[&[0]])], Vec::new());
+    Game::with_schema(Schema { tables, reducers })
+}
+
+#[test]
+fn a_rule_adds_no_more_memory_than_the_quota_counts() {
+    let personal = ["a", "b", "c", "d"].map(|it| format!("{it} IN (SELECT e FROM note)"));
+    let mut game = notes(&format!("e = 0 OR {}", personal.join(" OR ")));
+    (0..100).for_each(|id| game.put("note", json!([format!("{id:01000}"), 0, 0, 0, 0, 0])));
+
+    let tables = game.store.tables();
+    let counted = tables.table_bytes(TableId(0)) + tables.index_bytes();
+    assert!((1..=counted).contains(&tables.sieved_bytes()));
+}
+
+#[test]
+fn a_write_tries_no_pattern_and_few_comparisons() {
+    let pairs = |count| {
+        let pairs = (0..count).map(|it| format!("(a = {it} AND b < c)"));
+        Vec::from_iter(pairs).join(" OR ")
+    };
+    let rules = [pairs(8), pairs(9), "text NOT LIKE '%a_b%'".to_owned()];
+    let sieves = rules.map(|it| notes(&it).catalog.sieves().count());
+    assert_eq!(sieves, [1, 0, 0]);
+}
