@@ -34,6 +34,8 @@ pub(crate) struct Administrator {
     asked_before_loss: usize,
     asked: Vec<Asked>,
     looks_left: u32,
+    /// How many a revoked token has been given.
+    pub(crate) unheard_statuses: u32,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
 }
@@ -64,7 +66,7 @@ enum Asked {
     Revoke(usize),
     /// With how the token stood when the request was sent.
     Use(usize, Standing),
-    /// A status with a revoked token, from a node that had yet to hear of that, and when it was asked for.
+    /// A status with a revoked token, from a node that had yet to hear of that, and what its steady clock read.
     UnheardStatus(usize, Moment),
 }
 
@@ -172,7 +174,8 @@ impl Simulation {
         let (text, asked) = (text.clone(), Asked::Use(place, *standing));
         let (read, read_as) = match self.administrator.asked.len() % 3 {
             0 if *standing == Standing::Revoked && !self.has_heard_of_revocation(node, place) => {
-                (RequestKind::Status, Asked::UnheardStatus(place, self.now()))
+                let asked_at = self.steady_clock(node);
+                (RequestKind::Status, Asked::UnheardStatus(place, asked_at))
             }
             0 => (RequestKind::Status, asked),
             _ => (RequestKind::Schema, asked),
@@ -180,6 +183,11 @@ impl Simulation {
         self.ask_with(text.clone(), node, read, read_as);
         let create = RequestKind::Fleet(FleetRequest::CreateWorld);
         self.ask_with(text, node, create, asked);
+    }
+
+    /// Unlike the simulator's own, it counts the minutes for which every machine is frozen.
+    fn steady_clock(&self, node: NodeId) -> Moment {
+        self.machines[node.0 as usize - 1].clock.steady(self.now())
     }
 
     fn has_heard_of_revocation(&self, node: NodeId, place: usize) -> bool {
@@ -241,14 +249,16 @@ impl Simulation {
 
     pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
         self.tokens_keep_to_their_grant()?;
-        if self.administrator.open.remove(&id).is_none() {
+        let Some(node) = self.administrator.open.remove(&id) else {
             return Ok(());
-        }
+        };
+        let answered_at = self.steady_clock(node);
 
         let Administrator {
             tokens,
             asked,
             asked_before_loss,
+            unheard_statuses,
             ..
         } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
@@ -270,14 +280,18 @@ impl Simulation {
                 tokens[place].revoked_at.get_or_insert(self.agenda.now());
                 self.on_revoked(place);
             }
-            // It must first have waited for the directory: a fifth of the time-out, by a clock that may be fast.
-            (Asked::UnheardStatus(place, asked_at), Ok(answer)) => require!(
-                Promise::Revocation,
-                is_players_status(&answer)
-                    && self.agenda.now() >= asked_at + self.settings.tuning.request_timeout / 6,
-                "{} still gets a status",
-                tokens[place].name
-            ),
+            // It must first have waited for the directory: a fifth of the time-out.
+            (Asked::UnheardStatus(place, asked_at), Ok(answer)) => {
+                let waited = answered_at.since(asked_at);
+                *unheard_statuses += 1;
+                require!(
+                    Promise::Revocation,
+                    is_players_status(&answer)
+                        && waited >= self.settings.tuning.request_timeout / 5,
+                    "{} still gets a status, after {waited:?}: {answer}",
+                    tokens[place].name
+                );
+            }
             (Asked::Use(place, standing), Ok(_)) => require!(
                 Promise::Revocation,
                 standing != Standing::Revoked,

@@ -136,6 +136,28 @@ impl Simulation {
         self.finish()
     }
 
+    /// A revoked token asks such a node for a status, whose wait for the directory goes by in a freeze.
+    pub(super) fn frozen_under_a_revoked_token(&mut self) -> Checked {
+        let (_, voters) = self.play_apart_from_the_directory()?;
+        let stewards = self.cast(WorldId::DIRECTORY);
+        self.until_issued(stewards[0])?;
+        self.run_for(ms(1000))?;
+        voters.into_iter().for_each(|it| self.sever(it, &stewards));
+        self.until_revoked(stewards[0])?;
+        self.run_for(ms(6000))?;
+
+        // One use in three is for a status.
+        let before = self.administrator.unheard_statuses;
+        (0..3).for_each(|_| self.use_token(voters[0], 0));
+        self.run_for(ms(10))?;
+        let until = self.now() + ms(100);
+        let blow = self.leap(ms(600_000), true, until);
+        self.record(Fault::LongOutage, blow, until);
+        self.until("a status", |it| it.administrator.unheard_statuses > before)?;
+        voters.into_iter().for_each(|it| self.mend(it, &stewards));
+        self.finish()
+    }
+
     pub(super) fn until_issued(&mut self, node: NodeId) -> Checked {
         self.issue_token(node);
         self.until("a token", |it| it.administrator.issued() > 0)
