@@ -81,8 +81,10 @@ fn resuming_another_players_view_from_the_past_shows_nothing_of_it() {
 
     let (_, first) = Socket::with_session(&stage, 0);
     let queries = [&queries[..], &["SELECT * FROM shout".to_owned()]].concat();
-    for minor in [0, MINOR] {
-        let mut mallory = Socket::back(&stage, 0, &first, Claim::Resume(first.session), minor);
+    let resumed = [0, MINOR].map(|minor| (Claim::Resume(first.session), minor));
+    let fresh = [(2, 0), (3, MINOR)].map(|(nonce, minor)| (Claim::Open { nonce }, minor));
+    for (claim, minor) in resumed.into_iter().chain(fresh) {
+        let mut mallory = Socket::back(&stage, 0, &first, claim, minor);
         mallory.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
             request: RequestId(1),
             add: (0..).map(QueryId).zip(queries.clone()).collect(),
