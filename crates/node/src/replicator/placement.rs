@@ -157,7 +157,7 @@ impl Replicator {
         for (first, last) in runs.chain(gone.iter().map(|it| (it.0, it.0))) {
             let run = DeletedRun {
                 first,
-                last,
+                last: WorldId(last.0 + u64::from(planted("overrun-a-deletion"))),
                 incarnation,
             };
             if self.deleted.add(run) {

@@ -72,11 +72,11 @@ impl Simulation {
         let step_bytes = world.tables().logical_bytes() / self.dice.within(1..=MOST_STEPS) + 1;
         Some(Restorer {
             source: realm,
-            steps: Steps {
-                name: NAME,
-                hash: world.hashes().state,
-                left: world.restoration(step_bytes as usize)?.collect(),
-            },
+            steps: Steps::new(
+                NAME,
+                &world,
+                world.restoration(step_bytes as usize)?.collect(),
+            ),
             retry_at: self.now(),
         })
     }

@@ -6,6 +6,7 @@ use reprise_node::RequestKind;
 use reprise_types::input::Restoration;
 use reprise_types::probe::reached;
 use reprise_types::{Digest, Error, ErrorCode, Position};
+use reprise_world::World;
 use serde_json::Value as Json;
 
 use crate::checks::{Checked, Checker, Promise, require};
@@ -15,6 +16,8 @@ pub(crate) struct Steps {
     pub(crate) name: &'static str,
     /// That of the state which it must open with.
     pub(crate) hash: Digest,
+    /// That state's rows and indexes.
+    bytes: u64,
     pub(crate) left: VecDeque<Restoration>,
 }
 
@@ -27,6 +30,15 @@ pub(crate) enum Headway {
 }
 
 impl Steps {
+    pub(crate) fn new(name: &'static str, state: &World, left: VecDeque<Restoration>) -> Self {
+        Self {
+            name,
+            hash: state.hashes().state,
+            bytes: state.tables().logical_bytes() + state.tables().index_bytes(),
+            left,
+        }
+    }
+
     /// A repeat of a step has the same key.
     pub(crate) fn next(&self) -> Option<RequestKind> {
         let (step, key) = (
@@ -59,7 +71,8 @@ impl Steps {
                     error.message.contains("quota")
                         || histories.any(|it| {
                             it.receipt_ages.has_expired_any()
-                                || it.has_been_capped && error.message.contains("nearly full")
+                                || error.message.contains("nearly full")
+                                    && it.restore_caps.iter().any(|&cap| cap < self.bytes)
                         }),
                     "a step of a restore fails: {error}"
                 );

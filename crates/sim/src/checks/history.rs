@@ -10,7 +10,7 @@ use std::sync::Arc;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
-use reprise_types::input::{Attestation, Batch, Check, Input, Origin};
+use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
 use reprise_types::membership::Life;
 use reprise_types::{
     Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
@@ -54,6 +54,8 @@ pub(crate) struct History {
     pub(crate) receipt_ages: ReceiptAges,
     pub(crate) admissions: Admissions,
     pub(crate) has_been_capped: bool,
+    /// The caps that were in force when a step of a restore was refused.
+    pub(crate) restore_caps: Vec<u64>,
     /// Set if it follows a game's history.
     pub(crate) sequel: Option<Sequel>,
 }
@@ -114,6 +116,7 @@ impl History {
             receipt_ages: ReceiptAges::default(),
             admissions: Admissions::default(),
             has_been_capped: false,
+            restore_caps: Vec::new(),
             sequel: None,
         }
     }
@@ -288,9 +291,11 @@ impl History {
     fn replay_one(&mut self, batch: &Batch) -> Checked {
         let (mut output, revision) = (Output::default(), self.revision());
         let next = Position(self.position().0 + 1);
+        output.transcript = self.sequel.is_some().then(Vec::new);
         let applied = self.replay.apply(batch, &mut output);
         applied.map_err(|fault| NoBreakdown.broken(format!("a replay failed: {fault}")))?;
         self.has_been_capped |= matches!(batch.inputs[0], Input::Cap(Some(_)));
+        self.note_refusal_of_restore(&batch.inputs[0], &output);
         if self.revision() != revision {
             let listed = (self.name == DIRECTORY).then(|| directory::nodes(self.tables()));
             let life = |row: directory::NodeRow| Life {
@@ -311,6 +316,15 @@ impl History {
         let hashes = self.replay.hashes();
         (self.checkpoints).insert(self.position(), Checkpoint { state, hashes });
         Ok(())
+    }
+
+    fn note_refusal_of_restore(&mut self, input: &Input, output: &Output) {
+        let is_step = matches!(input, Input::Keyed(it) if matches!(it.action, Action::Restore(_)));
+        let is_refusal =
+            |it: &Notice| matches!(it.body, NoticeBody::Answered(Answer::NeverRuns(_)));
+        if is_step && output.notices.iter().any(is_refusal) {
+            self.restore_caps.extend(self.replay.cap_bytes());
+        }
     }
 
     fn compare_with_model(&mut self, batch: &Batch, output: &Output) -> Checked<State> {

@@ -10,7 +10,7 @@ use reprise_disk::Entry;
 use reprise_store::Tables;
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::{
-    Answer, Epoch, ErrorCode, LogIndex, NodeId, Outcome, Position, Sequence, SessionId, WorldId,
+    Epoch, ErrorCode, LogIndex, NodeId, Outcome, Position, Sequence, SessionId, WorldId,
 };
 use reprise_world::{NoticeBody, Output};
 
@@ -36,20 +36,19 @@ pub(super) struct Revival {
 }
 
 impl Sequel {
-    /// Takes an input that began at `position`, and returns the state after it.
+    /// Takes an input that began at `position`, with its transcript, and returns the state after it.
     pub(super) fn note(
         &mut self,
         (position, input): (Position, &Input),
         tables: &Tables,
         output: &Output,
     ) -> State {
+        let transactions = || output.transcript.iter().flatten();
         if let Input::Call(call) = input {
-            let outcome = output.notices.iter().find_map(|it| match &it.body {
-                NoticeBody::Reply {
-                    answer: Answer::Ran(outcome),
-                    ..
-                } if outcome.position == position => Some(outcome.clone()),
-                _ => None,
+            // A call also runs while its session has no connection, and there is then no reply.
+            let outcome = transactions().find(|it| it.position == position).map(|it| {
+                let result = it.finished.result.clone();
+                Outcome { position, result }
             });
             let runs = self.runs.entry((call.session, call.sequence)).or_default();
             runs.extend(outcome.map(|it| (call.clone(), it)));
@@ -59,7 +58,8 @@ impl Sequel {
                 if why.code == ErrorCode::Forbidden)
         });
         let before = self.state.take().filter(|_| !output.published);
-        let is_changed = |table| output.changes.iter().any(|it| it.table == table);
+        let changes = || (transactions().flat_map(|it| &it.changes)).chain(&output.changes);
+        let is_changed = |table| changes().any(|it| it.table == table);
         (self.state.insert(State::read(tables, before, is_changed))).clone()
     }
 }
@@ -182,5 +182,76 @@ impl Checker {
             copy.position()
         );
         history.copy_matches(node, copy.position(), copy.hashes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_client::Verdict;
+    use reprise_sandbox::{Compilation, Runtime};
+    use reprise_types::input::{Action, Attach, Batch, Claim, Keyed, Origin};
+    use reprise_types::{BootId, Bytes, Identity, Timestamp, wire};
+
+    use super::*;
+    use crate::checks::SessionCalls;
+    use crate::workloads::modules;
+
+    #[test]
+    fn a_call_that_runs_after_its_socket_has_closed_counts_as_run() {
+        let runtime = Runtime::new(Compilation::Serial).unwrap();
+        let first = History::of_quiet_world("bank".into(), runtime.clone());
+        let mut sequel = first.sequel(runtime);
+        let mut log = |input| {
+            let batch = Batch::new(Timestamp(1), [0; 16], vec![input]);
+            let entry = Entry::sealed(Epoch(1), &wire::encode(&batch));
+            sequel.extend(&entry).unwrap();
+            sequel.position()
+        };
+        let (node, boot, ticket) = (NodeId(1), BootId(1), 1);
+        let origin = Origin { node, boot, ticket };
+        log(Input::Keyed(Box::new(Keyed {
+            origin,
+            caller: Identity::OWNER,
+            key: 1,
+            action: Action::Publish {
+                module: modules::named("bank"),
+                metering: reprise_sandbox::METERING_VERSION,
+                ceiling_us: None,
+                destroy: Vec::new(),
+            },
+        })));
+        let attach = Attach {
+            origin,
+            identity: Identity::OWNER,
+            claim: Claim::Open { nonce: 1 },
+            attachment: 1,
+        };
+        let session = SessionId(log(Input::Attach(attach.into())).0);
+        log(Input::Detach {
+            session,
+            attachment: 1,
+            for_good: false,
+        });
+        let invocation = Invocation {
+            reducer: "check_balances".into(),
+            arguments: Bytes::new(),
+        };
+        let position = log(Input::Call(Call {
+            session,
+            sequence: Sequence(1),
+            after: Sequence(0),
+            acknowledged: Sequence(0),
+            invocation: Some(invocation.clone()),
+        }));
+
+        let is_believed = |position| {
+            let (mut calls, value) = (SessionCalls::default(), Bytes::new());
+            calls.welcomed(session);
+            calls.made(Sequence(1), invocation.clone(), &sequel);
+            let verdict = Verdict::Committed { position, value };
+            (calls.settled_in_one(Sequence(1), verdict, &[&first, &sequel])).is_ok()
+        };
+        assert!(is_believed(position));
+        assert!(!is_believed(Position(position.0 - 1)));
     }
 }

@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
     groups: BTreeMap<WorldId, Group>,
     /// The copies that the directory has ever taken away, and whether it has given each back.
     removed: BTreeMap<(NodeId, WorldId), bool>,
+    /// The worlds that the directory has ever stopped listing. A forfeit one is not among them.
+    unlisted: BTreeSet<WorldId>,
     lost: WriteOffs,
     /// Whether two voters may give up the seat of a third that has only been away for long.
     pub(crate) may_drop_absent: bool,

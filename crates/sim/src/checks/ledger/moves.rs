@@ -20,6 +20,7 @@ impl Ledger {
     }
 
     pub(crate) fn delete(&mut self, world: WorldId) {
+        self.unlisted.insert(world);
         (self.groups.entry(world)).and_modify(|it| it.is_deleted = true);
     }
 

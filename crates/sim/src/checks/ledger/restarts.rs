@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use reprise_disk::{HardState, RecordBody, Recovered, WorldLog};
+use reprise_disk::{DeletedRun, HardState, RecordBody, Recovered, WorldLog};
 use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, NodeId, WorldId};
 
@@ -18,6 +18,7 @@ impl Ledger {
     pub(crate) fn recovered(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
         self.disk_keeps_what_it_synced(node, recovered)?;
         self.resume_life(node, recovered)?;
+        (recovered.deleted.runs()).try_for_each(|it| self.names_only_deleted_worlds(node, it))?;
         for (&(_, world), copy) in self.copies.range_mut(on(node)) {
             let committed = self.groups.get(&world).map_or(&[][..], |it| &it.committed);
             copy.owes = copy.owes.max(copy.synced.agreement(committed));
@@ -53,9 +54,8 @@ impl Ledger {
     ) -> Checked {
         let log = &self.copies[&(node, world)].written;
         let is_safe = match *body {
-            RecordBody::Forget => {
-                !log.is_held && (self.is_deleted(world) || self.is_forfeit(WorldId::DIRECTORY))
-            }
+            RecordBody::Forget => !log.is_held && self.may_be_forgotten(world),
+            RecordBody::Deleted(run) => return self.names_only_deleted_worlds(node, run),
             RecordBody::Relist(it) => !log.is_held && it >= log.incarnation.max(1),
             RecordBody::Create { .. } => !log.is_forgotten,
             _ => true,
@@ -64,6 +64,23 @@ impl Ledger {
             CatchUpFirst,
             is_safe,
             "node {node} may forget its part in world {world}, by {body:?}"
+        );
+        Ok(())
+    }
+
+    /// A deletion may have been run only in what a forfeit directory has given up.
+    fn may_be_forgotten(&self, world: WorldId) -> bool {
+        self.unlisted.contains(&world)
+            || self.is_forfeit(WorldId::DIRECTORY) && self.groups.contains_key(&world)
+    }
+
+    /// Any other would begin its next copy as a harmed one.
+    fn names_only_deleted_worlds(&self, node: NodeId, run: DeletedRun) -> Checked {
+        let mut worlds = (run.first.0..=run.last.0).map(WorldId);
+        require!(
+            CatchUpFirst,
+            worlds.all(|it| self.may_be_forgotten(it)),
+            "node {node} has {run:?}, and not all of those have been deleted"
         );
         Ok(())
     }
@@ -129,8 +146,12 @@ impl Ledger {
             .filter(|it| !self.is_forfeit(it.0.1));
         copies.find_map(|(&(_, world), copy)| {
             let kept = found.worlds.get(&world).map(Log::recovered);
-            // A record that forgets a world may outlive a crash before it is synced.
-            if copy.written.forgettings > copy.synced.forgettings
+            // A record that forgets a world may outlive a crash before it is synced. The disk then has
+            // nothing of the world, unless that has since been listed again.
+            let forgettings = copy.written.forgettings - copy.synced.forgettings;
+            let is_relisted = forgettings > u32::from(copy.written.is_forgotten);
+            if forgettings > 0
+                && (kept.is_none() || is_relisted)
                 && found.deleted.incarnation_of(world).is_some()
             {
                 return None;

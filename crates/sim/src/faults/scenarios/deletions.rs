@@ -200,6 +200,7 @@ impl Simulation {
     /// world must not be founded a second time, even after a reboot, and can be deleted again.
     pub(super) fn forgotten_world_is_listed(&mut self) -> Checked {
         let world = WorldId(self.play()?.0 + 1);
+        self.checker.ledger.delete(world);
         let body = RecordBody::Deleted(DeletedRun {
             first: world,
             last: world,
