@@ -43,6 +43,8 @@ pub struct Group {
     saved_commit: LogIndex,
     unflushed: VecDeque<Unflushed>,
     read_answers: Vec<(Vec<u8>, LogIndex)>,
+    /// A primary's last word of where its log begins, if this log did not reach that.
+    unanswered: Option<(Life, Epoch, EntryId)>,
 }
 
 /// What waits for one write to be durable.
@@ -96,6 +98,7 @@ impl Group {
             saved_commit: commit,
             unflushed: VecDeque::new(),
             read_answers: Vec::new(),
+            unanswered: None,
         };
         group.commit_own_change();
         group
@@ -227,7 +230,7 @@ impl Group {
         self.counts.note_commit(base.index);
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
-        let was_stand_in = self.is_stand_in();
+        let (was_stand_in, followed) = (self.is_stand_in(), self.raft.raft.leader_id);
         if configuration.at > self.configuration.at {
             self.configuration = configuration;
         }
@@ -252,6 +255,13 @@ impl Group {
             write,
             ..Unflushed::default()
         }]);
+        // Answers the primary at once, since by the time that it asks again it may have trimmed past this snapshot.
+        if let Some((primary, epoch, base)) = self.unanswered.take()
+            && (primary.id(), epoch) == (followed, self.epoch())
+            && self.log().reaches(base)
+        {
+            self.step(empty_append(primary, epoch, base));
+        }
         Some(old)
     }
 
@@ -276,7 +286,8 @@ impl Group {
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
             Body::Hello(hello) => self.on_hello(from, hello, host),
-            Body::Trimmed { base, .. } if !self.log().reaches(base) => {
+            Body::Trimmed { epoch, base } if !self.log().reaches(base) => {
+                self.unanswered = Some((from, epoch, base));
                 return Some(Need::Snapshot(base.index));
             }
             Body::Trimmed { epoch, base } => self.step(empty_append(from, epoch, base)),

@@ -1,6 +1,6 @@
 //! What a copy keeps on its disk, and what it makes of a log that has been trimmed or damaged.
 
-use reprise_replication::Host;
+use reprise_replication::{Host, Need};
 use reprise_types::{LogIndex, seal};
 
 use crate::cluster::{Cluster, node};
@@ -72,6 +72,27 @@ fn a_copy_that_goes_on_from_a_snapshot_says_so_only_after_its_flush() {
     cluster['d'].node.is_stalled = false;
     cluster.run();
     cluster.change("abd");
+}
+
+#[test]
+fn a_copy_that_has_fetched_a_snapshot_does_not_wait_to_be_asked_again() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.split("ab c");
+    cluster.commit("ore");
+    let a = &mut cluster['a'];
+    assert!(a.group.trim(LogIndex(u64::MAX), &mut a.node));
+    let (base, configuration) = (a.group.log().base(), *a.group.configuration());
+    cluster.commit("gem");
+    cluster.connect("abc");
+    assert_eq!(cluster['c'].need, Some(Need::Snapshot(base.index)));
+
+    // A busy primary would trim again before it next asks. This one never does ask.
+    cluster['a'].has_stopped_clock = true;
+    cluster.run();
+    let c = &mut cluster['c'];
+    c.group.install_snapshot(base, configuration, &mut c.node);
+    cluster.run();
+    assert!(cluster.has_committed('c', "gem"));
 }
 
 #[test]
