@@ -152,6 +152,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N59](bug-N59-wait-in-a-freeze.md) | The simulator did not count a frozen node's wait for the directory |
 | [N60](bug-N60-new-life-with-a-gap.md) | Entries from before a hole gave a new life of the archive a gap |
 | [N65](bug-N65-copy-chases-a-trimming-primary.md) | A copy that had fetched a snapshot could chase its primary for ever |
+| [N69](bug-N69-snapshot-built-on-damage.md) | A snapshot that built on a damaged one was finished before the damage was mended |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -146,6 +146,15 @@ impl Saver {
     ) -> Result<Step, SnapshotError> {
         Ok(match step {
             Step::Idle => self.begin(shelf, delivery, turn),
+            // It may share the damaged block, and would then fail its check only when all the work is done.
+            Step::Resting(_) | Step::Reading(..)
+                if self.previous.is_some() && shelf.has_damage() =>
+            {
+                reached("node: a snapshot that builds on a damaged one is given up");
+                turn.discard(step);
+                shelf.clutter();
+                self.begin(shelf, delivery, turn)
+            }
             Step::Freezing(_) if self.is_borne_out && !self.can_await_majority(shelf, delivery) => {
                 turn.discard(step);
                 self.begin(shelf, delivery, turn)

@@ -201,6 +201,10 @@ impl Shelf {
         Some(kept)
     }
 
+    pub(super) fn has_damage(&self) -> bool {
+        self.is_damaged
+    }
+
     pub(super) fn take_damage(&mut self) -> bool {
         std::mem::take(&mut self.is_damaged)
     }
