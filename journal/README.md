@@ -148,13 +148,19 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N55](bug-N55-reader-forges-two-histories.md) | A confined reader can have the voters report two histories |
 | [N56](bug-N56-learner-keeps-twin-entries.md) | A learner may keep entries from a founder that was put back |
 | [N57](bug-N57-fresh-seeds-fail.md) | Four of 5,000 fresh seeds fail |
+| [N58](bug-N58-run-without-a-reply.md) | The simulator missed a call that ran without a reply |
+| [N59](bug-N59-wait-in-a-freeze.md) | The simulator did not count a frozen node's wait for the directory |
+| [N60](bug-N60-new-life-with-a-gap.md) | Entries from before a hole gave a new life of the archive a gap |
 | [N61](bug-N61-rewind-within-a-tick.md) | A rewind panicked if the poison was not the first timer of its tick |
 | [N62](bug-N62-poison-in-an-archive.md) | A poison input in an archive made `backups`, `--at` and `restore` panic |
 | [N63](bug-N63-empty-namesake.md) | A restore that was cut short before its first step counted as a namesake |
 | [N64](bug-N64-names-that-are-numbers.md) | A name that is a number was taken for another world's or node's id |
+| [N65](bug-N65-copy-chases-a-trimming-primary.md) | A copy that had fetched a snapshot could chase its primary for ever |
 | [N66](bug-N66-killed-imports-pile-up.md) | Imports that were killed piled up without a bound |
 | [N67](bug-N67-one-queue-for-all-worlds.md) | One world's large input holds up the others on a slow link |
 | [N68](bug-N68-an-era-comes-again.md) | A second accepted loss could go on in the first one's life |
+| [N69](bug-N69-snapshot-built-on-damage.md) | A snapshot that built on a damaged one was finished before the damage was mended |
+| [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -7,13 +7,15 @@ use serde_json::json;
 use crate::game::{ANN, BOB, Game, table, told};
 
 /// Each hides Bob's cloaked ships from Ann.
-const RULES: [&str; 6] = [
+const RULES: [&str; 8] = [
     "cloak <> 1",
     "cloak = 0",
     "cloak <> 1 OR owner = :caller",
     "owner = :caller",
     "cloak = 0 AND owner IN (SELECT friend FROM ally WHERE player = :caller)",
     "owner NOT IN (SELECT friend FROM ally WHERE player = :caller AND friend <> :caller)",
+    "cloak <= (SELECT x - 7 FROM buoy WHERE id = 1)",
+    "cloak <> 1 OR :caller IN (SELECT friend FROM ally WHERE friend <> :caller)",
 ];
 const SHIP_INDEXES: [&[&[u16]]; 3] = [
     &[&[0], &[1]],

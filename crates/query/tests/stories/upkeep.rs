@@ -1,6 +1,9 @@
 //! What a rule makes the store keep and do is in no quota and no call's budget, so it must be little.
 
-use reprise_types::{Schema, TableId, Type, Visibility};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use reprise_types::{Field, Schema, TableId, Type, Visibility};
 use serde_json::json;
 
 use crate::game::{Game, table};
@@ -33,4 +36,24 @@ fn a_write_tries_no_pattern_and_few_comparisons() {
     let rules = [pairs(8), pairs(9), "text NOT LIKE '%a_b%'".to_owned()];
     let sieves = rules.map(|it| notes(&it).catalog.sieves().count());
     assert_eq!(sieves, [1, 0, 0]);
+}
+
+/// The executor gives the store its sieves straight after the switch, while the world waits.
+#[test]
+#[should_panic = "N75"]
+fn the_switch_of_an_upgrade_does_not_read_a_whole_table() {
+    let mut game = notes("e = 0");
+    (0..10_000).for_each(|id| game.put("note", json!([id.to_string(), 0, 0, 0, 0, 0])));
+    game.commit();
+    let mut new = Schema::clone(game.catalog.schema());
+    (new.tables[0].columns).push(Field::new("f", Type::Option(Type::U8.into())));
+    game.store.migrate(new.into()).unwrap();
+
+    static TRIED: AtomicUsize = AtomicUsize::new(0);
+    let sieve = |_: &[u8]| {
+        TRIED.fetch_add(1, Ordering::Relaxed);
+        true
+    };
+    game.store.sieve(TableId(0), Arc::new(sieve));
+    assert!(TRIED.load(Ordering::Relaxed) < 10_000, "N75");
 }
