@@ -83,3 +83,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, world: ember }
             exp_annotations: { summary: Only 2 voters of ember are serving }
+
+  - name: a leap of the epoch is one election, and hides no others
+    interval: 1m
+    input_series:
+      - { series: 'reprise_world_epoch{world="rebooted", instance="a"}', values: 1244544x5 2900117x10 }
+      - { series: 'reprise_world_epoch{world="burst", instance="a"}', values: 1244544x5 1244552x10 }
+      - { series: 'reprise_world_epoch{world="both", instance="a"}', values: 1244544x5 2900117+1x10 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: FrequentElections
+        exp_alerts:
+          - exp_labels: { severity: warning, world: burst }
+            exp_annotations: { summary: burst keeps changing its primary }
+          - exp_labels: { severity: warning, world: both }
+            exp_annotations: { summary: both keeps changing its primary }

@@ -40,8 +40,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Nothing bears out the hashes of {{ $labels.world }} on {{ $labels.instance }}" }
 
+      # An epoch leaps when a lone voter reboots, and when a loss is accepted.
       - alert: FrequentElections
-        expr: max by (world) (delta(reprise_world_epoch[15m])) > 5
+        expr: max by (world) (delta(reprise_world_epoch[15m]) > 5 < 1000 or changes(reprise_world_epoch[15m]) > 5)
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.world }} keeps changing its primary" }
 

@@ -9,5 +9,9 @@ b and c went off, and it restarted. It then took itself for the one harmed seat.
 comes from the log, a snapshot or a restart (`rules::supersedes`). So it knows of no seat, and advises nothing, until it has come to the second. Nor does it follow a founder that has been put back.
 
 **Test.** In `lone`, in the replication crate: `a_wiped_founder_that_has_replayed_only_its_time_alone_waits_for_the_voters`, which cuts the power at each step, and the two after it.
+On real nodes: `time_alone::a_wiped_founder_that_has_only_a_snapshot_of_it_gives_up_nothing`.
+
+The first fix had a hole. An accepted loss can drop a growth that was logged and never applied. A copy that replayed that change took it in place of the growth that it had put on disk,
+and then the second time alone. It now takes no growth of an earlier era (`a_growth_that_an_accepted_loss_has_dropped_does_not_hide_the_next`).
 
 **Cost.** One more record in such a copy's log. If the others really are gone for good, no loss can be accepted on that part of the directory: wipe the node again.

@@ -14,5 +14,13 @@ a confined reader that is ahead of the directory's primary is told to start agai
 **Test.** In `lone`, in the replication crate: `a_learner_that_has_trimmed_what_it_took_from_a_founder_put_back_starts_again` and the four after it.
 `growth::a_learner_whose_entries_have_the_ids_of_the_real_ones_starts_again_too` has two lives draw alike. The model has `founder-put-back`, which fails with `lone-epoch-repeats`.
 
+**What a second reading found.**
+
+- A learner that was forced on another node's lone seat drew its epoch too. That seat knows a forced election only by the era's first epoch, so it voted although it knew of a better log,
+  and could have voted for two. Only a candidate that needs no vote draws now (`a_learner_is_not_forced_on_a_lone_seat_that_knows_of_a_better_log`).
+- A confined reader that had taken only the epoch, and no seat, was never told to start again (`it_does_even_if_it_has_had_nothing_else_from_that_founder`).
+- `FrequentElections` took a leap for that many elections. It now counts one (`deploy/alerts.test.yml`).
+- Forgetting the epoch is shown on real nodes by `confinement::it_comes_back_to_the_voters_after_following_a_founder_that_was_put_back`.
+
 **Cost.** The epochs of a world that has had one seat are large numbers. The room to draw from shrinks so that no era is used up: by calculation it halves with every 1,400 reboots alone.
 17 more bytes in each message from a learner that knows of one seat.

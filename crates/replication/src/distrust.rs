@@ -14,16 +14,20 @@ impl Group {
         use MessageType::{MsgAppendResponse, MsgHeartbeatResponse, MsgReadIndex};
 
         let Message {
-            from, lone, body, ..
+            from,
+            lone,
+            growth,
+            body,
+            ..
         } = message;
         let is_its_own = from.node == node
             && !self.configuration.names(node)
             && self.find(from.id()).is_none_or(|it| it.node == node);
         // It has that epoch from a founder that was put back, and would never take the log in an earlier one.
-        let lone = match (lone, &body) {
-            (Some(Lone::Learner(..)), Body::Hello(it))
-                if it.epoch > self.epoch() && self.is_primary() =>
-            {
+        let may_have_strayed =
+            matches!(lone, Some(Lone::Learner(..))) || growth.is_none() && self.growth().is_some();
+        let lone = match &body {
+            Body::Hello(it) if may_have_strayed && it.epoch > self.epoch() && self.is_primary() => {
                 Some(Lone::Ahead(it.epoch))
             }
             _ => lone,

@@ -83,10 +83,12 @@ impl Group {
     pub(crate) fn choose_era(&mut self) {
         let epochs = self.recovery.hellos.values().map(|(_, hello)| hello.epoch);
         let first = rules::next_era(epochs.fold(self.epoch(), Ord::max));
+        // Any other seat knows a forced election by its epoch, and has one vote in it.
+        let needs_no_vote = self.configuration.lives().all(|it| it == self.life);
         self.configuration.at = EntryId {
-            epoch: match self.configuration.voters.len() {
-                1 => rules::lone_epoch(first, self.life),
-                _ => first,
+            epoch: match needs_no_vote {
+                true => rules::lone_epoch(first, self.life),
+                false => first,
             },
             index: self.last_index(),
         };

@@ -181,6 +181,9 @@ impl Group {
         match (said, self.lone()) {
             (Lone::Voter(_), _) => self.is_alone(),
             (Lone::Ahead(epoch), Some(Lone::Learner(..))) => self.epoch() == epoch,
+            (Lone::Ahead(epoch), None) => {
+                self.epoch() == epoch && self.configuration == Configuration::default()
+            }
             (Lone::Learner(commit, seal), Some(Lone::Learner(..))) => {
                 let own = self.seal_of(commit);
                 self.log().reaches(commit) && seal.zip(own).is_none_or(|(a, b)| a == b)

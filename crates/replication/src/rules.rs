@@ -90,7 +90,10 @@ pub fn has_grown(configuration: &Configuration) -> bool {
 /// Whether a copy that goes by `own` takes a committed configuration in its place. Once it knows that the world
 /// has grown it takes none from the time alone, in which it might find its node the only voter.
 pub fn supersedes(next: &Configuration, own: &Configuration) -> bool {
-    let is_outgrown = |growth: Growth| next.growth.is_none() && era(next.at.epoch) <= growth.era;
+    // An accepted loss may have dropped an earlier growth, and another time alone then follows that one.
+    let is_outgrown = |growth: Growth| {
+        next.growth.is_none_or(|it| it.era < growth.era) && era(next.at.epoch) <= growth.era
+    };
     next.at > own.at && !own.growth.is_some_and(is_outgrown)
 }
 

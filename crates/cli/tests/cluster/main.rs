@@ -61,6 +61,7 @@ mod snapshots;
 mod spreading;
 mod tenants;
 mod throttling;
+mod time_alone;
 mod time_travel;
 mod tutorial;
 mod upgrades;

@@ -158,10 +158,21 @@ fn the_second_can_be_kept_instead() {
 #[test]
 fn two_histories_of_one_world_stop_no_other() {
     const OTHER: &str = "elm";
-    let stage = Stage::fleet(1, &[WORLD, OTHER], &[], NO_REPAIRS);
-    let [mut b, c] = ["b", "c"].map(|name| join(&stage, name));
+    let archive = tempfile::TempDir::new().unwrap();
+    let place = archive.path().to_str().unwrap();
+    let setting = format!("--env=REPRISE_ARCHIVE={place}");
+    let stage = Stage::fleet(1, &[WORLD, OTHER], &[&setting], NO_REPAIRS);
+    let flags = [
+        "--survey-interval-ms=200",
+        "--gateways=1",
+        "--archive",
+        place,
+    ];
+    let [mut b, c] = ["b", "c"].map(|name| Newcomer::join(&stage, name, &flags));
     wait_for_seats(&stage, 3);
     write(&stage, "together");
+    let notes = stage.rows(NOTES);
+    stage.wait_for_archive();
     b.kill();
     forge_growth(&b.folder.path().join("data"));
     b.restart();
@@ -184,6 +195,10 @@ fn two_histories_of_one_world_stop_no_other() {
         );
     }
     assert!(!is_written(&apis[0], WORLD));
+    for api in &apis {
+        let answer = api.sql(0, WORLD, NOTES).and_then(|it| it.success());
+        assert!(answer.is_err(), "{answer:?}");
+    }
 
     let delete = ["world", "delete", WORLD, "--yes", "--force"];
     wait_until("the deletion", || {
@@ -191,6 +206,10 @@ fn two_histories_of_one_world_stop_no_other() {
     });
     assert_eq!(stage.listed_worlds().len(), 1);
     wait_until("a write to the other", || is_written(&apis[1], OTHER));
+
+    let restore = ["restore", "--world", WORLD, "--archive", place];
+    output(stage.command().args(restore)).unwrap();
+    goes_on_from(&notes, &stage, [&b, &c].into_iter());
 }
 
 /// Gives the first world's copy a later configuration, which has another growth.
@@ -222,7 +241,7 @@ fn forge_growth(data: &Path) {
 }
 
 /// Nothing here has to outlive a power cut.
-struct PlainFolder(PathBuf);
+pub(crate) struct PlainFolder(pub(crate) PathBuf);
 struct PlainFile(fs::File);
 
 impl Folder for PlainFolder {

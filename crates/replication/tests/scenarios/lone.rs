@@ -164,12 +164,10 @@ fn no_number_of_reboots_takes_a_lone_voter_into_the_next_era() {
 }
 
 /// The voters take no epoch from it, and it takes no log in an earlier one.
-#[test]
-fn a_reader_that_is_not_trusted_starts_again_if_a_founder_put_back_has_given_it_an_epoch() {
-    let (mut cluster, mut alone) = grown_late();
-    alone.hard_state.epoch = Epoch(1 << 30);
+fn starts_again_if_ahead(mut cluster: Cluster, mut disk: WorldLog) {
+    disk.hard_state.epoch = Epoch(1 << 30);
     cluster.wipe('d');
-    cluster.start('d', cluster['d'].node.life, alone);
+    cluster.start('d', cluster['d'].node.life, disk);
     let primary = cluster.primary().unwrap();
 
     let d = &mut cluster['d'];
@@ -180,6 +178,17 @@ fn a_reader_that_is_not_trusted_starts_again_if_a_founder_put_back_has_given_it_
     let (_, answer) = cluster[primary].node.outbox.pop().expect("it is not told");
     cluster['d'].receive(answer);
     assert_eq!(cluster['d'].need, Some(Need::Company));
+}
+
+#[test]
+fn a_reader_that_is_not_trusted_starts_again_if_a_founder_put_back_has_given_it_an_epoch() {
+    let (cluster, alone) = grown_late();
+    starts_again_if_ahead(cluster, alone);
+}
+
+#[test]
+fn it_does_even_if_it_has_had_nothing_else_from_that_founder() {
+    starts_again_if_ahead(grown_late().0, WorldLog::default());
 }
 
 #[test]
@@ -234,4 +243,70 @@ fn a_confined_reader_cannot_have_the_voters_report_two_histories() {
     cluster.connect("abc");
     let has_rival = |name| cluster[name].need == Some(Need::Choice);
     assert!(!"abc".chars().any(has_rival), "it has stopped the world");
+}
+
+/// A learner needs the lone seat's vote, so it stands for the era's first epoch like any forced candidate.
+#[test]
+fn a_learner_is_not_forced_on_a_lone_seat_that_knows_of_a_better_log() {
+    let mut cluster = Cluster::founded_by("a");
+    "bd".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abd");
+    cluster.commit("ore");
+    cluster.split("ab");
+    cluster.commit("gem");
+    cluster.wipe('a');
+    cluster.connect("ab ad");
+
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.assert_never(|it| it['d'].group.is_primary());
+    assert_eq!(rules::era(cluster['d'].group.epoch()), 0);
+}
+
+/// Node b has the change that would have seated it, and no word that it is committed.
+#[test]
+fn a_growth_that_an_accepted_loss_has_dropped_does_not_hide_the_next() {
+    let mut cuts_while_alone = 0;
+    for steps in (0..40).step_by(4) {
+        let mut cluster = Cluster::founded_by("a");
+        cluster.has_liars = true;
+        cluster.wipe('b');
+        cluster.connect("ab");
+        cluster['a'].node.is_stalled = true;
+        assert!(cluster.begin_change("ab"));
+        // These keep the change and the forced configuration in different messages.
+        (0..30).for_each(|_| _ = cluster.propose('a', &"ore".repeat(200)));
+        let last = cluster['a'].group.last_index();
+        cluster.run_until(|it| it['b'].group.last_index() == last);
+        cluster.wipe('a');
+        cluster.run();
+        assert!(accept_loss(&mut cluster, 'b'));
+        cluster.run();
+        cluster.assert_seated("a");
+        let alone = cluster['a'].group.last_index();
+        (0..150).for_each(|_| _ = cluster.propose('a', &"ore".repeat(200)));
+        "bc".chars().for_each(|name| cluster.wipe(name));
+        cluster.connect("abc");
+        cluster.change("ab");
+        cluster.change("abc");
+
+        join(&mut cluster, 'a');
+        cluster.run_until(|it| it['a'].group.last_index() > LogIndex(0));
+        (0..steps).for_each(|_| cluster.step());
+        let commit = cluster.image('a').commit;
+        cuts_while_alone += u32::from((alone.0..alone.0 + 150).contains(&commit.0));
+        cluster.reboot('a');
+        cluster.listed.clear();
+        cluster.connect("a");
+        assert!(!accept_loss(&mut cluster, 'a'), "it gives up the voters");
+
+        cluster.listed = "abc".to_owned();
+        cluster.connect("abc");
+        // What it has may all be from the era before.
+        if cluster['a'].need == Some(Need::FreshStart) {
+            join(&mut cluster, 'a');
+            cluster.run();
+        }
+        cluster.assert_seated("abc");
+    }
+    assert!(cuts_while_alone > 0);
 }

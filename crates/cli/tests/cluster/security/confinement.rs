@@ -9,6 +9,7 @@ use serde_json::{Value as Json, json};
 
 use super::{ask, intruder};
 use crate::rig::{Newcomer, Player, Stage, find, output, wait_until};
+use crate::seats::{NO_REPAIRS, NOTES, join, wait_for_seats, write};
 
 const QUERY: &str = "SELECT * FROM tally";
 
@@ -296,4 +297,42 @@ fn whoever_claims_a_voters_disk_with_its_key_does_not_get_that_declared_lost() {
     assert_eq!(disk_of(4), [own]);
     stage.run("shout", json!({"text": "still here"}));
     stage.settle();
+}
+
+/// That founder has drawn an epoch beyond the voters', who take none from such a reader.
+#[test]
+fn it_comes_back_to_the_voters_after_following_a_founder_that_was_put_back() {
+    let mut stage = Stage::fleet(1, &["mischief"], &[], NO_REPAIRS);
+    let mut reader = confined(&stage);
+    stage.order("copy add d --world mischief");
+    let shows = |reader: &Newcomer, notes: Json| {
+        wait_until("the reader to have the notes", || {
+            let answer = (reader.api.sql(0, "mischief", NOTES)).and_then(|it| it.success());
+            answer.is_ok_and(|it| it["rows"] == notes) && reader.api.is_current(0, "mischief")
+        })
+    };
+    write(&stage, "alone");
+    shows(&reader, stage.rows(NOTES));
+    reader.kill();
+    stage.kill(0).unwrap();
+    let image = stage.back_up(0).unwrap();
+    stage.restart(0).unwrap();
+    let mut voters = ["b", "c"].map(|name| join(&stage, name));
+    wait_for_seats(&stage, 3);
+    write(&stage, "together");
+    let notes = stage.rows(NOTES);
+
+    voters.iter_mut().for_each(Newcomer::kill);
+    stage.kill(0).unwrap();
+    stage.restore(0, &image).unwrap();
+    stage.erase_mark(0).unwrap();
+    stage.restart(0).unwrap();
+    reader.restart();
+    write(&stage, "astray");
+    shows(&reader, stage.rows(NOTES));
+    voters.iter_mut().for_each(Newcomer::restart);
+
+    shows(&reader, notes);
+    write(&stage, "again");
+    shows(&reader, stage.rows(NOTES));
 }

@@ -1,0 +1,82 @@
+//! What a founder logged while it was alone is not taken for the present.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use reprise_disk::{Log, LogOptions, WorldLog};
+use reprise_types::WorldId;
+
+use crate::rig::files::files;
+use crate::rig::{Newcomer, Stage, output, wait_until};
+use crate::rivals::PlainFolder;
+use crate::seats::{NO_REPAIRS, NOTES, WORLD, join, wait_for_seats, write};
+
+const A: usize = 0;
+
+/// The directory's log, if the folder's were cut after so many bytes.
+fn directory_within(data: &Path, length: usize) -> Option<WorldLog> {
+    let (log, scratch) = (
+        files(data, "log-").remove(0),
+        tempfile::TempDir::new().unwrap(),
+    );
+    let copy = scratch.path().join(log.file_name().unwrap());
+    fs::write(copy, &fs::read(log).unwrap()[..length]).unwrap();
+    let folder = Arc::new(PlainFolder(scratch.path().to_owned()));
+    let (owner, _) = Log::inspect(&*folder).ok()??;
+    let (_, recovered) = Log::open(folder, None, owner, LogOptions::new(7)).ok()?;
+    let mut worlds = recovered.worlds.into_iter();
+    worlds.find(|it| it.0 == WorldId::DIRECTORY).map(|it| it.1)
+}
+
+fn wait_to_vote(stage: &mut Stage) {
+    wait_until("node a to vote", || {
+        if stage.pid(A).is_err() || stage.has_died(A).unwrap() {
+            stage.launch(A, &[]).unwrap();
+        }
+        stage.status(A, WORLD).is_ok_and(|it| it["votes"] == true)
+    });
+}
+
+/// Its log is cut, as by a power cut, just after the first that it has had of the directory.
+#[test]
+fn a_wiped_founder_that_has_only_a_snapshot_of_it_gives_up_nothing() {
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
+    let mut quota = 1000..;
+    wait_until("the directory to have snapshots", || {
+        for quota in quota.by_ref().take(20) {
+            stage.order(&format!("quota --world {WORLD} {quota}"));
+        }
+        !files(stage.data(A), "snapshot-0-").is_empty()
+    });
+    let mut others = ["b", "c"].map(|name| join(&stage, name));
+    wait_for_seats(&stage, 3);
+    write(&stage, "together");
+    let notes = stage.rows(NOTES);
+    stage.kill(A).unwrap();
+    stage.wipe(A).unwrap();
+    wait_to_vote(&mut stage);
+    stage.kill(A).unwrap();
+    others.iter_mut().for_each(Newcomer::kill);
+
+    let log = files(stage.data(A), "log-").remove(0);
+    let bytes = fs::read(&log).unwrap();
+    let lengths = Vec::from_iter(0..bytes.len());
+    let length = lengths.partition_point(|&length| {
+        directory_within(stage.data(A), length).is_none_or(|it| it.commit.0 == 0)
+    });
+    fs::write(log, &bytes[..length]).unwrap();
+    stage.erase_mark(A).unwrap();
+    stage.launch(A, &[]).unwrap();
+    wait_until("node a to listen", || {
+        stage.http(A, "GET", "ready", &stage.token, &[]).is_ok()
+    });
+
+    // Whatever this answers, it must not give up what b and c have.
+    _ = output(stage.command().args(["recover", "--accept-loss"]));
+    let ready = stage.http(A, "GET", "ready", &stage.token, &[]).unwrap();
+    assert_eq!(ready.status, 503);
+    others.iter_mut().for_each(Newcomer::restart);
+    wait_to_vote(&mut stage);
+    assert_eq!(stage.rows(NOTES), notes);
+}
