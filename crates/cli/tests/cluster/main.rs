@@ -35,8 +35,10 @@ mod lives;
 mod losses;
 mod monitoring;
 mod names;
+mod namesakes;
 mod neighbours;
 mod older_clients;
+mod older_sessions;
 #[cfg(debug_assertions)]
 mod poison;
 mod presence;
@@ -57,6 +59,7 @@ mod scrubbing;
 mod seats;
 mod security;
 mod signatures;
+mod slow_peers;
 mod snapshots;
 mod spreading;
 mod tenants;

@@ -8,6 +8,7 @@ mod by_name;
 mod cut_off;
 mod deletion;
 mod fleet;
+mod inquiry;
 mod load;
 mod losses;
 mod naming;
@@ -67,6 +68,8 @@ pub(super) struct Errand {
     began_at: Moment,
     /// When it first had nothing but worlds to wait for. That is later if it has a module to compile.
     ready_at: Moment,
+    /// When its present wait began.
+    waiting_since: Moment,
     /// The last world that this node was brought up to date with for the errand's sake.
     synced: Option<WorldId>,
     /// When the sync that it waits for was last asked for, and whether that was a repeat.
@@ -75,6 +78,8 @@ pub(super) struct Errand {
     compiled: Option<Arc<Module>>,
     /// Whether the quota that must be recorded before its own input has been.
     has_kept_quota: bool,
+    /// Whether its key has been found to have no receipt, if it is large enough to ask.
+    has_inquired: bool,
     /// The module that a job is to compile. If the errand ends first, the job is left with nothing.
     offered: Option<Arc<Bytes>>,
     /// The key of an attempt that was packed for another module. The next has the same.
@@ -214,10 +219,12 @@ impl Gateway {
             kind,
             began_at: self.now,
             ready_at: self.now,
+            waiting_since: self.now,
             synced: None,
             sync_asked: (self.now, false),
             compiled: None,
             has_kept_quota: false,
+            has_inquired: false,
             offered: None,
             earlier_key: None,
             awaited: Awaited::new(&self.process.unsent, party),
@@ -236,6 +243,7 @@ impl Gateway {
         match stepped {
             Ok(Step::Wait(wait)) => {
                 (errand.wait, errand.sync_asked) = (wait, (self.now, false));
+                errand.waiting_since = self.now;
                 if let Wait::Sync(world) = errand.wait
                     && let Some(refusal) = self.venues.get(world).cut_off()
                     && let Some(error) = errand.give_up(world, &refusal)
@@ -389,6 +397,13 @@ impl Gateway {
             _ => tuning.request_timeout,
         };
         let waited = now.since(errand.began_at);
+        // Each pause is as long as this wait has been so far, but any repeat may be dropped, so it has a bound.
+        let is_due = |asked_at: Moment| {
+            let so_far = asked_at.since(errand.waiting_since);
+            let is_early = now < asked_at + so_far && planted("pause-without-bound");
+            now >= asked_at + tuning.input_retry.max(so_far.min(tuning.request_timeout))
+                && !is_early
+        };
 
         match &mut errand.wait {
             Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
@@ -410,9 +425,7 @@ impl Gateway {
                     return Err(refusal);
                 }
                 // A copy that has yet to be made, or has no state, drops what it is asked.
-                let (asked_at, _) = errand.sync_asked;
-                let patience = tuning.input_retry.max(asked_at.since(errand.began_at));
-                if now >= asked_at + patience && !planted("ask-for-sync-once") {
+                if is_due(errand.sync_asked.0) && !planted("ask-for-sync-once") {
                     errand.sync_asked = (now, true);
                     self.sync(world, ticket);
                 }
@@ -425,11 +438,7 @@ impl Gateway {
                 is_repeated,
                 ..
             } => {
-                // Waiting as long again as it has so far keeps a slow publish from being logged often.
-                // But a primary drops what it has no room for, so the wait must not grow without bound.
-                let so_far = proposed_at.since(errand.began_at);
-                let wait = tuning.input_retry.max(so_far.min(tuning.request_timeout));
-                if now >= *proposed_at + wait {
+                if is_due(*proposed_at) {
                     (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());
                 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
-use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
+use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Leased, Memory, Watcher};
 use reprise_types::{Identity, Type, Visibility};
 use serde_json::json;
 
@@ -39,7 +39,8 @@ pub(crate) fn tick(game: &mut Game, turn: u32) -> FeedChanges {
 
 #[test]
 fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them() {
-    for (guests, each, honest_address) in [(6, 1000, 1), (3000, 2, 2)] {
+    // Of many cheap guests, the older half are spared, as they are behind a proxy.
+    for (guests, each, honest_address, spared) in [(6, 1000, 1, 0), (3000, 2, 2, 2998)] {
         let mut game = Game::new();
         let honest = watch(&mut game, guest(0, honest_address), LEADERBOARD);
         assert_eq!(watch(&mut game, guest(1, 1), LEADERBOARD), honest);
@@ -54,7 +55,7 @@ fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them(
         let overrun = (1..1000).find_map(|turn| {
             Some(tick(&mut game, turn).overrun().to_vec()).filter(|it| !it.is_empty())
         });
-        assert_eq!(overrun, Some(wasteful));
+        assert_eq!(overrun.as_deref(), Some(&wasteful[spared..]));
         assert!(tick(&mut game, 1000).get(honest).is_some());
     }
 }
@@ -154,6 +155,8 @@ impl Memory for Scarce {
         (self.0.fetch_add(bytes, Relaxed) + bytes <= 10 << 20).then_some(taken)
     }
 }
+
+impl Leased for Taken {}
 
 impl Drop for Taken {
     fn drop(&mut self) {

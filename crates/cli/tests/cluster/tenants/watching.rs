@@ -56,12 +56,15 @@ fn watch(
     })
 }
 
-/// Reads until the view changes or the socket is closed, and says whether that was for its cost.
+/// Reads until the view changes or the socket is closed, and says whether that was for what it takes.
 fn is_blamed(socket: &mut Socket) -> bool {
     find("news", || {
         socket.receive().into_iter().find_map(|it| match it {
             ServerMessage::Update { .. } => Some(false),
-            ServerMessage::Closing(error) => Some(error.message.contains("too costly to follow")),
+            ServerMessage::Closing(error) => {
+                let reasons = ["too costly to follow", "has given way"];
+                Some(reasons.iter().any(|it| error.message.contains(it)))
+            }
             _ => None,
         })
     })
@@ -78,6 +81,22 @@ fn set_balance(stage: &Stage, id: u32, balance: i64) {
     let row = json!({"id": id, "balance": balance}).to_string();
     let imported = stage.post(0, "import/account", &stage.token, row.as_bytes());
     imported.success().unwrap();
+}
+
+/// Waits until node 0 has refused something four times more, and checks `holds` all the while.
+fn await_refusals(stage: &Stage, holds: impl Fn() -> bool) {
+    let refusals = || -> u64 {
+        let page = find("the metrics", || stage.metrics(0, &stage.token).ok());
+        let is_count = |it: &&str| it.starts_with(r#"reprise_world_refusals_total{world="bank""#);
+        let count = |it: &str| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap();
+        page.lines().filter(is_count).map(count).sum()
+    };
+    let before = refusals();
+    wait_until("the query to be asked for again and again", || {
+        let is_enough = refusals() >= before + 4;
+        assert!(holds());
+        is_enough
+    });
 }
 
 #[test]
@@ -112,12 +131,23 @@ fn the_live_queries_of_a_player_have_a_share_of_memory_and_a_small_view_still_fi
 fn those_who_have_a_tables_allowance_give_way_to_a_newcomer_even_in_a_quiet_world() {
     let stage = Stage::with("bank");
     let other_than = |it: u32| format!("SELECT * FROM account WHERE balance <> {}", 1 + it);
-    let hoard = |it: u32| watch((&stage, &guest(&stage)), 32, |id| other_than(it * 32 + id));
+    let tokens = [0; 4].map(|_| guest(&stage));
+    let hoard = |it: u32| {
+        watch((&stage, &tokens[it as usize]), 32, |id| {
+            other_than(it * 32 + id)
+        })
+    };
     let mut hoarders = Vec::from_iter((0..4).map(|it| hoard(it).unwrap()));
 
     let mut newcomer = watch((&stage, &guest(&stage)), 1, |_| other_than(1000)).unwrap();
 
-    assert!(is_blamed(&mut hoarders[3]));
+    let reason = hoarders.remove(3).last_words();
+    // They are no offender, so they may read at once.
+    let sql = b"SELECT * FROM account";
+    let read = stage.http(0, "POST", "worlds/bank/sql", &tokens[3], sql);
+    assert!(matches!(read.unwrap().status, 200 | 503));
+    assert_eq!(reason.code, ErrorCode::Throttled);
+    assert!(reason.message.contains("has given way"), "{reason}");
     open_accounts(&stage, 1);
     assert!(!is_blamed(&mut newcomer) && !is_blamed(&mut hoarders[0]));
 }
@@ -188,6 +218,7 @@ fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
             watcher.events().iter().any(is_out) || is_lost()
         });
         assert!(!is_lost(), "{spoilt}");
+        await_refusals(&stage, || !is_lost());
 
         set(1025, 0);
         set(1, round);
@@ -216,6 +247,14 @@ fn a_query_that_one_row_has_spoilt_does_not_hold_up_the_rest_of_its_view() {
     wait_until("the rest of the view", is_current);
     let lost = |it: &Event| matches!(it, Event::QueryLost { sql, .. } if sql.contains("SUM"));
     wait_until("word of the sum", || watcher.events().iter().any(lost));
+
+    // The sum is refused over and over, which neither takes the rest away nor keeps it from moving.
+    await_refusals(&stage, || watcher.sees::<(u32, i64)>("account").len() == 1);
+    set_balance(&stage, 2, 2);
+    set_balance(&stage, 1, i64::MAX - 1);
+    wait_until("the rest of the view to move", || {
+        watcher.sees::<(u32, i64)>("account") == [(1, i64::MAX - 1)]
+    });
 }
 
 #[test]

@@ -14,15 +14,14 @@ fn an_account_cannot_save_up_to_hold_up_its_world() {
 }
 
 #[test]
-#[should_panic = "they take more"]
-fn ten_reducers_that_loop_take_no_more_than_twice_what_one_does() {
-    let time_taken = |reducers: u32| {
-        let mut model = Model::new();
-        model.play(10, |model, step| {
-            let reducer = (1 + step % reducers) as u16;
-            model.send_from_anyone(step, reducer, Call::looping(MILLISECOND));
-        });
-        model.hostile.time
-    };
-    assert!(time_taken(10) <= 2 * time_taken(1), "they take more");
+#[should_panic = "the guest is new again"]
+fn a_guest_who_has_passed_probation_is_not_new_after_losing_their_node_and_the_primary() {
+    let mut model = Model::new();
+    model.send_in_session(payer(2, 0), Call::honest(CHEAP));
+    model.wait(1);
+
+    model.scheduler = Scheduler::new(Duration::from_secs(1));
+
+    let is_spared = model.is_spared_a_neighbours_flood(2);
+    assert!(is_spared, "the guest is new again");
 }
