@@ -19,6 +19,8 @@ a confined reader that is ahead of the directory's primary is told to start agai
 - A learner that was forced on another node's lone seat drew its epoch too. That seat knows a forced election only by the era's first epoch, so it voted although it knew of a better log,
   and could have voted for two. Only a candidate that needs no vote draws now (`a_learner_is_not_forced_on_a_lone_seat_that_knows_of_a_better_log`).
 - A confined reader that had taken only the epoch, and no seat, was never told to start again (`it_does_even_if_it_has_had_nothing_else_from_that_founder`).
+- A wiped founder took such a learner's last commit, in its far later epoch, for a floor. It then voted for no real log, and a world whose other voters had rebooted had no primary.
+  A floor from a copy that knows of one seat now lapses once any copy tells of a growth (`a_wiped_founder_takes_no_floor_from_a_learner_that_followed_it_when_it_was_put_back`).
 - `FrequentElections` took a leap for that many elections. It now counts one (`deploy/alerts.test.yml`).
 - Forgetting the epoch is shown on real nodes by `confinement::it_comes_back_to_the_voters_after_following_a_founder_that_was_put_back`.
 

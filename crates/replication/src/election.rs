@@ -139,13 +139,19 @@ impl Group {
         }
     }
 
-    pub(crate) fn on_hello(&mut self, from: Life, hello: Hello, host: &mut impl Host) {
+    pub(crate) fn on_hello(
+        &mut self,
+        from: Life,
+        hello: Hello,
+        is_lone: bool,
+        host: &mut impl Host,
+    ) {
         if self.primary() == Some(from.node) {
             reached("replication: the primary has resigned");
             self.disbelieve();
         }
         let is_followed = hello.primary == Some(self.life.node);
-        self.learn_from(from, hello);
+        self.learn_from(from, hello, is_lone);
         if self.is_primary() || is_followed {
             self.introduce_to(from.node, host);
         }

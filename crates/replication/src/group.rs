@@ -273,11 +273,13 @@ impl Group {
             return None;
         }
         self.note_growth(&message, host);
+        message.growth.into_iter().for_each(|it| self.hear_of(it));
+        let is_lone = message.lone.is_some();
         let Message { from, body, .. } = message;
         self.meet(from);
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
-            Body::Hello(hello) => self.on_hello(from, hello, host),
+            Body::Hello(hello) => self.on_hello(from, hello, is_lone, host),
             Body::Trimmed { epoch, base } if !self.log().reaches(base) => {
                 self.unanswered = Some((from, epoch, base));
                 return Some(Need::Snapshot(base.index));

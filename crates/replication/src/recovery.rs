@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{CAMPAIGN_ELECTION, GetEntriesContext, INVALID_ID, StateRole};
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, Growth, Life};
 use reprise_types::probe::reached;
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
@@ -19,6 +19,10 @@ use crate::{Group, Host};
 pub(crate) struct Recovery {
     /// An entry that is known to be committed, and that the log may lack.
     floor: EntryId,
+    /// What the floor was, while it rests on the word of a copy that knows of only one seat.
+    floor_before_lone: Option<EntryId>,
+    /// The latest era in which another copy has said that the world has grown.
+    grown_in: Option<u64>,
     /// The stage of a campaign that the votes are for, and its epoch.
     ballot: (StateRole, Epoch),
     votes: BTreeMap<NodeId, Life>,
@@ -40,6 +44,8 @@ impl Recovery {
     pub(crate) fn new(floor: EntryId) -> Self {
         Self {
             floor,
+            floor_before_lone: None,
+            grown_in: None,
             ballot: Default::default(),
             votes: BTreeMap::new(),
             hellos: BTreeMap::new(),
@@ -232,10 +238,26 @@ impl Group {
         floor.unwrap_or_default()
     }
 
-    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello) {
+    /// What a copy that knows of only one seat has committed is then either old, or from a founder that was put
+    /// back. As a floor, it could keep this copy from voting for any real log.
+    pub(crate) fn hear_of(&mut self, growth: Growth) {
+        let recovery = &mut self.recovery;
+        recovery.grown_in = recovery.grown_in.max(Some(growth.era));
+        if era(recovery.floor.epoch) <= growth.era {
+            recovery.floor = recovery.floor_before_lone.take().unwrap_or(recovery.floor);
+        }
+    }
+
+    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello, is_lone: bool) {
+        let is_outgrown = is_lone && self.recovery.grown_in >= Some(era(hello.commit.epoch));
         let is_lacking = |entry| !self.log().reaches(entry);
-        let is_news = !is_lacking(self.floor()) || hello.commit > self.floor();
+        let is_news = !is_outgrown && (!is_lacking(self.floor()) || hello.commit > self.floor());
         if is_lacking(hello.commit) && is_news && era(hello.commit.epoch) == era(self.epoch()) {
+            let before = self
+                .recovery
+                .floor_before_lone
+                .or(Some(self.recovery.floor));
+            self.recovery.floor_before_lone = before.filter(|_| is_lone);
             self.recovery.floor = hello.commit;
             // The same hello may complete a quorum for a log that it has just shown to be stale.
             if self.raft.raft.state != StateRole::Follower {

@@ -29,7 +29,7 @@ fn directory_within(data: &Path, length: usize) -> Option<WorldLog> {
     worlds.find(|it| it.0 == WorldId::DIRECTORY).map(|it| it.1)
 }
 
-fn wait_to_vote(stage: &mut Stage) {
+pub(crate) fn wait_to_vote(stage: &mut Stage) {
     wait_until("node a to vote", || {
         if stage.pid(A).is_err() || stage.has_died(A).unwrap() {
             stage.launch(A, &[]).unwrap();

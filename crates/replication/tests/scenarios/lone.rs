@@ -310,3 +310,24 @@ fn a_growth_that_an_accepted_loss_has_dropped_does_not_hide_the_next() {
     }
     assert!(cuts_while_alone > 0);
 }
+
+/// The voters have rebooted and need its vote, and the learner's last commit is beyond their logs.
+#[test]
+fn a_wiped_founder_takes_no_floor_from_a_learner_that_followed_it_when_it_was_put_back() {
+    for first in ["ad", "ab"] {
+        let (mut cluster, _) = parted_after(Cluster::reboot, |it, image| it.roll_back('a', image));
+        // Whatever it drew at first, it is now beyond the voters.
+        let mut disk = cluster.image('a');
+        disk.hard_state.epoch = Epoch(1 << 30);
+        cluster.roll_back('a', disk);
+        cluster.run();
+        cluster.commit("further");
+        "bc".chars().for_each(|name| cluster.reboot(name));
+        cluster.create('a', cluster['b'].group.configuration().at);
+        cluster.connect(first);
+        cluster.connect("ad");
+
+        cluster.connect("abc");
+        cluster.commit("ore");
+    }
+}

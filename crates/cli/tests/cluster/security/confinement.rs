@@ -9,7 +9,8 @@ use serde_json::{Value as Json, json};
 
 use super::{ask, intruder};
 use crate::rig::{Newcomer, Player, Stage, find, output, wait_until};
-use crate::seats::{NO_REPAIRS, NOTES, join, wait_for_seats, write};
+use crate::seats::{NO_REPAIRS, NOTES, WORLD, join, wait_for_seats, write};
+use crate::time_alone::wait_to_vote;
 
 const QUERY: &str = "SELECT * FROM tally";
 
@@ -302,13 +303,13 @@ fn whoever_claims_a_voters_disk_with_its_key_does_not_get_that_declared_lost() {
 /// That founder has drawn an epoch beyond the voters', who take none from such a reader.
 #[test]
 fn it_comes_back_to_the_voters_after_following_a_founder_that_was_put_back() {
-    let mut stage = Stage::fleet(1, &["mischief"], &[], NO_REPAIRS);
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
     let mut reader = confined(&stage);
-    stage.order("copy add d --world mischief");
+    stage.order(&format!("copy add d --world {WORLD}"));
     let shows = |reader: &Newcomer, notes: Json| {
         wait_until("the reader to have the notes", || {
-            let answer = (reader.api.sql(0, "mischief", NOTES)).and_then(|it| it.success());
-            answer.is_ok_and(|it| it["rows"] == notes) && reader.api.is_current(0, "mischief")
+            let answer = (reader.api.sql(0, WORLD, NOTES)).and_then(|it| it.success());
+            answer.is_ok_and(|it| it["rows"] == notes) && reader.api.is_current(0, WORLD)
         })
     };
     write(&stage, "alone");
@@ -330,7 +331,11 @@ fn it_comes_back_to_the_voters_after_following_a_founder_that_was_put_back() {
     reader.restart();
     write(&stage, "astray");
     shows(&reader, stage.rows(NOTES));
+    // The founder is trusted, and could pass its epoch on.
+    stage.kill(0).unwrap();
+    stage.wipe(0).unwrap();
     voters.iter_mut().for_each(Newcomer::restart);
+    wait_to_vote(&mut stage);
 
     shows(&reader, notes);
     write(&stage, "again");
