@@ -161,6 +161,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N68](bug-N68-an-era-comes-again.md) | A second accepted loss could go on in the first one's life |
 | [N69](bug-N69-snapshot-built-on-damage.md) | A snapshot that built on a damaged one was finished before the damage was mended |
 | [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
+| [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder can go by the one seat between two accepted losses |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -23,6 +23,12 @@ a confined reader that is ahead of the directory's primary is told to start agai
   A floor from a copy that knows of one seat now lapses once any copy tells of a growth (`a_wiped_founder_takes_no_floor_from_a_learner_that_followed_it_when_it_was_put_back`).
 - `FrequentElections` took a leap for that many elections. It now counts one (`deploy/alerts.test.yml`).
 - Forgetting the epoch is shown on real nodes by `confinement::it_comes_back_to_the_voters_after_following_a_founder_that_was_put_back`.
+  It fails if `vacate` keeps the epoch.
+
+**What a third reading found.** The floor also lapsed in a founder that had been put back, where it was all that kept it from leading alone. Any message from the voters ended it, and the founder could
+acknowledge writes until it was told to start again. A copy that is a quorum by itself now keeps its floor (`a_founder_that_is_put_back_keeps_the_floor_that_stops_it_leading_alone`).
+In any other the lapse is safe: a candidate that has applied a growth has all that was committed before it, and a forced one is bound by no floor.
+The model has `lone-floor`, which fails with `lone-voter-floor-lapses`, and `lone-floor-with-harm`.
 
 **Cost.** The epochs of a world that has had one seat are large numbers. The room to draw from shrinks so that no era is used up: by calculation it halves with every 1,400 reboots alone.
 17 more bytes in each message from a learner that knows of one seat.

@@ -2,7 +2,8 @@
 
 use crate::flaw::Flaw;
 use crate::forced::floor_in;
-use crate::log::Log;
+use crate::log::{EPOCHS_PER_ERA, Log};
+use crate::lone::is_alone;
 use crate::names::Host;
 use crate::network::Message;
 use crate::quorum::Prefer;
@@ -83,7 +84,11 @@ impl State {
     /// may give weight to an old answer, which is safe only because of the first.
     pub(crate) fn hear_hello(&mut self, from: Host, to: Host) {
         let (sender, committed) = (self[from], self.copy(from).committed());
-        let raises_floor = !self.has(Flaw::HelloRaisesNoFloor);
+        self.hear_of_growth(to, committed);
+        let is_lone = self.setup.hears_of_growths && is_alone(committed.configuration());
+        let is_outgrown =
+            is_lone && self.copy(to).grown_in >= Some(committed.epoch() / EPOCHS_PER_ERA);
+        let raises_floor = !is_outgrown && !self.has(Flaw::HelloRaisesNoFloor);
         let copy = self.copy_mut(to);
         let peer = copy.peers[from as usize].as_mut();
         if let Some(peer) = peer.filter(|it| it.life == sender.life) {
@@ -91,6 +96,7 @@ impl State {
         }
         if raises_floor && committed.last() > copy.floor.last() && !copy.log.starts_with(committed)
         {
+            copy.floor_before_lone = is_lone.then(|| copy.floor_before_lone.unwrap_or(copy.floor));
             copy.floor = committed;
             copy.follow(copy.epoch);
         }

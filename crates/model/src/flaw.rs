@@ -105,6 +105,10 @@ pub enum Flaw {
     OwnChangeUncommitted,
     /// A lone voter's new life stands for the next epoch, which another life may have led.
     LoneEpochRepeats,
+    /// A floor from a copy that knows of one seat lapses even in a voter that takes itself for the only one.
+    LoneVoterFloorLapses,
+    /// A copy that replays the log takes a growth that an accepted loss has dropped.
+    DroppedGrowthTaken,
 }
 
 impl Flaw {

@@ -4,7 +4,7 @@ use reprise_replication::rules;
 use reprise_types::membership::{Configuration, Growth};
 
 use crate::flaw::Flaw;
-use crate::log::{Log, epoch};
+use crate::log::{EPOCHS_PER_ERA, Log, epoch};
 use crate::names::Host;
 use crate::network::Message;
 use crate::state::State;
@@ -12,7 +12,7 @@ use crate::state::State;
 /// More than the elections of any search in which a founder is put back.
 const EPOCHS_PER_LIFE: u8 = 8;
 
-fn is_alone(configuration: &Configuration) -> bool {
+pub(crate) fn is_alone(configuration: &Configuration) -> bool {
     configuration.nodes().count() == 1
 }
 
@@ -65,6 +65,48 @@ impl State {
         self.history.has_mixed |=
             self.setup.is_put_back && own.growth.is_some() && !is_past && !is_refused;
         is_refused
+    }
+
+    /// A floor from a copy that knows of one seat lapses, once another copy has `known` of a growth.
+    pub(crate) fn hear_of_growth(&mut self, host: Host, known: Log) {
+        let growth = known.configuration().growth;
+        let Some(growth) = growth.filter(|_| self.setup.hears_of_growths) else {
+            return;
+        };
+        if rules::is_own_quorum(self.configuration(host), self[host].life.life())
+            && !self.has(Flaw::LoneVoterFloorLapses)
+        {
+            return;
+        }
+        let (copy, era) = (self.copy_mut(host), growth.era as u8);
+        copy.grown_in = copy.grown_in.max(Some(era));
+        if copy.floor.epoch() / EPOCHS_PER_ERA <= era {
+            copy.floor = copy.floor_before_lone.take().unwrap_or(copy.floor);
+        }
+    }
+
+    /// Whether a copy that has put the world's growth on disk, and then replays all that is committed, never
+    /// goes by one seat on its way, and ends at the last configuration.
+    pub(crate) fn is_time_alone_passed_over(&self) -> bool {
+        let log = self.history.committed;
+        let last = log.configuration();
+        if last.growth.is_none() {
+            return true;
+        }
+        let mut own = Configuration {
+            growth: last.growth,
+            ..Configuration::default()
+        };
+        let takes_any_growth = self.has(Flaw::DroppedGrowthTaken);
+        for next in Vec::from_iter(log.configurations()).into_iter().rev() {
+            if rules::supersedes(next, &own) || takes_any_growth && next.growth.is_some() {
+                own = *next;
+            }
+            if is_alone(&own) {
+                return false;
+            }
+        }
+        own == *last
     }
 
     /// Whether two logs that have the same epoch at an index are the same up to there.

@@ -114,6 +114,7 @@ impl State {
         if self.refuses(&message) || self.leave_behind(&message) {
             return Some(());
         }
+        self.hear_of_growth(message.to, message.known);
         let copy = self.copy_mut(message.to);
         if heeds_floor && !rules::may_vote_for(message.log.last(), floor_in(copy, message.epoch)) {
             return None;

@@ -306,6 +306,9 @@ impl Model for Search {
                 |_, it: &State| !it.history.has_hasty_commit,
             ),
             Property::always("reads are fresh", |_, it: &State| it.are_reads_fresh()),
+            Property::always("the time alone is passed over", |_, it: &State| {
+                it.is_time_alone_passed_over()
+            }),
             Property::always(PROGRESS, |search: &Self, it: &State| {
                 !search.scenario.checks_progress || it.can_progress()
             }),

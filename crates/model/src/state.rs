@@ -41,6 +41,8 @@ pub(crate) struct Setup {
     /// Whether a lone founder may be put back. That loses entries, so the search asks only that the histories
     /// stay apart.
     pub(crate) is_put_back: bool,
+    /// Whether a copy remembers a growth that it has heard of. That matters only where hellos raise floors.
+    pub(crate) hears_of_growths: bool,
 }
 
 impl Setup {
@@ -53,6 +55,7 @@ impl Setup {
         is_directory: false,
         empty_seats: 0,
         is_put_back: false,
+        hears_of_growths: false,
     };
 
     pub(crate) fn founders(self) -> Hosts {
@@ -102,6 +105,10 @@ pub(crate) struct Replica {
     pub(crate) trimmed: u8,
     pub(crate) floor: Log,
     pub(crate) flushed_floor: Log,
+    /// What the floor was, while it rests on the word of a copy that knows of only one seat.
+    pub(crate) floor_before_lone: Option<Log>,
+    /// The latest era in which another copy has said that the world has grown.
+    pub(crate) grown_in: Option<u8>,
     pub(crate) role: Role,
     pub(crate) peers: [Option<Peer>; MACHINES],
     /// A primary's first entry since it was elected, applied a configuration or met a stand-in. Whoever
@@ -127,6 +134,8 @@ impl Replica {
             trimmed: 0,
             floor,
             flushed_floor: floor,
+            floor_before_lone: None,
+            grown_in: None,
             role: Role::Follower,
             peers: [None; MACHINES],
             barrier: 0,
@@ -157,6 +166,7 @@ impl Replica {
         self.log = self.log.prefix(self.flushed);
         (self.commit, self.applied) = (self.flushed_commit, self.flushed_commit);
         (self.floor, self.followed) = (self.flushed_floor, 0);
+        (self.floor_before_lone, self.grown_in) = (None, None);
         self
     }
 }

@@ -70,6 +70,11 @@ fn the_histories_of_a_founder_that_is_put_back_stay_apart() {
 }
 
 #[test]
+fn what_is_left_of_the_time_alone_misleads_no_copy() {
+    assert_hold(Variant::A, &["lone-floor", "dropped-growth"]);
+}
+
+#[test]
 fn changes_may_take_effect_when_they_are_appended() {
     assert_hold(Variant::B, &["move", "old-candidate"]);
 }

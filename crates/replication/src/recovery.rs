@@ -241,6 +241,10 @@ impl Group {
     /// What a copy that knows of only one seat has committed is then either old, or from a founder that was put
     /// back. As a floor, it could keep this copy from voting for any real log.
     pub(crate) fn hear_of(&mut self, growth: Growth) {
+        // This one has been put back itself. No one wants its vote, and its floor is all that keeps it from leading.
+        if rules::is_own_quorum(&self.configuration, self.life) {
+            return;
+        }
         let recovery = &mut self.recovery;
         recovery.grown_in = recovery.grown_in.max(Some(growth.era));
         if era(recovery.floor.epoch) <= growth.era {

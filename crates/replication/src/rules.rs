@@ -97,6 +97,13 @@ pub fn supersedes(next: &Configuration, own: &Configuration) -> bool {
     next.at > own.at && !own.growth.is_some_and(is_outgrown)
 }
 
+/// Whether a life needs no other to elect it and to commit.
+pub fn is_own_quorum(configuration: &Configuration, life: Life) -> bool {
+    is_quorum(configuration, &[], |node| {
+        Some(life).filter(|it| it.node == node)
+    })
+}
+
 /// The epoch that a new life stands for after `last`, if it needs no one's vote. No one remembers for it which
 /// epochs a later state of its disk has led, so it draws one, and an id still names only one entry.
 ///

@@ -116,3 +116,71 @@ pub(super) fn put_back() -> Vec<Scenario> {
         },
     ]
 }
+
+/// What is left of the time alone: a learner that has heard nothing since, or a growth that was dropped.
+pub(super) fn time_alone() -> Vec<Scenario> {
+    const LEARNER: &[Action] = &[
+        List(A),
+        Settle(hosts("a")),
+        TakeImage(A),
+        Order(hosts("ad")),
+        List(D),
+        Write(A),
+        Commit(A, Original),
+        Send(A, D, 0),
+        Order(hosts("ab")),
+        List(B),
+    ];
+    const PUT_BACK: &[Action] = &[Settle(hosts("ab")), Harm(A, Rollback), Hello(D, A)];
+    const DROPPED: &[Action] = &[
+        List(A),
+        Settle(hosts("a")),
+        Order(hosts("ab")),
+        List(B),
+        Send(A, B, 0),
+        EnterJoint(A, Aim::Order, Original),
+        Send(A, B, 0),
+        Harm(A, Wipe),
+        List(A),
+        AcceptLoss(B, hosts("a")),
+    ];
+    let new = |name, opening| Scenario {
+        setup: Setup {
+            empty_seats: 2,
+            hears_of_growths: true,
+            ..PLAIN
+        },
+        hosts: hosts("ab"),
+        victims: hosts("ab"),
+        has_hellos: true,
+        ..Scenario::new(name, opening)
+    };
+    vec![
+        Scenario {
+            budget: NONE.elections(2).writes(1).changes(1),
+            ..new("lone-floor", &[LEARNER, PUT_BACK])
+        },
+        Scenario {
+            budget: NONE.elections(1).changes(1).harms(1).acceptances(1),
+            harms: &[Wipe, LostCopy, Damage],
+            ..new("lone-floor-with-harm", &[LEARNER])
+        },
+        Scenario {
+            budget: NONE.elections(2).changes(2).reboots(1),
+            has_hellos: false,
+            has_pre_votes: true,
+            ..new("dropped-growth", &[DROPPED])
+        },
+    ]
+}
+
+/// An open bug, N77: a second accepted loss takes up the growth that the first has dropped.
+pub(super) fn dropped_twice() -> Scenario {
+    let mut all = time_alone().into_iter();
+    let once = all.find(|it| it.name == "dropped-growth");
+    Scenario {
+        name: "dropped-growth-twice",
+        budget: NONE.elections(1).changes(1).acceptances(1),
+        ..once.expect("there is such a scenario")
+    }
+}

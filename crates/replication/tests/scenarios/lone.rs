@@ -24,7 +24,7 @@ fn grown_late() -> (Cluster, WorldLog) {
 }
 
 /// As a node's copy of the directory begins, unless it founds the cluster.
-fn join(cluster: &mut Cluster, name: char) {
+pub(crate) fn join(cluster: &mut Cluster, name: char) {
     cluster.wipe(name);
     cluster.start(name, cluster[name].node.life, WorldLog::default());
 }
@@ -330,4 +330,32 @@ fn a_wiped_founder_takes_no_floor_from_a_learner_that_followed_it_when_it_was_pu
         cluster.connect("abc");
         cluster.commit("ore");
     }
+}
+
+/// The voters' primary tells it of the growth, and its answer is slow to arrive.
+#[test]
+fn a_founder_that_is_put_back_keeps_the_floor_that_stops_it_leading_alone() {
+    let mut cluster = Cluster::founded_by("a");
+    cluster.wipe('d');
+    cluster.connect("ad");
+    let image = cluster.image('a');
+    cluster.commit("ore");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+    cluster.connect("bc");
+    cluster.roll_back('a', image);
+    cluster.split("ad bc");
+    cluster.assert_never(|it| it['a'].group.is_primary());
+
+    let primary = cluster.primary().unwrap();
+    cluster.lossy.insert(('a', primary));
+    cluster.split(&format!("ad bc a{primary}"));
+    cluster.propose(primary, "gem");
+    cluster.assert_never(|it| it['a'].group.is_primary());
+
+    cluster.lossy.clear();
+    cluster.connect("abcd");
+    assert_eq!(cluster['a'].need, Some(Need::Company));
 }
