@@ -17,7 +17,10 @@ attested at that very position. That is the executor's own rule for a proof, and
 A primary that does this for a peer holds two states. If it has no room for both, and its log has stopped committing, it saves its own as an unproven snapshot and lets go of it. If the attempt fails it loads that again.
 If the log shows no majority, as after a copy had to trust itself, the entries may take all the memory that is free, as they did before.
 
-**Tests.** The six in `cluster/archive_loans.rs`. The third offers an archive of another history, as does one in `archive/src/lending.rs`. The last three have more log than the nodes could hold.
+Three faults were found in that (`keeper/giving_way.rs`). It trusted an unproven snapshot that it had written earlier, so if that was lost too it gave up the world's only state: now it reads it back first. It stayed without a state
+while an attempt hung, even once the third node was declared lost: now that, or a commit, ends the attempt. And it forgot its tries with each reload, so it never got past a damaged snapshot in the archive.
+
+**Tests.** Those in `cluster/archive_loans.rs`. The third offers an archive of another history, as does one in `archive/src/lending.rs`. The later ones have more log than the nodes could hold, and add a kill, those three faults, and a replay that goes wrong.
 
 **Cost.** Up to `--archive-backlog-bytes` of log is held in memory and on disk until the next snapshot. Peers get the first two to five seconds. A longer log takes as long as it takes to run, and the state is
-written and loaded once more. That has not been timed at full size. A restart begins it again.
+written and loaded once more. That has not been timed at full size. A restart begins it again. An old input that aborts a new binary takes the process down twice before it is quarantined.

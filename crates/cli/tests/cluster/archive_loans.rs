@@ -1,12 +1,14 @@
 //! Copies that can get a proven snapshot from nowhere but the archive.
 
 use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::rig::files::files;
-use crate::rig::{Crowd, NODES, Stage, wait_until};
+use crate::rig::files::{files, flip_a_bit};
+use crate::rig::{Crowd, NODES, Stage, output, run, wait_until};
 
 /// Its archive takes the first snapshot and no other, so the log since then is needed too.
 fn cluster() -> (TempDir, Stage) {
@@ -148,10 +150,15 @@ fn lost_snapshots_are_made_again_from_more_log_than_their_nodes_could_hold() {
     );
 }
 
-/// Returns how often the lender let go of its state.
-fn lend_from_a_small_node(rows: u32) -> usize {
-    let (behind, lender, gone) = (0, 1, 2);
-    let (_archive, mut stage) = cluster();
+const BEHIND: usize = 0;
+const LENDER: usize = 1;
+const GIVING_WAY: &str = "no memory to make one beside the state";
+const FAILURE: &str = "the archive cannot lend one";
+
+/// Leaves only the lender running, on a small node, and with no snapshot but its state.
+fn strand_a_small_node(rows: u32) -> (TempDir, Stage, Crowd) {
+    let (behind, lender, gone) = (BEHIND, LENDER, 2);
+    let (archive, mut stage) = cluster();
     let crowd = Crowd::gather(&stage);
     outrun_the_log(&stage, &crowd);
     log_much(&stage, rows);
@@ -168,11 +175,21 @@ fn lend_from_a_small_node(rows: u32) -> usize {
         says(&stage, lender, "cannot reach its peers") > alone
     });
     lose_packs(&stage, lender);
+    (archive, stage, crowd)
+}
 
-    stage.restart(behind).unwrap();
-    stage.wait_to_serve(behind);
-    crowd.disperse().assert_kept_by(&stage, &[behind, lender]);
-    says(&stage, lender, "no memory to make one beside the state")
+fn assert_goes_on(stage: &Stage, crowd: Crowd) {
+    stage.wait_to_serve(BEHIND);
+    crowd.disperse().assert_kept_by(stage, &[BEHIND, LENDER]);
+}
+
+/// Returns how often the lender let go of its state.
+fn lend_from_a_small_node(rows: u32) -> usize {
+    let (_archive, mut stage, crowd) = strand_a_small_node(rows);
+
+    stage.restart(BEHIND).unwrap();
+    assert_goes_on(&stage, crowd);
+    says(&stage, LENDER, GIVING_WAY)
 }
 
 #[test]
@@ -183,4 +200,139 @@ fn a_primary_that_cannot_hold_the_archived_log_makes_a_snapshot_beside_its_state
 #[test]
 fn a_primary_that_cannot_hold_a_second_state_either_lets_go_of_its_own_meanwhile() {
     lend_from_a_small_node(4000);
+}
+
+/// The files beneath a part of the world's archive, in order of name.
+fn archived(archive: &TempDir, part: &str) -> Vec<PathBuf> {
+    fn beneath(path: &Path) -> Vec<PathBuf> {
+        match path.is_dir() {
+            true => files(path, "").iter().flat_map(|it| beneath(it)).collect(),
+            false => vec![path.to_owned()],
+        }
+    }
+    let mut paths = beneath(&archive.path().join("amber"));
+    paths.retain(|it| it.components().any(|it| it.as_os_str() == part));
+    paths
+}
+
+fn damage_packs(archive: &TempDir) {
+    (archived(archive, "packs").iter()).for_each(|it| flip_a_bit(it));
+}
+
+fn wait_to_say(stage: &Stage, words: &str) {
+    wait_until(words, || says(stage, LENDER, words) > 0);
+}
+
+fn declare_the_third_lost(stage: &Stage) {
+    wait_until("its loss", || {
+        let mut command = stage.command();
+        command.env("REPRISE_URL", &stage.urls[LENDER]);
+        output(command.args(["node", "lost", "c"])).is_ok()
+    });
+}
+
+#[test]
+fn a_primary_that_lets_go_of_its_state_gets_past_a_damaged_snapshot_in_the_archive() {
+    let (archive, mut stage, crowd) = strand_a_small_node(4000);
+    damage_packs(&archive);
+
+    stage.restart(BEHIND).unwrap();
+    for attempt in 1..=4 {
+        wait_until("another attempt", || {
+            says(&stage, LENDER, GIVING_WAY) >= attempt
+                || stage.copy(BEHIND, "amber")["serving"] == true
+        });
+    }
+
+    assert_goes_on(&stage, crowd);
+}
+
+#[test]
+fn a_primary_that_is_killed_once_it_has_let_go_of_its_state_begins_again() {
+    let (_archive, mut stage, crowd) = strand_a_small_node(4000);
+    stage.restart(BEHIND).unwrap();
+    wait_to_say(&stage, GIVING_WAY);
+
+    stage.kill(LENDER).unwrap();
+    stage.launch(LENDER, &SMALL_NODE).unwrap();
+
+    assert_goes_on(&stage, crowd);
+}
+
+#[test]
+fn a_primary_takes_its_state_back_from_an_attempt_that_hangs_once_the_third_is_lost() {
+    let (archive, mut stage, crowd) = strand_a_small_node(4000);
+    for pack in archived(&archive, "packs") {
+        fs::remove_file(&pack).unwrap();
+        run(Command::new("mkfifo").arg(pack));
+    }
+    stage.restart(BEHIND).unwrap();
+    wait_to_say(&stage, GIVING_WAY);
+
+    declare_the_third_lost(&stage);
+
+    assert_goes_on(&stage, crowd);
+}
+
+#[test]
+fn a_primary_does_not_let_go_of_its_state_on_the_strength_of_a_snapshot_that_is_lost_too() {
+    let (archive, mut stage, crowd) = strand_a_small_node(4000);
+    damage_packs(&archive);
+    flip_a_bit(&archived(&archive, "log")[0]);
+    // While the archive is away, the lender only saves its state.
+    let (world, away) = (archive.path().join("amber"), archive.path().join("away"));
+    stage.pause(LENDER).unwrap();
+    fs::rename(&world, &away).unwrap();
+    fs::write(&world, "").unwrap();
+    stage.resume(LENDER).unwrap();
+    stage.restart(BEHIND).unwrap();
+    wait_to_say(&stage, FAILURE);
+    wait_until("the state to be saved", || {
+        let names = files(stage.data(LENDER), "snapshot-1-").into_iter();
+        let mut names = names.map(|it| it.display().to_string());
+        names.any(|it| it.ends_with(".manifest") && !it.ends_with(".proven.manifest"))
+    });
+    stage.pause(LENDER).unwrap();
+    lose_packs(&stage, LENDER);
+    fs::remove_file(&world).unwrap();
+    fs::rename(&away, &world).unwrap();
+    stage.resume(LENDER).unwrap();
+    wait_to_say(&stage, GIVING_WAY);
+    let failures = says(&stage, LENDER, FAILURE);
+    wait_until("the attempt to fail", || {
+        says(&stage, LENDER, FAILURE) > failures || says(&stage, LENDER, GIVING_WAY) > 1
+    });
+
+    declare_the_third_lost(&stage);
+
+    assert_goes_on(&stage, crowd);
+}
+
+/// Each node's first run of the archived log goes wrong.
+#[cfg(debug_assertions)]
+#[test]
+fn a_state_that_goes_wrong_while_it_is_made_again_is_not_saved() {
+    let (_archive, mut stage) = cluster();
+    let crowd = Crowd::gather(&stage);
+    outrun_the_log(&stage, &crowd);
+    stage.wait_for_archive();
+    stage.run("write", json!({"text": "{split:a}"}));
+    log_much(&stage, 100);
+    outrun_the_log(&stage, &crowd);
+    let tallies = crowd.disperse();
+    let notes = stage.notes(0);
+    stage.wait_for_archive();
+    stage.kill_together(&NODES);
+    for node in NODES {
+        lose_packs(&stage, node);
+        stage.set_variable(node, "REPRISE_SABOTAGE", "split:a");
+        stage.launch(node, &SMALL_NODE).unwrap();
+    }
+
+    stage.settle();
+
+    NODES
+        .iter()
+        .for_each(|&it| assert_eq!(stage.notes(it), notes));
+    tallies.assert_kept(&stage);
 }

@@ -8,8 +8,7 @@
 //! them first, so the log must also have the snapshot's own entry before any of its files is written.
 //!
 //! If they are too many to hold, the snapshot is [made again](super::remaking) instead. That takes the memory of a
-//! state. A copy that has one and no room for a second *gives way*: if the world cannot go on anyway, it saves its
-//! own, lets go of it, and loads it again should the attempt fail.
+//! state. A copy that has one and no room for a second [gives way](super::giving_way).
 
 use std::sync::Arc;
 
@@ -20,21 +19,16 @@ use reprise_disk::snapshot::{Proof, Receiver, Snapshot, SnapshotError};
 use reprise_disk::{Archived, Entry, Folder};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
-use reprise_types::{LogIndex, Moment, Position};
+use reprise_types::{LogIndex, Moment};
 
 use super::fetch::{Stored, store};
-use super::need::Need;
 use super::remaking::{Remaking, UNPROVEN};
-use super::restore::Restore;
 use super::transfer::Piece;
 use super::{Keeper, Sources};
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIES_PER_ARCHIVED_SNAPSHOT};
 use crate::replicator::archivist::Share;
 use crate::replicator::delivery::Delivery;
 use crate::replicator::turn::Turn;
-
-const GIVING_WAY: &str =
-    "a peer needs a snapshot, and there is no memory to make one beside the state";
 
 /// Entries, and the one before them.
 type Earlier = (EntryId, Vec<Entry>);
@@ -91,13 +85,7 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Earlier> {
         let has_failed = archive.is_none() || self.borrowing.problem.is_some();
-        self.has_given_way &= self.restore.is_some();
-        if self.has_given_way
-            && has_failed
-            && self.restore.as_ref().is_some_and(Restore::is_recalling)
-        {
-            self.rebuild(Need::ANY, delivery, turn);
-        }
+        self.review_giving_way(has_failed, sources, delivery, turn);
         let (is_needed, is_quiet) = match &self.restore {
             Some(restore) => (
                 restore.has_asked_in_vain(),
@@ -116,6 +104,9 @@ impl Keeper {
             };
             if is_over {
                 self.borrowing.reset(sources.log.base().index);
+                if self.shelf.dispensable().is_some() {
+                    (self.borrowing.tries, self.borrowing.must_hold_log) = (0, false);
+                }
                 self.shelf.expect(None);
                 self.shelf.is_being_added_to = false;
             }
@@ -132,15 +123,7 @@ impl Keeper {
         let borrowed = self.borrowing.advance(archive, sources, turn);
         self.shelf.is_being_added_to = self.borrowing.is_writing();
         match borrowed? {
-            Borrowed::NoRoom if self.shelf.has_unproven() => {
-                reached("node: a copy lets go of its state to make a snapshot again");
-                let (world, reason) = (turn.world, GIVING_WAY.to_owned());
-                turn.report(Report::Rebuilding { world, reason });
-                self.borrowing.reset(sources.log.base().index);
-                self.rebuild(Need::astray_after(Position(0)), delivery, turn);
-                self.has_given_way = true;
-            }
-            Borrowed::NoRoom => self.saver.want_unproven(LogIndex(1)),
+            Borrowed::NoRoom => self.begin_to_give_way(sources, turn),
             Borrowed::Entries(earlier) => return Some(earlier),
             Borrowed::Snapshot(snapshot) => match &mut self.restore {
                 Some(restore) => restore.look_again(turn),
@@ -153,13 +136,13 @@ impl Keeper {
 }
 
 impl Borrowing {
-    /// Entries that were put back count for as long as the log has them.
-    fn reset(&mut self, base: LogIndex) {
+    /// Entries that were put back count for as long as the log has them. A snapshot that has failed would fail again.
+    pub(super) fn reset(&mut self, base: LogIndex) {
         let old = std::mem::take(self);
         if old.first.is_some_and(|first| base <= first) {
             (self.bytes, self.share, self.first) = (old.bytes, old.share, old.first);
         }
-        self.must_hold_log = old.must_hold_log;
+        (self.must_hold_log, self.tries) = (old.must_hold_log, old.tries);
     }
 
     /// Whether a job is writing snapshots' files.

@@ -6,6 +6,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Position, Revision};
 
 use super::Keeper;
+use super::giving_way::GivingWay;
 use super::need::Need;
 use super::restore::Restore;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
@@ -113,7 +114,7 @@ impl Keeper {
     }
 
     pub(super) fn rebuild(&mut self, need: Need, delivery: &mut Delivery, turn: &mut Turn<'_>) {
-        self.has_given_way = false;
+        self.giving_way = GivingWay::No;
         delivery.retire(turn);
         self.saver.cancel();
         self.shelf.distrust();

@@ -16,6 +16,7 @@ mod audit;
 mod borrowing;
 mod faults;
 mod fetch;
+mod giving_way;
 mod loans;
 mod need;
 mod remaking;
@@ -40,6 +41,7 @@ use reprise_types::{LogIndex, Moment, NodeId};
 
 use self::audit::Auditor;
 use self::borrowing::Borrowing;
+use self::giving_way::GivingWay;
 use self::need::Need;
 pub(super) use self::restore::Rebuild;
 use self::restore::{Restore, Restored};
@@ -60,8 +62,7 @@ pub(super) struct Keeper {
     shelf: Shelf,
     storing: Storing,
     borrowing: Borrowing,
-    /// It has let go of a state that was not doubted, to have the memory for borrowing.
-    has_given_way: bool,
+    giving_way: GivingWay,
     pub retraction: Retraction,
     /// The entry that a rebuilt state must get past to have outlived the last fault.
     strike: Option<LogIndex>,
@@ -132,7 +133,7 @@ impl Keeper {
             shelf: Shelf::default(),
             storing: Storing::default(),
             borrowing: Borrowing::default(),
-            has_given_way: false,
+            giving_way: GivingWay::No,
             retraction: Retraction::default(),
             strike: None,
             rebuilds: 0,
@@ -188,7 +189,7 @@ impl Keeper {
     /// What it is doing to get a state, if it has none.
     pub(super) fn explain(&self) -> Option<&'static str> {
         let restore = self.restore.as_ref()?;
-        Some(match self.has_given_way || self.borrowing.is_remaking() {
+        Some(match self.has_given_way() || self.borrowing.is_remaking() {
             true => "this copy is making its snapshot again from the archive",
             false => restore.explain(),
         })
@@ -204,12 +205,12 @@ impl Keeper {
 
     /// Whether it may yet find a state on its own disk.
     pub(super) fn is_loading(&self) -> bool {
-        let is_loading = |it: &Restore| it.is_loading() || self.has_given_way;
+        let is_loading = |it: &Restore| it.is_loading() || self.has_given_way();
         self.stopped.is_none() && self.restore.as_ref().is_some_and(is_loading)
     }
 
     pub(super) fn gap(&self, log: &Log) -> Option<Gap> {
-        let restore = self.restore.as_ref().filter(|_| !self.has_given_way);
+        let restore = self.restore.as_ref().filter(|_| !self.has_given_way());
         restore?.gap(log.base())
     }
 

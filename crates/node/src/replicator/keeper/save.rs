@@ -231,7 +231,7 @@ impl Saver {
             .is_none_or(|it| it.label().index < progress.index);
         let is_owed = is_new && (is_wanted || self.is_due(progress.effort, turn));
         // One that is not proven never will be, so another must follow it.
-        if !is_owed && !shelf.has_unproven() {
+        if !is_owed && shelf.unproven().is_none() {
             return Step::Idle;
         }
         self.saved = Some(progress.effort);

@@ -114,9 +114,12 @@ impl Shelf {
         };
     }
 
-    /// Whether the newest snapshot of the present state is one that will never be proven.
-    pub(super) fn has_unproven(&self) -> bool {
-        matches!(&self.fresh, Fresh::Unopposed(it) | Fresh::Disputed(it) if it.proof() == Proof::Unproven)
+    /// The newest snapshot of the present state, if it is one that will never be proven.
+    pub(super) fn unproven(&self) -> Option<&Snapshot> {
+        match &self.fresh {
+            Fresh::Unopposed(it) | Fresh::Disputed(it) if it.proof() == Proof::Unproven => Some(it),
+            _ => None,
+        }
     }
 
     /// Whether the log has been trimmed, and there is no snapshot at all to stand for it.
