@@ -120,6 +120,7 @@ impl Rewind {
         let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
         discard(&self.named(&saved.spare));
+        discard(&self.named(&saved.trial()));
 
         let json = json!({"world": world, "position": position, "opened_at": opened});
         output.show(&json, || {
@@ -210,7 +211,15 @@ impl Rewind {
         }
         // The stopped world leaves the room of its copies, but they have already let go of their rows.
         if used_bytes > LEAST_CAP_BYTES {
-            let fill = || saved.fill(&trial.forced_for(saved.bytes())?, AMPLE_QUOTA_BYTES, output);
+            // It is opened, or `backups` would list it among the problems. One that an earlier run opened takes no rows.
+            let fill = || {
+                let trial = trial.forced_for(saved.bytes())?;
+                saved.fill(&trial, AMPLE_QUOTA_BYTES, output)?;
+                saved.open(&trial, output)
+            };
+            if is_live(&trial)? {
+                discard(&trial);
+            }
             let filled = fill().with_context(|| context(&trial));
             discard(&trial);
             filled.context("a rewind needs room to hold the world twice")?;

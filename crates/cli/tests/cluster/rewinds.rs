@@ -204,3 +204,23 @@ fn a_rewind_that_has_deleted_the_world_finishes_however_full_the_nodes_have_beco
     let scores = poisoning.stage.rows("SELECT ticket FROM score");
     assert_eq!(scores.as_array().unwrap().len(), 8000);
 }
+
+#[test]
+fn a_rewind_that_was_killed_in_its_trial_leaves_no_world_and_no_problem_in_the_archive() {
+    let archive = tempfile::TempDir::new().unwrap();
+    let flag = format!("--archive={}", archive.path().display());
+    let stage = Stage::sabotaged_with(&[WORLD, "bystander"], &[&flag], |_| "panic".to_owned());
+    (0..16).for_each(|it| stage.add_scores(it * 500..(it + 1) * 500));
+    let poisoning = Poisoning::of(stage, "panic");
+    let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
+    held_request(&mut rewind, url, "-trial/quota ");
+    assert_eq!(names(&poisoning.stage).len(), 4);
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    assert_eq!(poisoning.stage.notes(0), ["before"]);
+    assert_eq!(names(&poisoning.stage).len(), 2);
+    let listed = poisoning.stage.order(&format!("backups {flag}"));
+    let problems = listed["problems"].to_string();
+    assert!(!problems.contains("-trial"), "{problems}");
+}
