@@ -24,7 +24,13 @@ new ones come: `the_meters_of_copies_that_have_gone_are_freed_without_a_scrape` 
 just after a restart. The folders swung between 8 and 130 MB, as the directory's snapshots let segments of the log go. With `--snapshot-log-bytes=300000` and no keys, 48,000 worlds gave 190 to 285 MB.
 
 **A folder of format 4** with 5,000 deleted worlds took 380 to 460 MB on each node. This release started on it with 225 to 290 MB, kept the six living worlds and their ids, and `verify` found it sound.
-One node that was restarted just after a deletion logged once that the deleted world had `stopped`.
 
-**Still listed.** The script divides what a node has grown by among 8,000 worlds, when the directory's log, history and receipts have yet to reach their bounds, and the heap grows 32 MB at a time. So it cannot tell a
-bounded cost from a leak. It has yet to be replaced by a test as strict that can.
+**A false alarm.** A node that restarted just after a deletion logged that the world had `stopped`. Its peers said that they had no copy, and its directory, still being replayed, did not yet
+know of the world. That is now reported only of a world that is listed: `a_node_that_restarts_just_after_a_deletion_does_not_say_that_the_world_has_stopped`.
+
+**The first script was replaced.** It allowed a process to grow by 5 KB for each of 8,000 worlds, or 40 MB, and still finds 11 KB. But the heap grows 32 MB at a time and shrinks every five minutes, and
+the directory's log is far from its bound by then. Counted exactly, a node had 0.5 MB allocated before such a run, 9 MB after it, and 31 MB after a restart, with that log read in again. With the log kept short it had 4 MB, restarted or not.
+What grows then is about 300 bytes of receipts for each world, which were seen to go after their ten minutes.
+
+So a debug build counts what is allocated if `REPRISE_HEAP_FILE` is set. `deleted_worlds_do_not_pile_up_in_memory_whether_or_not_a_node_restarts` has the same tenant delete as many worlds, with the log kept short.
+It allows 1 KB for each on every node, and after a restart, and a slope of 460 bytes. It fails if the actors of deleted worlds are kept, as they were, or only their meters. The counts of warnings are too small for it to see.

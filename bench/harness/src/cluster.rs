@@ -117,6 +117,19 @@ impl Cluster {
         self.send(request.body(body)?, REQUEST_TIMEOUT)
     }
 
+    /// The same for any method, with no body.
+    pub fn send_as(
+        &self,
+        node: usize,
+        method: &str,
+        path: &str,
+        (token, key): (&str, &str),
+    ) -> Result<Response> {
+        let request = self.request_as(token, method, node, path);
+        let request = request.header("Idempotency-Key", key);
+        self.send(request.body("")?, REQUEST_TIMEOUT)
+    }
+
     /// Runs a query as the owner.
     pub fn sql(&self, node: usize, world: &str, sql: &str) -> Result<Response> {
         let request = self.request("POST", node, world, "sql");

@@ -7,11 +7,17 @@
 
 #[cfg(target_os = "linux")]
 mod ahead;
+#[cfg(debug_assertions)]
+mod counting;
 
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+#[cfg(not(debug_assertions))]
 pub use mimalloc::MiMalloc as Allocator;
+
+#[cfg(debug_assertions)]
+pub use self::counting::Allocator;
 
 /// How often the heap is looked at. It must take longer than this to use up what is kept ready.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,11 +38,15 @@ pub fn tend() -> io::Result<()> {
 fn keep_tending() {
     #[cfg(target_os = "linux")]
     let mut ahead = ahead::Ahead::new();
+    #[cfg(debug_assertions)]
+    let gauge = counting::Gauge::if_asked_for();
     let mut released_at = Instant::now();
     loop {
         // Where this fails, as without `/proc`, each thread takes its own faults.
         #[cfg(target_os = "linux")]
         ahead.iter_mut().for_each(|ahead| _ = ahead.keep());
+        #[cfg(debug_assertions)]
+        gauge.iter().for_each(counting::Gauge::write);
         thread::sleep(LOOK_INTERVAL);
 
         if released_at.elapsed() >= RELEASE_INTERVAL {

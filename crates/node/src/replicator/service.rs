@@ -12,7 +12,7 @@ use reprise_actor::{
     WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
-use reprise_types::{Error, ErrorCode, Moment};
+use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::archivist::Archivist;
 use super::delivery::Delivery;
@@ -42,6 +42,8 @@ pub(super) struct Service {
     is_stopped: bool,
     /// Whether the world has stopped because it may lack acknowledged entries.
     is_incomplete: bool,
+    /// Whether that has been reported.
+    has_raised_alarm: bool,
     meter: Option<Arc<CopyMeter>>,
 }
 
@@ -177,7 +179,12 @@ impl Service {
         self.incomplete_since = (obstacle == Some(Obstacle::Incomplete))
             .then(|| self.incomplete_since.unwrap_or(turn.now()));
         let is_incomplete = (self.incomplete_since).is_some_and(|it| turn.has_come(it + timeout));
-        if !std::mem::replace(&mut self.is_incomplete, is_incomplete) && is_incomplete {
+        self.is_incomplete = is_incomplete;
+        // Peers have no copy of a deleted world either, and a directory that is still being replayed may not know of it.
+        let is_alarming = is_incomplete
+            && (turn.world == WorldId::DIRECTORY
+                || !turn.host.likely_voters(turn.world).is_empty());
+        if !std::mem::replace(&mut self.has_raised_alarm, is_alarming) && is_alarming {
             turn.report(Report::Incomplete { world: turn.world });
         }
         // Full disks look like stalled ones, and their nodes like absent ones.
