@@ -17,14 +17,19 @@ and no number of them touches an account's room. The tests are `fifty_addresses_
 
 **What it cost.** On a full table, a player with over 8 such comparisons can now be disconnected, where the newcomer used to be refused. Five addresses can bring that about for a guest who has 32. The new rooms come out of that for small views, which is half as large, though small views may use the reserve too. By calculation, 5,000 guests on a node of 4 GiB can each have 188 KiB, where they could have 208.
 
-**Memory is taken back.** One who is refused everywhere else may still have room in the common room, for as long as some party's large views hold 512 KiB more than they would (`views/src/common.rs`).
-The largest such view is recalled, in whichever world it is. Its view actor finds other memory for the feeds that someone else watches, and closes the rest (`query/src/live/recall.rs`).
-The tests are `four_hundred_addresses_leave_room_for_a_guests_large_view` and those beside it, `stories/recall.rs`, and `a_large_view_is_told_to_give_way_once_the_nodes_memory_is_full`.
-
-The cost: on a full node an honest view of over 512 KiB can be closed, where the newcomer used to be refused. By calculation, 45 addresses can do that to a guest who holds 24 MiB, and ten to an address with a hundred views of 1 MiB. Until views have given way, the common room can be overfull by a quarter and one view.
-
 **One who gave way was an offender,** and could read nothing for 5 s, since gateways closed them just as they close a feed that is too costly. They no longer are. The test on real nodes, above, shows that too.
 
-**What is left, and why.** Small views are never taken back, so thousands of them can still fill the rooms. They need not all be open at once, since a feed stays in the name of the connection that first needed it.
-They are, in every message, honest crowds behind a few hundred addresses, each of which holds less than one school might. Whatever closed them would let a newcomer close those crowds.
-And from about 700 addresses, by calculation, none holds enough more than a newcomer with 1 MiB. The expected failure is `thousands_of_small_views_leave_room_for_a_guests_large_view`.
+**What is left.** Some 300 addresses leave a guest less than 1 MiB on that node, and fifty do on one of 4 GiB. The expected failure is `four_hundred_addresses_leave_room_for_a_guests_large_view`.
+
+**Taking memory back was built, and undone.** One who had no room left took it from the party whose views of over 512 KiB held most. That raised 300 addresses to about 700, but only if they used large views.
+And it gave them a worse attack: fill the rooms with small views, and ask for more, so that the large views left to close are the honest ones. With the rooms alone, and no sockets:
+
+| Node | Honest views | Addresses that closed them all | Connections | Views that got back in |
+|---|---|---|---|---|
+| 4 GiB | 3 of 24 MiB | 16 | 1,000 | 0 |
+| 4 GiB | 20 of 4 MiB | 48 | 1,200 | 0 |
+| 4 GiB | 100 of 1 MiB | 266 (the first at 40) | 1,500 | 0 |
+| 64 GiB | 3 of 24 MiB | 21 | 2,500 | 0 |
+| 64 GiB | 100 of 1 MiB | 271 (the first at 45) | 4,900 | 62 |
+
+Taking back small views too would let a newcomer close the crowd behind a school's address. Guests who fill a node look just like an honest crowd, so any rule that closes them for a newcomer closes that crowd for a hostile one. To refuse the newcomer does less harm.

@@ -55,8 +55,7 @@ impl Party {
         (address.filter(|_| identity.is_guest())).map_or(Self::One(identity), Self::Guests)
     }
 
-    /// Whether it is one guest, or several.
-    pub fn is_guests(self) -> bool {
+    fn is_guests(self) -> bool {
         !matches!(self, Self::One(identity) if !identity.is_guest())
     }
 
@@ -104,11 +103,6 @@ impl Room {
     /// The most that one answer should count as. It is more than any share, but never in the way by itself.
     pub fn largest_charge(&self) -> usize {
         self.lock().size / 4
-    }
-
-    /// What it can hold.
-    pub fn size(&self) -> usize {
-        self.lock().size
     }
 
     /// What all parties hold.

@@ -78,8 +78,6 @@ pub enum ToViews {
     NextLap,
     /// From the view actor itself: it may go on checking its feeds.
     AuditMore,
-    /// From any view actor of the node: some of this one's memory has been recalled.
-    GiveWay,
     /// A job has read the first rows for a `Watch`.
     Loaded {
         ticket: Ticket,

@@ -203,29 +203,6 @@ fn a_view_that_is_too_costly_to_follow_before_it_is_ready_has_the_same_penalty()
     }
 }
 
-#[test]
-fn a_large_view_is_told_to_give_way_once_the_nodes_memory_is_full() {
-    let mut rig = Rig::with_mischief();
-    let mut queries = (0..).map(|first: u32| {
-        let ids = Vec::from_iter((0..1024).map(|it| (first * 1024 + it).to_string()));
-        format!("SELECT * FROM note WHERE id IN ({})", ids.join(","))
-    });
-    let mut watch_more = |rig: &mut Rig| {
-        rig.now.steady = rig.now.steady + Duration::from_secs(1);
-        rig.watch(&queries.next().unwrap(), None)
-    };
-
-    let giving_way = (1..30).find_map(|guest| {
-        rig.viewer = Identity::guest(guest);
-        rig.ticket = Ticket::new(GatewayId(0), guest as _, 1);
-        std::iter::repeat_with(|| watch_more(&mut rig))
-            .find(|it| *it != [Heard::Watching])
-            .filter(|it| *it != [Heard::Throttled])
-    });
-
-    assert_eq!(giving_way, Some(vec![Heard::Displaced, Heard::Watching]));
-}
-
 fn note(length: usize) -> Action {
     Action::Invoke(Invocation {
         reducer: "write".into(),
@@ -245,7 +222,6 @@ enum Heard {
     Watching,
     Resumed,
     Throttled,
-    Displaced,
     ChangesAndReply(Position),
     Reply(Position),
     Rows(Position),
@@ -267,7 +243,6 @@ struct Rig {
     executed: LogIndex,
     jobs: usize,
     viewer: Identity,
-    ticket: Ticket,
     now: Now,
 }
 
@@ -313,7 +288,6 @@ impl Rig {
             executed: LogIndex(0),
             jobs: 0,
             viewer: Identity::OWNER,
-            ticket: ticket(),
             now,
         }
     }
@@ -354,7 +328,7 @@ impl Rig {
     fn ask_to_watch(&mut self, query: &str, times: usize, resume_from: Option<Position>) {
         let (edition, catalog) = self.catalog.clone().unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
-            ticket: self.ticket,
+            ticket: ticket(),
             edition,
             viewer: self.viewer,
             party: Party::One(self.viewer),
@@ -463,7 +437,6 @@ impl Rig {
         self.heard.push(match news {
             ToGateway::Catalog(edition, catalog) => return self.catalog = Some((edition, catalog)),
             ToGateway::Listed(_) => return,
-            ToGateway::Displaced(_) => Heard::Displaced,
             ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
             ToGateway::Advanced(it) if !it.notices.is_empty() => {
                 Heard::ChangesAndReply(it.position)

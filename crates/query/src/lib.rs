@@ -17,8 +17,8 @@ mod sql;
 pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
-    ChangeLog, Event, FeedChanges, FeedId, Feeds, History, Lease, Leased, LiveQuery, Memory,
-    Passage, Past, Watcher, merge_delta,
+    ChangeLog, Event, FeedChanges, FeedId, Feeds, History, Lease, LiveQuery, Memory, Passage, Past,
+    Watcher, merge_delta,
 };
 pub use once::Query;
 

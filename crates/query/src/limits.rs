@@ -148,7 +148,7 @@ pub(crate) const ANCHOR_BYTES: usize = 256;
 pub(crate) const GATE_BYTES: usize = 2 << 10;
 pub(crate) const PATTERN_PLAN_BYTES: usize = 256;
 /// A view whose feeds take no more than this is modest.
-pub const MODEST_VIEW_BYTES: usize = 512 << 10;
+pub(crate) const MODEST_VIEW_BYTES: usize = 512 << 10;
 
 /// The plans of live queries that a catalog remembers, and the longest text that one may have.
 pub(crate) const MAX_SHARED_PLANS: usize = 16 << 10;

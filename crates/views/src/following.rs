@@ -199,10 +199,6 @@ impl Following {
                 let has_more = self.feed_audit.go_on(self.watches.feeds());
                 return effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
             }
-            ToViews::GiveWay => {
-                self.watches.give_way();
-                return self.tell_of_displaced(effects);
-            }
             ToViews::NextLap => {
                 let due = self.laps.begin(self.waiting.is_empty()).into_iter();
                 return due.for_each(|watch| self.on_watch(watch, now, effects));
@@ -247,7 +243,7 @@ impl Following {
                 let finish = |(ticket, missed)| watches.on_resumed(ticket, missed, &reader);
                 effects.extend(views.into_iter().map(finish));
             }
-            ToViews::Release { .. } | ToViews::NextLap | ToViews::AuditMore | ToViews::GiveWay => {
+            ToViews::Release { .. } | ToViews::NextLap | ToViews::AuditMore => {
                 unreachable!("it reads no table")
             }
         }

@@ -8,7 +8,6 @@
 //! and 9), however far behind the view actor is.
 
 mod audit;
-mod common;
 mod following;
 mod laps;
 mod limits;
@@ -28,7 +27,7 @@ use reprise_actor::{
 use reprise_types::{Moment, WorldId};
 
 use self::following::Following;
-use self::memory::{FeedMemory, FeedRooms};
+use self::memory::FeedRooms;
 
 /// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
 #[derive(Clone)]
@@ -57,7 +56,7 @@ struct Place {
     world: WorldId,
     id: ViewActorId,
     process: Arc<Process>,
-    memory: FeedMemory,
+    rooms: FeedRooms,
 }
 
 impl ViewActors {
@@ -78,13 +77,13 @@ impl ViewActors {
 
     /// One that has heard nothing yet.
     pub fn make(&self, world: WorldId, id: ViewActorId) -> ViewActor {
-        let (process, memory) = (self.process.clone(), self.rooms.for_actor((world, id)));
+        let (process, rooms) = (self.process.clone(), self.rooms.clone());
         ViewActor {
             place: Place {
                 world,
                 id,
                 process,
-                memory,
+                rooms,
             },
             seed: self.seed,
             incarnation: Incarnation::default(),
@@ -122,8 +121,6 @@ impl Actor for ViewActor {
         if let Some(following) = &mut self.following {
             following.end_turn(effects);
         }
-        let tell = |(world, id)| Effect::Views(world, id, ViewEvent::Local(ToViews::GiveWay));
-        effects.extend(self.place.memory.take_untold().into_iter().map(tell));
     }
 
     fn deadline(&self) -> Option<Moment> {

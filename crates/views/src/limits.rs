@@ -17,8 +17,6 @@ pub(crate) const FEED_ROOM_BYTES: (u64, u64) = (256 << 20, 1 << 30);
 pub(crate) const MODEST_FEED_ROOM_ONE_IN: u64 = 16;
 /// A party may hold one part in this many of what is free in the reserve.
 pub(crate) const RESERVE_SHARE_ONE_IN: usize = 128;
-/// No more views are recalled while one part in this many of the common room has yet to be given back.
-pub(crate) const RECALLED_ONE_IN: usize = 4;
 
 /// Live queries are judged by the work that they have caused for nothing in at most this long.
 pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);

@@ -1,19 +1,15 @@
 //! The memory that all of a node's live queries share, whatever their worlds.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use reprise_actor::{Party, Room};
+use reprise_query::{Lease, Memory, Watcher};
 
-use reprise_actor::{Holding, Party, Room};
-use reprise_query::{Lease, Leased, Memory, Watcher};
-
-use crate::common::{CommonRoom, Home};
 use crate::limits::{
     FEED_ROOM_BYTES, FEED_ROOM_ONE_IN, MODEST_FEED_ROOM_ONE_IN, RESERVE_SHARE_ONE_IN,
 };
 
 #[derive(Clone)]
 pub(super) struct FeedRooms {
-    common: CommonRoom,
+    common: Room,
     /// Kept for small views, so that filling the node takes thousands of connections and not dozens.
     modest: Room,
     /// Guests cannot touch this, however many they are.
@@ -22,22 +18,6 @@ pub(super) struct FeedRooms {
     reserve: Room,
 }
 
-/// Those rooms, as one view actor uses them.
-#[derive(Clone)]
-pub(super) struct FeedMemory {
-    rooms: FeedRooms,
-    home: Home,
-    /// The view actors whose memory it has recalled, and whom it has yet to tell.
-    untold: Arc<Mutex<BTreeSet<Home>>>,
-}
-
-/// A lease that is never recalled.
-struct Lasting {
-    _holding: Holding,
-}
-
-impl Leased for Lasting {}
-
 impl FeedRooms {
     /// For a machine with so much memory.
     pub(super) fn new(memory_bytes: u64) -> Self {
@@ -45,50 +25,27 @@ impl FeedRooms {
         let common = (memory_bytes / FEED_ROOM_ONE_IN).clamp(least, most);
         let eighth = common.max(memory_bytes / MODEST_FEED_ROOM_ONE_IN) as usize / 8;
         Self {
-            common: CommonRoom::new(common as usize),
+            common: Room::new(common as usize),
             modest: Room::new(4 * eighth),
             for_accounts: Room::new(eighth),
             reserve: Room::with_shares(3 * eighth, RESERVE_SHARE_ONE_IN),
         }
     }
-
-    pub(super) fn for_actor(&self, home: Home) -> FeedMemory {
-        FeedMemory {
-            rooms: self.clone(),
-            home,
-            untold: Arc::default(),
-        }
-    }
 }
 
-impl FeedMemory {
-    /// The view actors that must now be told to give way.
-    pub(super) fn take_untold(&self) -> BTreeSet<Home> {
-        std::mem::take(&mut self.untold())
-    }
-
-    fn untold(&self) -> MutexGuard<'_, BTreeSet<Home>> {
-        self.untold.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Memory for FeedMemory {
+impl Memory for FeedRooms {
     fn take(&self, watcher: Watcher, bytes: usize, is_modest: bool) -> Option<Lease> {
-        let (party, view) = (party_of(watcher), (self.home, watcher.connection));
         let take_from = |room: &Room| {
-            let mut holding = room.open(party);
-            (holding.try_resize(bytes)).then(|| Box::new(Lasting { _holding: holding }) as Lease)
+            let mut holding = room.open(party_of(watcher));
+            (holding.try_resize(bytes)).then(|| Box::new(holding) as Lease)
         };
-        let rooms = &self.rooms;
-        let kept_back = [
-            is_modest.then_some(&rooms.modest),
-            (!watcher.identity.is_guest()).then_some(&rooms.for_accounts),
-            Some(&rooms.reserve),
+        let rooms = [
+            Some(&self.common),
+            is_modest.then_some(&self.modest),
+            (!watcher.identity.is_guest()).then_some(&self.for_accounts),
+            Some(&self.reserve),
         ];
-        let tell = |home| _ = self.untold().insert(home);
-        (rooms.common.take(party, view, bytes))
-            .or_else(|| kept_back.into_iter().flatten().find_map(take_from))
-            .or_else(|| rooms.common.take_back(party, view, bytes, tell))
+        rooms.into_iter().flatten().find_map(take_from)
     }
 }
 
@@ -97,4 +54,62 @@ pub(super) fn party_of(watcher: Watcher) -> Party {
 }
 
 #[cfg(test)]
-mod tests;
+mod tests {
+    use reprise_types::Identity;
+
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    fn guest(number: u32) -> Watcher {
+        Watcher {
+            connection: number.into(),
+            identity: Identity::guest(number.into()),
+            address: Some(number.to_be_bytes().into()),
+        }
+    }
+
+    #[test]
+    fn small_views_cannot_fill_a_small_machine_and_have_more_room_on_a_large_one() {
+        let [small, large] = [2 * GIB, 64 * GIB].map(|memory_bytes| {
+            let rooms = FeedRooms::new(memory_bytes);
+            let held = (0..).map_while(|it| rooms.take(guest(it), 256 << 10, true));
+            Vec::from_iter(held).len() as u64 * (256 << 10)
+        });
+        assert!(small <= GIB / 2 && large > 4 * GIB, "{small}, {large}");
+    }
+
+    /// Whether a view fits once so many addresses have each taken all that they may.
+    fn fits_after(addresses: u32, newcomer: Watcher, bytes: usize) -> bool {
+        let (rooms, mut held) = (FeedRooms::new(64 * GIB), Vec::new());
+        for it in 0..addresses {
+            held.extend(std::iter::from_fn(|| {
+                rooms.take(guest(it), 64 << 10, false)
+            }));
+        }
+        rooms.take(newcomer, bytes, false).is_some()
+    }
+
+    #[test]
+    fn fifty_addresses_leave_room_for_a_large_view() {
+        assert!(fits_after(50, guest(50), 8 << 20));
+    }
+
+    #[test]
+    fn no_number_of_guests_takes_the_room_of_an_account() {
+        let account = Watcher {
+            identity: Identity::account(1),
+            address: None,
+            ..guest(5000)
+        };
+        assert!(fits_after(5000, account, 24 << 20));
+    }
+
+    /// What is left of N33.
+    #[test]
+    #[should_panic = "a newcomer is refused"]
+    fn four_hundred_addresses_leave_room_for_a_guests_large_view() {
+        let fits = fits_after(400, guest(400), 1 << 20);
+        assert!(fits, "a newcomer is refused");
+    }
+}

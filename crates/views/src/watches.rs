@@ -62,7 +62,7 @@ impl Watches {
     pub(super) fn new(place: Place, position: Position, seed: u64) -> Self {
         let config = &place.process.config;
         let mut watches = Self {
-            feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.memory.clone()),
+            feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.rooms.clone()),
             history: History::new(MAX_HISTORY_BYTES),
             cost: place.process.changes.open(),
             ageing: VecDeque::new(),
@@ -150,10 +150,6 @@ impl Watches {
         (self.feeds).set_behind(waited > self.place.process.config.tuning.peer_timeout);
         let changes = self.feeds.advance_by(tables, changes);
         self.keep(changes)
-    }
-
-    pub(super) fn give_way(&mut self) {
-        self.feeds.give_way();
     }
 
     /// The feeds that have had to give way to new ones, if any have.

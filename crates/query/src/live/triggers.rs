@@ -42,8 +42,7 @@ struct Trigger {
     /// Of those two.
     seal: u64,
     feeds: BTreeSet<FeedId>,
-    lease: Lease,
-    bytes: usize,
+    _lease: Lease,
 }
 
 impl Triggers {
@@ -95,8 +94,8 @@ impl Triggers {
         let anchors = |detail| Anchors::of(rows, 0, schema.table(rows.table), detail);
         let combined = anchors(Detail::Combined).filter(|it| matcher.has_room_for(it));
         let anchors = combined.or_else(|| anchors(Detail::Single));
-        let bytes = FEED_BYTES + rows.filter.bytes() + anchors.as_ref().map_or(0, Anchors::bytes);
-        let lease = lease(bytes)?;
+        let lease =
+            lease(FEED_BYTES + rows.filter.bytes() + anchors.as_ref().map_or(0, Anchors::bytes))?;
 
         let id = self.free.pop().unwrap_or_else(|| {
             self.triggers.push(None);
@@ -111,26 +110,9 @@ impl Triggers {
             dependency,
             anchors,
             feeds: BTreeSet::new(),
-            lease,
-            bytes,
+            _lease: lease,
         });
         Some(id)
-    }
-
-    /// Replaces the leases that have been recalled. Returns the feeds of the triggers that get none.
-    pub(super) fn renew_leases(
-        &mut self,
-        lease: impl Fn(&BTreeSet<FeedId>, usize) -> Option<Lease>,
-    ) -> Vec<FeedId> {
-        let mut unpaid = Vec::new();
-        let triggers = self.triggers.iter_mut().flatten();
-        for trigger in triggers.filter(|it| it.lease.is_recalled()) {
-            match lease(&trigger.feeds, trigger.bytes) {
-                Some(lease) => trigger.lease = lease,
-                None => unpaid.extend(&trigger.feeds),
-            }
-        }
-        unpaid
     }
 
     pub(super) fn remove(&mut self, feed: FeedId, id: TriggerId) {

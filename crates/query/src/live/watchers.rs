@@ -35,17 +35,7 @@ pub trait Memory: Send {
 }
 
 /// Gives memory back when it is dropped.
-pub type Lease = Box<dyn Leased>;
-
-/// Some memory that has been set aside.
-pub trait Leased: Send {
-    /// Whether it is wanted for someone who holds less. See [`Feeds::give_way`](super::Feeds::give_way).
-    fn is_recalled(&self) -> bool {
-        false
-    }
-}
-
-impl Leased for () {}
+pub type Lease = Box<dyn Send>;
 
 #[derive(Default)]
 pub(super) struct Watchers {
@@ -153,21 +143,11 @@ impl Watchers {
         memory.take(watcher, bytes, (holds + 1) * bytes <= MODEST_VIEW_BYTES)
     }
 
-    /// Memory from the first of these feeds' watchers who has room.
-    pub(super) fn lease_for_any<'a>(
-        &self,
-        feeds: impl Iterator<Item = &'a Feed>,
-        bytes: usize,
-    ) -> Option<Lease> {
-        let mut connections = feeds.flat_map(|it| it.watchers.keys());
-        connections.find_map(|it| self.lease(self.all[it].0, bytes))
-    }
-
     /// Memory for what a feed has come to need, from the first of its watchers who has room.
     pub(super) fn lease_for(&self, feed: &Feed, bytes: usize) -> Option<Lease> {
         match feed.watchers.is_empty() {
             true => Some(Box::new(())),
-            false => self.lease_for_any([feed].into_iter(), bytes),
+            false => (feed.watchers.keys()).find_map(|it| self.lease(self.all[it].0, bytes)),
         }
     }
 

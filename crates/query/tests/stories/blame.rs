@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
-use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Leased, Memory, Watcher};
+use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
 use reprise_types::{Identity, Type, Visibility};
 use serde_json::json;
 
@@ -57,6 +57,12 @@ fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them(
         });
         assert_eq!(overrun.as_deref(), Some(&wasteful[spared..]));
         assert!(tick(&mut game, 1000).get(honest).is_some());
+
+        // What was spared is within the ration, over several of its windows.
+        for turn in 1001..1400 {
+            let changes = tick(&mut game, turn);
+            assert!(changes.overrun().is_empty() && changes.get(honest).is_some());
+        }
     }
 }
 
@@ -155,8 +161,6 @@ impl Memory for Scarce {
         (self.0.fetch_add(bytes, Relaxed) + bytes <= 10 << 20).then_some(taken)
     }
 }
-
-impl Leased for Taken {}
 
 impl Drop for Taken {
     fn drop(&mut self) {

@@ -9,7 +9,6 @@ mod fog;
 mod game;
 mod guessing;
 mod prying;
-mod recall;
 mod refusals;
 mod resuming;
 mod selecting;
