@@ -1,6 +1,6 @@
 # N30. Much is not defended against, with no argument that it cannot be
 
-**Three items of LIMITS.md are still open.** The others each have a fix or an argument.
+**Five items of LIMITS.md are still open, three of them in part.** The others each have a fix or an argument.
 
 **How it showed.** By reading the lists of that name in [LIMITS.md](../docs/LIMITS.md#what-is-not-defended-against) and [SECURITY.md](../docs/SECURITY.md#what-is-not-defended-against).
 
@@ -12,14 +12,15 @@
 
 - *Guests who read slowly shrank the room for everyone's large answers.* Those who are not guests now have an eighth of it, however full guests have made it (`actor/src/room.rs`). The test is
   `guests_who_read_slowly_leave_room_for_an_accounts_large_answer`. The cost: the room can be an eighth larger. Among guests, those who hold most already give way, and a hundred who read slowly look like a hundred on poor links.
-- *Ten reducers that looped took ten times what one did.* A call that uses up its budget now costs as many times more as there are reducers that have lately looped, so they have one queue's credit between them.
-  The test is `ten_reducers_that_loop_take_no_more_than_twice_what_one_does`. In the scheduler's model, 100 accounts that loop in ten reducers took 74% of the thread, and now take 25%.
-  The cost: it takes longer for each of them to have had its first turn, and until then they look like any newcomer. So 12 of the 99 honest newcomers to *those* reducers were throttled in the first 2 s, and none later. With 1,000 accounts, 51 of 495 were in 10 s. Before, only one was, but the thread was 97% full and calls waited a second.
-  The multiple stops at 2 s, since someone must get a turn to show that a reducer has recovered. Reducers that are costly and do not loop keep a queue each, as an honest game's must.
-- *No one paid for a costly `disconnect`.* It mostly runs in a tick, long after the connection has gone. The executor now reports such runs, and one of over 0.4 ms of metered work is added to the price of the next arrival of that player, and of a guest's address.
+- *Ten reducers that looped took ten times what one did.* An account that has looped before now pays a surcharge for each other reducer that has lately looped.
+  The test is `ten_reducers_that_loop_take_no_more_than_twice_what_one_does`. In the scheduler's model, 100 accounts that loop in ten reducers took 71% of the thread, and now take 15%.
+  A first fix raised the reducers' usual cost instead. That throttled 12 of 99 honest newcomers, and one who looped once by accident. So now no one pays more until they have looped, nor for their first time
+  (`reducers_that_loop_for_some_are_not_shut_for_others_and_all_recover`, `one_who_loops_once_by_accident_pays_nothing_for_a_vandals_reducers`).
+- *No one paid for a `disconnect` that loops.* It mostly runs in a tick, long after the connection has gone. The executor now reports such runs, and one that uses up its budget is added to the price of the next arrival of that player, and of a guest's address.
   The tests are in `scheduler/tests/returns.rs`, and `guests_whose_disconnect_loops_are_throttled_as_they_come_back_and_other_addresses_are_not` on real nodes.
-  The cost: where `disconnect` takes 1 ms, and some 300 guests of one address leave together, the next may be throttled until that is paid. One who never comes back pays nothing, and nor does the address of a guest who was silent for 100 s.
-- *A guest was new again on each connection.* The primary now remembers for 100 s who has passed probation (`scheduler/guests.rs`). The test is `a_guest_who_has_passed_probation_is_not_new_on_the_next_connection`.
+  The cost: in a game whose `disconnect` loops for everyone, a crowd that leaves one address keeps new guests there out, for up to about half a minute by calculation. One who never comes back pays nothing, and nor does the address of a guest who was silent for 100 s.
+- *A guest was new again on each connection.* The primary now remembers for 100 s who has passed probation (`scheduler/guests.rs`). The tests are `a_guest_who_has_passed_probation_is_not_new_on_the_next_connection`, and `a_guest_who_has_passed_probation_is_let_in_at_another_node_while_their_address_is_throttled` on real nodes.
+  At first that could move a guest to another account while their calls waited, so that later inputs overtook them. It now waits until none does (`a_guests_inputs_keep_their_order_as_they_pass_probation_elsewhere_or_that_is_forgotten`).
   The cost: by calculation, one connection can keep about four identities in good standing, where it kept one.
 
 **Other bugs.** The memory of views is [N33](bug-N33-many-addresses-fill-the-rooms-of-views.md), which is partly fixed.
@@ -30,6 +31,10 @@
   A window of 48 or 32 ms only scales the wait, to 53 or 37 ms. It cuts one pipeline from 30,000 calls a second to 11,600 or 7,800, and `deep_pipelines_keep_the_thread_busy_and_its_backlog_short` fails with either.
   A rule of execution, which skips an account's further calls in an entry once one has used up its budget, cuts the wait to 8 ms. But calls that stop at 99% of their budget bring it back to 133 ms.
   No rule of the scheduler alone can do better. Until they have run, the calls that loop are in every byte those of an honest pipeline, and what is logged must run. What is left is to put off calls that have been logged, by their caller's metered work over several entries. That needs new replicated state, and was not tried.
+- *Enough accounts still gain by looping in ten reducers* (`a_thousand_accounts_that_loop_in_ten_reducers_between_honest_calls_leave_most_of_the_thread`). Each has a first time, and each honest call brings the usual cost down, and the surcharge with it.
+  A thousand took 97% of the thread and now take 67%. Five thousand fill it as before, and the honest p99 there rose from 3.3 s to 5 s. The fix that charged everyone is described above.
+- *No one pays for a costly `disconnect` that stays within its budget* (`guests_whose_disconnect_stops_just_within_its_budget_pay_for_it`). Charging every one of over 0.4 ms was built, and undone. Where it took 1 ms, a crowd of 2,000 that had left together was throttled as it came back,
+  behind one address or a proxy (`a_crowd_behind_a_proxy_can_all_come_back_at_once_however_long_disconnect_takes`).
 - *A guest who loses both their node and the primary is new again* (`a_guest_who_has_passed_probation_is_not_new_after_losing_their_node_and_the_primary`). That is what is left of the fix above. Only those two knew, and the log holds neither addresses nor time played.
   To let everyone pass who resumes a session would give an account to each session that one guest had left behind. A fix needs a new field in the world's sessions, or a new kind of token.
 - *A change waits while a view is planned* (`one_large_change_of_view_does_not_keep_the_worlds_changes_waiting`, in `node/tests/views.rs`). The parts were timed, in a debug build on a busy machine, and no fix was built.

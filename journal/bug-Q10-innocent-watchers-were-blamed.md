@@ -12,7 +12,7 @@ The expected failure is `cheap_guests_do_not_have_a_costlier_guest_closed_who_ca
 Nor can accounts be spared beyond half of the cost. They may be hostile too, and if they were spared it all, sixteen could take the whole ration and have every guest closed. Beyond the half, they are judged by their cost like anyone else.
 
 **Standing was lost with the connection,** and so in a failover, after which whoever came back first was oldest. It now goes by the session, whose number is the same on every copy
-(`nor_an_older_guest_who_comes_back_after_them_in_a_failover`). The cost: a hostile guest can gain standing by keeping a session, and need not watch anything meanwhile.
+(`nor_an_older_guest_who_comes_back_after_them_in_a_failover`, and `an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_ones_there` on real nodes). The cost: a hostile guest can gain standing by keeping a session, and need not watch anything meanwhile.
 
 **The guests of one address had one standing,** so an older one was closed before the cheap ones beside it. The oldest are now spared within an address too (`nor_an_older_guest_at_their_own_address`).
-The cost: of a crowd of cheap guests at one address, only the newer half is closed at first, as behind a proxy.
+The cost: of a crowd of cheap guests at one address, only the newer half is closed at first, as behind a proxy. And as there, a few older guests who make up to half of their address's cost are spared, and its newer ones closed.

@@ -45,6 +45,9 @@ pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
 pub(crate) const COST_SAMPLES: usize = 9;
 /// The most that a reducer's usual cost is taken to be, in `Tuning::call_patience`.
 pub(crate) const MAX_USUAL_PATIENCES: u32 = 2;
+/// One who has looped before pays this many times the cost for each other reducer that loops. It is more
+/// than one so as to make up for everyone's first time, which has no surcharge.
+pub(crate) const LOOPING_SURCHARGE: u32 = 2;
 /// A debt also shrinks by one part in this many of the time that passes.
 pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
 /// The credit that a reducer's queue can spend at once.

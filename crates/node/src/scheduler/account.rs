@@ -35,8 +35,12 @@ pub(super) struct Account<T> {
     used: Duration,
     /// What its calls to each reducer cost beyond their prices.
     debts: Vec<(Reducer, Duration)>,
-    /// What its long departures have cost since its last arrival.
+    /// What its departures that looped have cost since its last arrival.
     departures: Duration,
+    /// Until when it counts among those whose calls use up their budgets.
+    looping_until: Moment,
+    /// What that adds to the price of its first call.
+    surcharge: Duration,
     aged_at: Moment,
     relieved_at: Moment,
     in_flight: usize,
@@ -78,6 +82,8 @@ impl<T: PartialEq> Account<T> {
             used: Duration::ZERO,
             debts: Vec::new(),
             departures: Duration::ZERO,
+            looping_until: now,
+            surcharge: Duration::ZERO,
             aged_at: now,
             relieved_at: now,
             in_flight: 0,
@@ -105,7 +111,24 @@ impl<T: PartialEq> Account<T> {
 
     pub(super) fn forgive(&mut self) {
         self.debts.clear();
-        self.departures = Duration::ZERO;
+        (self.departures, self.looping_until, self.surcharge) = Default::default();
+    }
+
+    pub(super) fn note_looping(&mut self, until: Moment) {
+        self.looping_until = until;
+    }
+
+    pub(super) fn has_looped(&self, now: Moment) -> bool {
+        now < self.looping_until
+    }
+
+    pub(super) fn set_surcharge(&mut self, surcharge: Duration) {
+        self.surcharge = surcharge;
+    }
+
+    /// Whether any of this player's calls is waiting.
+    pub(super) fn holds(&self, player: Identity) -> bool {
+        (self.waiting.iter().rev()).any(|it| it.payer.caller == player)
     }
 
     pub(super) fn owe_for_departure(&mut self, cost: Duration, most_debt: Duration) {
@@ -141,6 +164,7 @@ impl<T: PartialEq> Account<T> {
     pub(super) fn pop(&mut self) -> Waiting<T> {
         let waiting = self.waiting.pop_front().expect("it had a place");
         self.waiting_bytes -= waiting.size();
+        self.surcharge = Duration::ZERO;
         waiting
     }
 
@@ -148,7 +172,8 @@ impl<T: PartialEq> Account<T> {
     pub(super) fn extra_price(&self) -> Duration {
         self.first().map_or(Duration::ZERO, |first| {
             let debt = self.debts.iter().find(|it| it.0 == first.payer.reducer);
-            debt.map_or(Duration::ZERO, |it| it.1) + cost::of_bytes(first.bytes, &first.payer)
+            let owed = debt.map_or(Duration::ZERO, |it| it.1) + self.surcharge;
+            owed + cost::of_bytes(first.bytes, &first.payer)
         })
     }
 

@@ -10,6 +10,8 @@ use reprise_actor::Payer;
 use reprise_types::{Identity, Moment};
 use rustc_hash::FxHashMap;
 
+use super::account::AccountId;
+
 #[derive(Default)]
 pub(super) struct Guests(FxHashMap<Identity, Guest>);
 
@@ -21,18 +23,36 @@ struct Guest {
     /// When a gateway last said that they were past their probation. Coming back does not renew this,
     /// or one connection could keep any number of identities in good standing.
     passed_at: Option<Moment>,
+    /// Whether their last input that named an address went to their own account all the same.
+    has_own_account: bool,
 }
 
 impl Guests {
-    /// Notes an input of a guest's session, and says whether they have passed within `memory`.
-    pub(super) fn note(&mut self, payer: &Payer, memory: Duration, now: Moment) -> bool {
+    /// Notes an input of a guest's session, and says whether it goes to their own account, as it does if they
+    /// have passed within `memory`. Inputs keep their order only within an account, so that changes while none waits.
+    pub(super) fn note(
+        &mut self,
+        payer: &Payer,
+        memory: Duration,
+        is_waiting_in: impl FnOnce(AccountId) -> bool,
+        now: Moment,
+    ) -> bool {
         let guest = self.0.entry(payer.caller).or_default();
         guest.seen_at = now;
-        match payer.address {
-            Some(address) => guest.address = Some(address),
-            None => guest.passed_at = Some(now),
+        let Some(address) = payer.address else {
+            guest.passed_at = Some(now);
+            return true;
+        };
+        guest.address = Some(address);
+        let has_passed = guest.passed_at.is_some_and(|at| now < at + memory);
+        let present = match guest.has_own_account {
+            true => AccountId::Identity(payer.caller),
+            false => AccountId::Address(address),
+        };
+        if has_passed != guest.has_own_account && !is_waiting_in(present) {
+            guest.has_own_account = has_passed;
         }
-        guest.passed_at.is_some_and(|at| now < at + memory)
+        guest.has_own_account
     }
 
     pub(super) fn address_of(&self, guest: Identity) -> Option<IpAddr> {

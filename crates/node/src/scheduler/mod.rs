@@ -36,8 +36,9 @@ use self::guests::Guests;
 use self::queue::{Place, Queue};
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE, LONG_CALL,
-    MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES, SWEEPS_PER_PATIENCE,
+    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE,
+    LOOPING_SURCHARGE, MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES,
+    SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -103,22 +104,24 @@ impl<T: PartialEq> Scheduler<T> {
     /// Who is to pay for an input of a session. A guest who has lately passed probation, on whatever
     /// connection, keeps their own account.
     pub(crate) fn recognise(&mut self, payer: Payer, now: Moment) -> Payer {
-        let memory = self.patience * HALF_LIFE_PATIENCES * IDLE_HALF_LIVES;
         if !payer.caller.is_guest() {
             return payer;
         }
-        let has_passed = self.guests.note(&payer, memory, now);
+        let (memory, accounts) = (self.memory(), &self.accounts);
+        let is_waiting_in = |id| (accounts.get(&id)).is_some_and(|it| it.holds(payer.caller));
+        let has_passed = self.guests.note(&payer, memory, is_waiting_in, now);
         Payer {
             address: payer.address.filter(|_| !has_passed),
             ..payer
         }
     }
 
-    /// `disconnect` has run for this player. It cannot be refused, so if it was long, its cost is added to
-    /// the price of their next arrival. A guest may come back as another, so their address owes it too.
+    /// `disconnect` has run for this player. It cannot be refused, so if it used up its budget, its cost is
+    /// added to the price of their next arrival. A guest may come back as another, so their address owes it too.
+    ///
+    /// One that is merely long is not charged: an honest crowd leaves together, and must be able to come back.
     pub(crate) fn charge_departure(&mut self, player: Identity, timing: Timing, now: Moment) {
-        // Metered work is the same however busy the machine is.
-        if timing.metered < LONG_CALL && !timing.is_exhausted || player == Identity::OWNER {
+        if !timing.is_exhausted || player == Identity::OWNER {
             return;
         }
         let cost = cost::of_time(timing, &Payer::new(player, None));
@@ -181,11 +184,14 @@ impl<T: PartialEq> Scheduler<T> {
         } = grant;
         let id = AccountId::of(&payer);
         let mut cost = cost::of_time(timing.unwrap_or_default(), &payer);
-        if timing.is_some_and(|it| it.is_exhausted) {
-            cost.total = self.cost_of_looping(payer.reducer, cost.total, now);
-        }
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
+        if timing.is_some_and(|it| it.is_exhausted) {
+            let (lately, memory) = (self.patience * MAX_USUAL_PATIENCES, self.memory());
+            self.queue(payer.reducer, now).note_looping(now + lately);
+            cost.total += self.surcharge(id, cost.total, now);
+            self.account(id).note_looping(now + memory);
+        }
         self.note_work(timing.unwrap_or_default());
         if is_heavy {
             let earned = cost.time - cost.time / BACK_OFF_ONE_IN;
@@ -246,13 +252,23 @@ impl<T: PartialEq> Scheduler<T> {
         self.decisions.drain(..)
     }
 
-    /// The reducers that loop have one queue's credit between them. So a call that uses up its budget
-    /// costs as many times more as there are such reducers, up to the most that a usual cost can be.
-    fn cost_of_looping(&mut self, reducer: Reducer, cost: Duration, now: Moment) -> Duration {
-        let most = self.patience * MAX_USUAL_PATIENCES;
-        self.queue(reducer, now).note_looping(now + most);
+    /// How long an account, or a guest, is remembered.
+    fn memory(&self) -> Duration {
+        self.patience * HALF_LIFE_PATIENCES * IDLE_HALF_LIVES
+    }
+
+    /// Those whose calls have used up their budgets have less than one queue's credit between them. They pay
+    /// the cost of looping again for each other reducer that loops, up to the most that a usual cost can be.
+    ///
+    /// No one else does. A higher usual cost would shut those reducers for callers who have done nothing.
+    fn surcharge(&self, id: AccountId, cost: Duration, now: Moment) -> Duration {
+        if !self.accounts[&id].has_looped(now) {
+            return Duration::ZERO;
+        }
         let looping = self.queues.values().filter(|it| it.is_looping(now));
-        cost.max(most.min(cost.saturating_mul(looping.count() as u32)))
+        let others = looping.count().saturating_sub(1) as u32;
+        let most = (self.patience * MAX_USUAL_PATIENCES).saturating_sub(cost);
+        most.min(cost.saturating_mul(others * LOOPING_SURCHARGE))
     }
 
     fn queue(&mut self, reducer: Reducer, now: Moment) -> &mut Queue {
@@ -269,6 +285,13 @@ impl<T: PartialEq> Scheduler<T> {
         let patience = self.patience;
         while self.account(id).is_late(patience, now) {
             self.refuse_first(id, LEAST_RETRY_AFTER);
+        }
+        if self.account(id).has_looped(now) {
+            let reducer = self.account(id).first().map(|it| it.payer.reducer);
+            let queue = reducer.and_then(|it| self.queues.get(&it));
+            let usual = queue.filter(|it| it.is_looping(now)).map(Queue::usual_cost);
+            let surcharge = self.surcharge(id, usual.unwrap_or_default(), now);
+            self.account(id).set_surcharge(surcharge);
         }
         if let Some((reducer, place)) = self.account(id).next_place() {
             let queue = self.queue(reducer, now);
@@ -353,7 +376,7 @@ impl<T: PartialEq> Scheduler<T> {
         if now >= self.forget_at {
             let half_life = patience * HALF_LIFE_PATIENCES;
             self.forget_at = now + half_life;
-            self.guests.forget_idle(half_life * IDLE_HALF_LIVES, now);
+            self.guests.forget_idle(self.memory(), now);
             self.accounts
                 .retain(|_, it| !it.is_forgotten(half_life, now));
         }

@@ -1,8 +1,10 @@
 //! The guests of one address, who would fill a world's rooms for receipts. `give` returns 65 kB.
 
 use std::io::{BufRead, BufReader, Read, Write};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-use reprise_types::input::Invocation;
+use reprise_types::input::{Claim, Invocation};
 use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
 use reprise_types::{Error, ErrorCode, Revision, Sequence, Trigger, Type, wire};
 
@@ -108,31 +110,95 @@ fn the_guests_of_an_address_have_one_share_of_the_sessions_that_are_left_behind(
     sign_in(&stage, HONEST).unwrap();
 }
 
-#[test]
-fn guests_whose_disconnect_loops_are_throttled_as_they_come_back_and_other_addresses_are_not() {
+/// With a world, `exits`, whose `disconnect` loops. So does `spin`, which anyone may call.
+fn stage_with_exits() -> Stage {
     let stage = stage();
     let mut schema = spinning_schema(10_000);
-    schema.reducers[0].trigger = Trigger::Disconnect;
+    schema.reducers.push(schema.reducers[0].clone());
+    (schema.reducers[0].name, schema.reducers[0].trigger) = ("leave".into(), Trigger::Disconnect);
+    (schema.reducers[1].budget_us, schema.reducers[1].trigger) = (Some(100), Trigger::Anyone);
     let (path, module) = ("POST worlds/exits/publish", module_with(&schema, ""));
     ask(&stage, &stage.token, path, &module).success().unwrap();
-    // The socket is just dropped, so the game hears of it later, in a tick.
-    let visit = |host| {
-        let mut socket = Socket::over(connect_from(host, &stage.urls[0]), "exits");
-        socket.send(wire::encode(&Socket::hello(VERSION, None)));
-        match socket.receive().pop() {
-            Some(ServerMessage::Closing(error)) => Some(error.code),
-            _ => None,
-        }
-    };
+    stage
+}
+
+/// Opens a session in that world. If the socket is just dropped, the game hears of it later, in a tick.
+fn visit(url: &str, host: u8, token: Option<&str>) -> Result<Socket, ErrorCode> {
+    static NONCES: AtomicU64 = AtomicU64::new(1);
+    // An address may connect only so often.
+    std::thread::sleep(Duration::from_millis(100));
+    let mut socket = Socket::over(connect_from(host, url), "exits");
+    let nonce = NONCES.fetch_add(1, Relaxed);
+    socket.send(wire::encode(&ClientMessage::Hello {
+        version: VERSION,
+        token: token.map(str::to_owned),
+        claim: Claim::Open { nonce },
+        attachment: 1,
+    }));
+    match socket.receive().pop() {
+        Some(ServerMessage::Closing(error)) => Err(error.code),
+        _ => Ok(socket),
+    }
+}
+
+#[test]
+fn guests_whose_disconnect_loops_are_throttled_as_they_come_back_and_other_addresses_are_not() {
+    let stage = stage_with_exits();
+    let visit = |host| visit(&stage.urls[0], host, None).err();
     let (mut visits, throttled) = (0, Some(ErrorCode::Throttled));
 
     wait_until("the address to be throttled", || {
-        // An address may connect only so often.
-        std::thread::sleep(std::time::Duration::from_millis(100));
         visits += 1;
         visit(HOARDER) == throttled
     });
 
     assert!(visits > 1);
     assert_ne!(visit(HONEST), throttled);
+}
+
+/// Calls `spin`, and says whether the socket is still open.
+fn spins(socket: &mut Socket, sequence: u64) -> bool {
+    socket.send(wire::encode(&ClientMessage::Call {
+        sequence: Sequence(sequence),
+        acknowledged: Sequence(sequence - 1),
+        invocation: Invocation {
+            reducer: "spin".into(),
+            arguments: Vec::new().into(),
+        },
+    }));
+    find("a reply", || {
+        socket.receive().into_iter().rev().find_map(|it| match it {
+            ServerMessage::Reply { .. } => Some(true),
+            ServerMessage::Closing(_) => Some(false),
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn a_guest_who_has_passed_probation_is_let_in_at_another_node_while_their_address_is_throttled() {
+    const PROBATION: Duration = Duration::from_secs(30);
+    let stage = stage_with_exits();
+    let token = guest(&stage);
+    let (first, second) = (&stage.urls[0], &stage.urls[1]);
+    let (mut socket, mut sequence) = find("a guest to pass", || {
+        let mut socket = visit(first, HOARDER, Some(&token)).ok()?;
+        let (since, mut sequence) = (Instant::now(), 0);
+        while since.elapsed() < PROBATION {
+            std::thread::sleep(Duration::from_secs(1));
+            sequence += 1;
+            spins(&mut socket, sequence).then_some(())?;
+        }
+        Some((socket, sequence))
+    });
+    let is_throttled = || visit(second, HOARDER, None).err() == Some(ErrorCode::Throttled);
+    let (mut is_open, mut in_a_row) = (true, 0);
+
+    wait_until("the guest to be let in, and no new one", || {
+        sequence += 1;
+        is_open = is_open && spins(&mut socket, sequence);
+        let is_spared = is_throttled() && visit(second, HOARDER, Some(&token)).is_ok();
+        in_a_row = if is_spared { in_a_row + 1 } else { 0 };
+        in_a_row == 3
+    });
 }

@@ -179,6 +179,54 @@ fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_quer
 }
 
 #[test]
+fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_ones_there() {
+    const BELL: u32 = 9_000_000;
+    let stage = Stage::start("bank", &["bank"], &["--view-actors=1"]);
+    let sql = |guest: u32, id: u32| match id {
+        0 => format!("SELECT * FROM account WHERE id = {BELL}"),
+        _ => format!(
+            "SELECT * FROM account WHERE id BETWEEN 1 AND {} AND balance <> 0",
+            1_000_000 + 100 * guest + id
+        ),
+    };
+    let (mut elsewhere, first) = Socket::with_session(&stage, 1);
+    let mut crowd = Vec::<Socket>::new();
+    for it in 1..=100 {
+        crowd.push(watch((&stage, &guest(&stage)), 11, |id| sql(it, id)).unwrap());
+        let sockets = crowd.iter_mut().chain([&mut elsewhere]);
+        sockets.for_each(|it| it.send(wire::encode(&ClientMessage::Ping)));
+    }
+    let subscribe = wire::encode(&ClientMessage::Subscribe(Subscribe {
+        request: RequestId(1),
+        add: (0..25).map(|id| (QueryId(id), sql(0, id))).collect(),
+        remove: Vec::new(),
+        resume_from: None,
+    }));
+    let mut honest = find("a view", || {
+        let mut socket = Socket::back(&stage, 0, &first, Claim::Resume(first.session), MINOR);
+        socket.send(subscribe.clone());
+        let is_watching = next(&mut socket, |it| match it {
+            ServerMessage::Subscribed { result, .. } => Some(result.is_ok()),
+            ServerMessage::Closing(_) => Some(false),
+            _ => None,
+        });
+        is_watching.then_some(socket)
+    });
+    let (mut newest, mut round) = (crowd.pop().unwrap(), 0);
+
+    wait_until("a ration to run out", || {
+        round += 1;
+        let rows = (0..2000).map(|it| json!({"id": 2000 * round + it, "balance": 0}).to_string());
+        let rows = String::from_iter(rows);
+        let imported = stage.post(1, "import/account", &stage.token, rows.as_bytes());
+        imported.success().unwrap();
+        set_balance(&stage, BELL, round);
+        assert!(!is_blamed(&mut honest));
+        is_blamed(&mut newest)
+    });
+}
+
+#[test]
 fn a_view_that_one_row_has_spoilt_comes_back_when_that_row_does_not() {
     let stage = Stage::with("bank");
     let set = |id, balance| set_balance(&stage, id, balance);

@@ -200,10 +200,7 @@ fn reducers_that_loop_for_some_are_not_shut_for_others_and_all_recover() {
             model.send(newcomer, Call::honest(CHEAP));
         }
     };
-    // Until each has had a turn, the vandals are newcomers like any other.
-    model.play(2, attack);
-    model.honest = Tally::default();
-    model.play(8, attack);
+    model.play(10, attack);
     assert_eq!(model.honest.refused, 0);
 
     model.wait(3);
@@ -223,6 +220,23 @@ fn costly_reducers_that_do_not_loop_keep_a_queue_each_beside_those_that_do() {
         // Between them they cost 1.75 s each second.
         if step % 10 == 0 {
             model.send_from_anyone(step, (1 + step / 10 % 5) as u16, Call::honest(MILLISECOND));
+        }
+    });
+    assert_eq!(model.honest.refused, 0);
+}
+
+#[test]
+fn one_who_loops_once_by_accident_pays_nothing_for_a_vandals_reducers() {
+    let mut model = Model::new();
+    model.play(4, |model, step| {
+        let vandal = payer(2 + u128::from(step % 10), (11 + step % 10) as u16);
+        model.send(vandal, Call::looping(MILLISECOND));
+        model.send_from_anyone(step, 1, Call::honest(CHEAP));
+        let unlucky = payer(100, 1);
+        match step {
+            5000 => model.send(unlucky, Call::looping(5 * MILLISECOND)),
+            5500 => model.send(unlucky, Call::honest(CHEAP)),
+            _ => {}
         }
     });
     assert_eq!(model.honest.refused, 0);

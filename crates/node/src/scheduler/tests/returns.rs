@@ -50,15 +50,15 @@ impl Model {
     }
 }
 
-#[test]
-fn guests_whose_disconnect_loops_are_let_in_no_faster_than_it_could_be_called() {
+/// By the guests of one address, whose `disconnect` takes so long.
+pub(super) fn visits_in_twenty_seconds(takes: Duration, is_exhausted: bool) -> usize {
     let mut model = Model::new();
     let (mut left, mut sent) = (0, 0);
     for _ in 0..20 * STEPS_PER_SECOND {
         // One at a time, each with a new identity.
         let arrived = model.hostile.waits.len();
         if left < arrived {
-            model.leave(sent as u128, MILLISECOND, true);
+            model.leave(sent as u128, takes, is_exhausted);
             left += 1;
         }
         if sent == arrived + model.hostile.refused {
@@ -67,6 +67,12 @@ fn guests_whose_disconnect_loops_are_let_in_no_faster_than_it_could_be_called() 
         }
         model.step();
     }
+    left
+}
+
+#[test]
+fn guests_whose_disconnect_loops_are_let_in_no_faster_than_it_could_be_called() {
+    let left = visits_in_twenty_seconds(MILLISECOND, true);
     // Each costs 14 ms, and 21 s of credit have been earned.
     assert!((1000..1600).contains(&left), "{left}");
 }
@@ -98,7 +104,12 @@ fn an_address_pays_for_the_departures_of_guests_who_had_passed_and_no_other_addr
 #[test]
 fn a_crowd_behind_one_address_can_all_leave_and_come_back_however_slow_the_log_is() {
     let ordinary = Duration::from_micros(300);
-    for (crowd, takes) in [(CROWD, ordinary), (200, MILLISECOND)] {
+    for (crowd, takes) in [
+        (CROWD, ordinary),
+        (200, MILLISECOND),
+        (CROWD, MILLISECOND),
+        (30, 8 * MILLISECOND),
+    ] {
         for commit_time in [4 * MILLISECOND, 300 * MILLISECOND] {
             let mut model = Model::new();
             model.commit_time = commit_time;
@@ -150,4 +161,44 @@ fn coming_back_now_and_then_does_not_keep_an_identity_in_good_standing() {
 
     (model.scheduler).poll(false, model.now + Duration::from_secs(200));
     assert!(model.scheduler.guests.is_empty());
+}
+
+#[test]
+fn a_crowd_behind_a_proxy_can_all_come_back_at_once_however_long_disconnect_takes() {
+    let mut model = Model::new();
+    (0..CROWD).for_each(|it| model.leave(2 + it, MILLISECOND, false));
+
+    for it in 0..CROWD {
+        model
+            .scheduler
+            .note_arrival(&payer(2 + it, CONNECT), model.now);
+        model.send_in_session(payer(2 + it, CONNECT), Call::honest(CHEAP));
+    }
+    model.wait(10);
+    assert_eq!(model.honest.refused, 0);
+}
+
+/// A call that overtook another would have to be repeated, and a parting would cut it off.
+#[test]
+fn a_guests_inputs_keep_their_order_as_they_pass_probation_elsewhere_or_that_is_forgotten() {
+    for has_passed in [false, true] {
+        let mut model = Model::new();
+        if has_passed {
+            model.send_in_session(payer(2, 0), Call::honest(CHEAP));
+            model.wait(1);
+        }
+        model.now = Moment(0) + Duration::from_millis(99_990);
+        (0..10).for_each(|_| model.send_in_session(newcomer(2, 0), Call::hostile(MILLISECOND)));
+
+        (0..100).for_each(|_| model.step());
+        if !has_passed {
+            model.send_in_session(payer(2, 0), Call::hostile(CHEAP));
+        }
+        let before = model.honest.waits.len();
+        model.send_in_session(newcomer(2, 0), Call::honest(CHEAP));
+        while model.honest.waits.len() == before {
+            model.step();
+        }
+        assert!(model.hostile.time >= 10 * MILLISECOND, "{has_passed}");
+    }
 }

@@ -1,5 +1,6 @@
 //! What is left of N30. Each of these is expected to fail.
 
+use super::returns::visits_in_twenty_seconds;
 use super::*;
 
 #[test]
@@ -24,4 +25,28 @@ fn a_guest_who_has_passed_probation_is_not_new_after_losing_their_node_and_the_p
 
     let is_spared = model.is_spared_a_neighbours_flood(2);
     assert!(is_spared, "the guest is new again");
+}
+
+#[test]
+#[should_panic = "no one pays"]
+fn guests_whose_disconnect_stops_just_within_its_budget_pay_for_it() {
+    // As calls, they would cost 260 ms each.
+    let visits = visits_in_twenty_seconds(10 * MILLISECOND, false);
+    assert!(visits < 100, "no one pays");
+}
+
+#[test]
+#[should_panic = "they fill the thread"]
+fn a_thousand_accounts_that_loop_in_ten_reducers_between_honest_calls_leave_most_of_the_thread() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        let reducer = (1 + step % 10) as u16;
+        let vandal = payer((2 + step / 10 % 1000).into(), reducer);
+        model.send(vandal, Call::looping(MILLISECOND));
+        if step % 101 == 100 {
+            model.send_from_anyone(step, reducer, Call::honest(CHEAP));
+        }
+    });
+    let is_little = model.hostile.time < Duration::from_secs(3);
+    assert!(is_little, "they fill the thread");
 }
