@@ -103,7 +103,8 @@ impl World {
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
             Restoration::Rows { table, rows } => {
-                self.game.put_back(*table, rows, self.clock.revision)
+                self.game
+                    .put_back(*table, rows, caller, self.clock.revision)
             }
             Restoration::Carry {
                 counters,
@@ -195,6 +196,7 @@ impl World {
                     at: self.clock.time,
                 },
                 receipts: Receipts::default(),
+                may_be_second: false,
             });
         }
     }

@@ -6,11 +6,12 @@ use std::sync::atomic::AtomicUsize;
 use reprise_actor::{Report, ToGateway};
 use reprise_replication::Need;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use super::WorldCopy;
 use crate::replicator::keeper::Sources;
 use crate::replicator::message::{Message, SnapshotMessage};
+use crate::replicator::peers::Cargo;
 use crate::replicator::turn::Turn;
 
 impl WorldCopy {
@@ -37,7 +38,11 @@ impl WorldCopy {
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
-            Message::Forward { .. } => self.group.introduce_to(from, turn),
+            Message::Trace(question) if self.group.is_primary() => {
+                self.intake.under_way.on_question(from, question)
+            }
+            Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, turn),
+            Message::Traced(trace) => self.intake.under_way.on_answer(trace),
             Message::Volunteer { order, serves } => self.moves.on_offer(from, order, serves, turn),
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &mut self.group, turn)
@@ -55,13 +60,15 @@ impl WorldCopy {
                 let sources = Sources::of(&self.group, self.last_primary);
                 self.keeper.on_message(from, message, sources, turn);
             }
+            Message::Recall { base } if turn.is_crossing(from, Cargo::Recalled(base)) => {}
             Message::Recall { base } => {
                 let earlier = self
                     .group
                     .log()
                     .ending_at(base, turn.tuning().message_bytes);
                 if let Some((after, entries)) = earlier {
-                    turn.send(from, Message::Recalled { after, entries });
+                    let message = Message::Recalled { after, entries };
+                    turn.send_cargo(from, Cargo::Recalled(base), message);
                 }
             }
             Message::Recalled { after, entries } => {
@@ -85,6 +92,7 @@ impl WorldCopy {
         } else if self.departures.shuts_out(from, &self.group, turn) {
             return;
         }
+        let had_rival = self.group.has_rival();
         match self.group.on_message(message, turn) {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
@@ -98,10 +106,12 @@ impl WorldCopy {
                 self.is_outgrown = true;
                 self.lifecycle.give_up(turn.now());
             }
+            Some(Need::Choice) if had_rival => {}
             Some(Need::Choice) => {
                 let (world, peer) = (turn.world, turn.host.listing.name(from, turn.config()));
                 turn.report(Report::RivalCopy { world, peer });
-                turn.host.has_rival = true;
+                // A confined reader has a say in its own worlds' logs, and none in the directory's.
+                turn.host.has_rival |= world == WorldId::DIRECTORY;
             }
             None => {}
         }

@@ -95,17 +95,62 @@ impl Simulation {
         self.finish()
     }
 
-    fn sever_under_the_module(&mut self, node: NodeId, voters: [NodeId; 3]) -> Checked {
-        let live = self.checker.histories[1].model().modules.live.as_ref();
-        let module_bytes = live.map_or(0, |it| it.len() as u64);
-        self.meter = Some(Meter::default());
-        self.until("the module to be on its way", |it| {
-            let sent = |voter| it.meter.as_ref()?.get(&(node, voter));
-            (voters.into_iter().filter_map(sent)).any(|&(_, bytes)| bytes >= module_bytes)
-        })?;
+    /// A read copy hears of no outcome of its publish. For all that it knows the primary had no room, so it
+    /// must go on proposing it, however long it has waited.
+    pub(super) fn publish_goes_long_unanswered(&mut self) -> Checked {
+        let (world, voters) = self.play_apart_from_the_directory()?;
+        let [_, node, _] = self.cast(WorldId::DIRECTORY);
+        self.callers[0].forgo_upgrades();
+        self.add_read_copy(node, world)?;
+        self.run_for(ms(5000))?;
+
+        let publication = RequestKind::Publish(self.publication_of_the_live_module());
+        self.ask_aside(0, node, publication);
+        self.until_the_module_is_sent(node, voters)?;
+        let end = self.now() + ms(30_000);
+        self.inflict(Fault::HungExecutor(world), node, end);
+
+        let most = self.settings.tuning.request_timeout + ms(1000);
+        let mut sent_at = self.now();
+        while self.now() < end {
+            self.meter = Some(Meter::default());
+            self.run_for(ms(100))?;
+            if self.has_sent_the_module(node, voters) {
+                sent_at = self.now();
+            }
+            require!(
+                Promise::Progress,
+                self.now().since(sent_at) <= most,
+                "node {node} has not proposed its publish for {most:?}"
+            );
+        }
         self.meter = None;
+        self.machine(node).hung.clear();
+        self.reboot(node, ms(300));
+        self.finish()
+    }
+
+    fn sever_under_the_module(&mut self, node: NodeId, voters: [NodeId; 3]) -> Checked {
+        self.until_the_module_is_sent(node, voters)?;
         self.sever(node, &voters);
         Ok(())
+    }
+
+    fn until_the_module_is_sent(&mut self, node: NodeId, voters: [NodeId; 3]) -> Checked {
+        self.meter = Some(Meter::default());
+        self.until("the module to be on its way", |it| {
+            it.has_sent_the_module(node, voters)
+        })?;
+        self.meter = None;
+        Ok(())
+    }
+
+    /// Since the meter was set.
+    fn has_sent_the_module(&self, node: NodeId, voters: [NodeId; 3]) -> bool {
+        let live = self.checker.histories[1].model().modules.live.as_ref();
+        let module_bytes = live.map_or(0, |it| it.len() as u64);
+        let sent = |voter| self.meter.as_ref()?.get(&(node, voter));
+        (voters.into_iter().filter_map(sent)).any(|&(_, bytes)| bytes >= module_bytes)
     }
 
     pub(super) fn publication_of_the_live_module(&self) -> Publication {
@@ -132,6 +177,28 @@ impl Simulation {
         voters.into_iter().for_each(|it| self.sever(it, &stewards));
         self.until_revoked(stewards[0])?;
         self.run_for(ms(12_000))?;
+        voters.into_iter().for_each(|it| self.mend(it, &stewards));
+        self.finish()
+    }
+
+    /// A revoked token asks such a node for a status, whose wait for the directory goes by in a freeze.
+    pub(super) fn frozen_under_a_revoked_token(&mut self) -> Checked {
+        let (_, voters) = self.play_apart_from_the_directory()?;
+        let stewards = self.cast(WorldId::DIRECTORY);
+        self.until_issued(stewards[0])?;
+        self.run_for(ms(1000))?;
+        voters.into_iter().for_each(|it| self.sever(it, &stewards));
+        self.until_revoked(stewards[0])?;
+        self.run_for(ms(6000))?;
+
+        // One use in three is for a status.
+        let before = self.administrator.unheard_statuses;
+        (0..3).for_each(|_| self.use_token(voters[0], 0));
+        self.run_for(ms(10))?;
+        let until = self.now() + ms(100);
+        let blow = self.leap(ms(600_000), true, until);
+        self.record(Fault::LongOutage, blow, until);
+        self.until("a status", |it| it.administrator.unheard_statuses > before)?;
         voters.into_iter().for_each(|it| self.mend(it, &stewards));
         self.finish()
     }
