@@ -58,12 +58,17 @@ fn watch(
 
 /// Reads until the view changes or the socket is closed, and says whether that was for what it takes.
 fn is_blamed(socket: &mut Socket) -> bool {
+    verdict(socket) == Some(true)
+}
+
+/// The same, but there is none if it was closed for another reason, as when its copy lags.
+fn verdict(socket: &mut Socket) -> Option<bool> {
     find("news", || {
         socket.receive().into_iter().find_map(|it| match it {
-            ServerMessage::Update { .. } => Some(false),
+            ServerMessage::Update { .. } => Some(Some(false)),
             ServerMessage::Closing(error) => {
                 let reasons = ["too costly to follow", "has given way"];
-                Some(reasons.iter().any(|it| error.message.contains(it)))
+                Some((reasons.iter().any(|it| error.message.contains(it))).then_some(true))
             }
             _ => None,
         })
@@ -194,10 +199,11 @@ fn a_guest_who_spreads_idle_work_thinly_is_blamed_and_not_the_one_costliest_quer
     assert!(wasteful.last_words().code.is_transient());
 }
 
-#[test]
-fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_ones_there() {
-    const BELL: u32 = 9_000_000;
-    let stage = Stage::start("bank", &["bank"], &["--view-actors=1"]);
+/// A row that is changed so that every view has news.
+const BELL: u32 = 9_000_000;
+
+/// An older guest comes over to a node at which a hundred cheaper ones watch. Returns their socket, and the others'.
+fn come_over(stage: &Stage) -> (Socket, Vec<Socket>) {
     let sql = |guest: u32, id: u32| match id {
         0 => format!("SELECT * FROM account WHERE id = {BELL}"),
         _ => format!(
@@ -205,10 +211,10 @@ fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_o
             1_000_000 + 100 * guest + id
         ),
     };
-    let (mut elsewhere, first) = Socket::with_session(&stage, 1);
+    let (mut elsewhere, first) = Socket::with_session(stage, 1);
     let mut crowd = Vec::<Socket>::new();
     for it in 1..=100 {
-        crowd.push(watch((&stage, &guest(&stage)), 11, |id| sql(it, id)).unwrap());
+        crowd.push(watch((stage, &guest(stage)), 11, |id| sql(it, id)).unwrap());
         let sockets = crowd.iter_mut().chain([&mut elsewhere]);
         sockets.for_each(|it| it.send(wire::encode(&ClientMessage::Ping)));
     }
@@ -218,8 +224,8 @@ fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_o
         remove: Vec::new(),
         resume_from: None,
     }));
-    let mut honest = find("a view", || {
-        let mut socket = Socket::back(&stage, 0, &first, Claim::Resume(first.session), MINOR);
+    let honest = find("a view", || {
+        let mut socket = Socket::back(stage, 0, &first, Claim::Resume(first.session), MINOR);
         socket.send(subscribe.clone());
         let is_watching = next(&mut socket, |it| match it {
             ServerMessage::Subscribed { result, .. } => Some(result.is_ok()),
@@ -228,17 +234,29 @@ fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_o
         });
         is_watching.then_some(socket)
     });
-    let (mut newest, mut round) = (crowd.pop().unwrap(), 0);
+    (honest, crowd)
+}
 
-    wait_until("a ration to run out", || {
-        round += 1;
-        let rows = (0..2000).map(|it| json!({"id": 2000 * round + it, "balance": 0}).to_string());
-        let rows = String::from_iter(rows);
-        let imported = stage.post(1, "import/account", &stage.token, rows.as_bytes());
-        imported.success().unwrap();
-        set_balance(&stage, BELL, round);
-        assert!(!is_blamed(&mut honest));
-        is_blamed(&mut newest)
+#[test]
+fn an_older_guest_who_comes_over_from_another_node_is_not_closed_for_the_cheap_ones_there() {
+    let stage = Stage::start("bank", &["bank"], &["--view-actors=1"]);
+    let mut round = 0;
+
+    find("a ration to run out before the copy lags", || {
+        let (mut honest, mut crowd) = come_over(&stage);
+        loop {
+            round += 1;
+            let row = |it| json!({"id": 2000 * round + it, "balance": 0}).to_string();
+            let rows = String::from_iter((0..2000).map(row));
+            let imported = stage.post(1, "import/account", &stage.token, rows.as_bytes());
+            imported.success().unwrap();
+            set_balance(&stage, BELL, round);
+            assert!(!verdict(&mut honest)?, "the older guest is closed");
+            if verdict(crowd.last_mut()?)? {
+                return Some(());
+            }
+            assert!(round < 100, "no ration runs out");
+        }
     });
 }
 
