@@ -40,6 +40,7 @@
 - *A change waits while a view is planned* (`one_large_change_of_view_does_not_keep_the_worlds_changes_waiting`, in `node/tests/views.rs`). The parts were timed, in a debug build on a busy machine, and no fix was built.
   Slices of whole queries would not do: one query of 11 kB took 58 ms to open and 58 ms to load, and *closing* a view of long lists took about as long as opening it, 0.1 s.
   A job cannot do it either, since it is the view actor's own indexes that change. A fix must choose a query's anchors in a job, and then enter and remove them in slices, with the feed half entered while changes pass.
+  That is no proof. A plain list of 1,024 values takes 0.3 ms to open and as long to close, so slices of whole queries would do for all but a query with both long lists and dozens of conditions, whose cost is their product.
 
 **No fix, or no promise broken.**
 
