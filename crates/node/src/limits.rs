@@ -20,6 +20,8 @@ pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
 pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
 /// A message of more than this is not sent again while it is still on its way.
 pub(crate) const LARGE_MESSAGE_BYTES: usize = 8 << 10;
+/// A link remembers at most so many of those, and so many pings, for a peer that never says that it has had them.
+pub(crate) const MAX_UNRECEIPTED_MESSAGES: usize = 4096;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.

@@ -48,6 +48,27 @@ fn heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss() {
 }
 
 #[test]
+fn hellos_and_campaigns_wait_for_a_slow_link_and_still_find_a_primary() {
+    let unanswered_messages = |lag| {
+        let mut cluster = Cluster::founded_by("abc");
+        (cluster['b'].node.lag, cluster['c'].node.lag) = (lag, lag);
+        cluster.lossy.extend([('b', 'c'), ('c', 'b')]);
+        cluster.split("bc");
+        let (began, before) = (cluster['b'].node.now, cluster.messages_sent);
+        while cluster['b'].node.now < began + Duration::from_secs(4) {
+            cluster.step();
+        }
+        let sent = cluster.messages_sent - before;
+        cluster.lossy.clear();
+        cluster.run_until(|it| it.primary().is_some_and(|it| it != 'a'));
+        sent
+    };
+
+    let [near, slow] = [0, 600].map(|it| unanswered_messages(Duration::from_millis(it)));
+    assert!(slow * 5 < near, "{slow} against {near}");
+}
+
+#[test]
 fn two_replicas_do_not_commit_without_the_primarys_disk() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.propose('a', "ore");

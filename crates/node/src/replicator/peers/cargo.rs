@@ -10,7 +10,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId};
 
 use super::Peers;
-use crate::limits::LARGE_MESSAGE_BYTES;
+use crate::limits::{LARGE_MESSAGE_BYTES, MAX_UNRECEIPTED_MESSAGES};
 use crate::replicator::message::{Body, Message};
 
 /// What a message and its repeats have in common.
@@ -37,6 +37,18 @@ struct Shipment {
 }
 
 impl Cargoes {
+    /// One that is not remembered may be repeated, which does no harm.
+    pub(super) fn on_sent(&mut self, cargo: (WorldId, Cargo), sequence: u64, now: Moment) {
+        if self.0.len() < MAX_UNRECEIPTED_MESSAGES {
+            self.0.push(Shipment {
+                cargo,
+                sequence,
+                sent_at: now,
+                until: None,
+            });
+        }
+    }
+
     /// Entries are answered only once they are flushed. That is given as long again as they took, up to `most`.
     pub(super) fn on_received(&mut self, sequence: u64, most: Duration, now: Moment) {
         for it in self.0.iter_mut().filter(|it| it.sequence <= sequence) {
@@ -74,12 +86,45 @@ impl Peers {
         if matches!(effects.get(earlier), Some(Effect::SendPeer(_, it)) if it.len() > LARGE_MESSAGE_BYTES)
             && let Some(link) = self.links.get_mut(&peer)
         {
-            link.cargoes.0.push(Shipment {
-                cargo,
-                sequence: link.sent,
-                sent_at: now,
-                until: None,
-            });
+            link.cargoes.on_sent(cargo, link.sent, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cargo_is_remembered_until_a_later_message_has_come_and_entries_while_they_are_stored() {
+        let (mut cargoes, second) = (Cargoes::default(), Duration::from_secs(1));
+        let (start, index) = (Moment(0), LogIndex(1));
+        let kinds = [
+            Cargo::Entries(Epoch(1), index),
+            Cargo::Offer(index),
+            Cargo::Recalled(EntryId::default()),
+        ];
+        for (sequence, cargo) in (1..).zip(kinds) {
+            cargoes.on_sent((WorldId(1), cargo), sequence, start);
+        }
+        let mut left_after = |sequence, seconds| {
+            cargoes.on_received(sequence, second, start + second * seconds);
+            Vec::from_iter(cargoes.0.iter().map(|it| it.sequence))
+        };
+
+        assert_eq!(left_after(0, 60), [1, 2, 3]);
+        assert_eq!(left_after(2, 61), [1, 3]);
+        assert_eq!(left_after(2, 62), [3]);
+        assert!(left_after(9, 62).is_empty());
+    }
+
+    #[test]
+    fn a_peer_that_owns_up_to_no_cargo_takes_only_so_much_memory() {
+        let mut cargoes = Cargoes::default();
+        for it in 1..100_000 {
+            cargoes.on_sent((WorldId(1), Cargo::Offer(LogIndex(it))), it, Moment(0));
+        }
+
+        assert_eq!(cargoes.0.len(), MAX_UNRECEIPTED_MESSAGES);
     }
 }

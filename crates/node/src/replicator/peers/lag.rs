@@ -8,6 +8,7 @@ use std::time::Duration;
 use reprise_types::{Moment, NodeId};
 
 use super::Peers;
+use crate::limits::MAX_UNRECEIPTED_MESSAGES;
 
 /// The pings that the peer has not said that it has had, by sequence. One that was lost goes with the next.
 #[derive(Default)]
@@ -16,6 +17,7 @@ pub(super) struct Lag(VecDeque<(u64, Moment)>);
 impl Lag {
     pub(super) fn on_ping(&mut self, sequence: u64, is_up: bool, now: Moment) {
         match is_up {
+            true if self.0.len() >= MAX_UNRECEIPTED_MESSAGES => {}
             true => self.0.push_back((sequence, now)),
             false => self.0.clear(),
         }
@@ -34,5 +36,20 @@ impl Peers {
         // A ping waits for the peer's next, and that may be late.
         let usual = self.process.config.tuning.ping_interval * 2;
         oldest.map_or(Duration::ZERO, |&(_, at)| now.since(at + usual) * 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_owns_up_to_no_ping_takes_only_so_much_memory() {
+        let mut lag = Lag::default();
+        (1..100_000).for_each(|it| lag.on_ping(it, true, Moment(it as i64)));
+        lag.on_received(0);
+
+        assert_eq!(lag.0.len(), MAX_UNRECEIPTED_MESSAGES);
+        assert_eq!(lag.0.front(), Some(&(1, Moment(1))));
     }
 }
