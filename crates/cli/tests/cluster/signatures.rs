@@ -108,8 +108,12 @@ fn calls_by_name_succeed_through_upgrades_that_swap_their_parameters() {
 fn a_sockets_call_of_a_changed_reducer_runs_only_once_its_client_has_read_of_the_change() {
     let stage = Stage::with("payroll-1");
     let [mut current, mut older] = [0, 1].map(|node| Socket::welcomed(&stage, node));
-    upgrade(&stage, 2);
-    let [position, _] = [&mut current, &mut older].map(switch);
+    // The module may take long to build, and a socket answers pings only while it is read.
+    let [position, _] = std::thread::scope(|scope| {
+        let readers = [&mut current, &mut older].map(|it| scope.spawn(move || switch(it)));
+        upgrade(&stage, 2);
+        readers.map(|it| it.join().unwrap())
+    });
 
     for socket in [&mut current, &mut older] {
         pay(socket, 1, [1, 2]);
