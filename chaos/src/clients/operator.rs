@@ -39,17 +39,30 @@ impl Tools {
 pub(super) fn upgrade(mut seat: Seat, tools: &Tools) {
     let http = Http::new(&seat.target, &seat.world, PROGRESS);
     let path = format!("publish?destroy={}", destroyed());
+    // The editions of the attempts that had no answer, and so may yet be logged.
+    let mut unsettled = Vec::new();
     while !seat.is_stopping() {
         sleep_ms(seat.random.random_range(0..4000));
         let edition = tools.editions.choose(&mut seat.random);
-        let note = match http.post(seat.any_node(), &path, edition.expect("there are some")) {
+        let edition = edition.expect("there are some");
+        let rival = unsettled.iter().position(|it| *it != edition);
+        let note = match http.post(seat.any_node(), &path, edition) {
             Response::Done(body) => match body["position"].as_u64() {
                 Some(position) => Note::Upgraded { position },
                 None => Note::Nonsense(body.to_string()),
             },
-            Response::Refused | Response::Unknown => continue,
+            Response::Refused => continue,
+            Response::Unknown => {
+                unsettled.push(edition);
+                continue;
+            }
             // By an earlier attempt, which a paused node had held.
             Response::Nonsense(what) if what.contains("superseded") => continue,
+            // The same, if that one's edition was live. Each can do so once.
+            Response::Nonsense(what) if what.contains("published again") && rival.is_some() => {
+                unsettled.remove(rival.expect("it has just been looked at"));
+                continue;
+            }
             other => Note::Nonsense(format!("a publish got {other:?}")),
         };
         seat.note(note);
