@@ -148,7 +148,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N55](bug-N55-reader-forges-two-histories.md) | A confined reader can have the voters report two histories |
 | [N56](bug-N56-learner-keeps-twin-entries.md) | A learner may keep entries from a founder that was put back |
 | [N57](bug-N57-fresh-seeds-fail.md) | Four of 5,000 fresh seeds fail |
-| [N67](bug-N67-one-queue-for-all-worlds.md) | One world's large input holds up the others on a slow link |
+| [N67](bug-N67-one-queue-for-all-worlds.md) | One world's large input held up the others on a slow link |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

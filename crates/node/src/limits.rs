@@ -22,6 +22,15 @@ pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
 pub(crate) const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 /// A link remembers at most so many of those, and so many pings, for a peer that never says that it has had them.
 pub(crate) const MAX_UNRECEIPTED_MESSAGES: usize = 4096;
+/// A message of more than this lets other worlds' pass it, and crosses in parts of this size.
+pub(crate) const PARCEL_BYTES: usize = 1 << 20;
+pub(crate) const PART_BYTES: usize = 32 << 10;
+/// A link may have this much of them on its way, and as much more as has come within this time, up to a bound.
+pub(crate) const LEAST_PARCEL_WINDOW_BYTES: usize = 128 << 10;
+pub(crate) const PARCEL_QUEUE_TIME: Duration = Duration::from_millis(250);
+pub(crate) const MAX_PARCEL_WINDOW_BYTES: usize = 16 << 20;
+/// Messages that would have to wait are dropped while this much does.
+pub(crate) const MAX_WAITING_PARCEL_BYTES: usize = 32 << 20;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.

@@ -52,7 +52,11 @@ impl Tags {
 }
 
 fn with_a_far_node() -> (Stage, Tags) {
-    let (mut stage, tags) = (Stage::with("mischief"), Tags::default());
+    move_far(Stage::with("mischief"))
+}
+
+fn move_far(mut stage: Stage) -> (Stage, Tags) {
+    let tags = Tags::default();
     let link = NarrowLink {
         bytes_per_second: BYTES_PER_SECOND,
         is_deep: true,
@@ -66,6 +70,16 @@ fn with_a_far_node() -> (Stage, Tags) {
     stage.restart(FAR).unwrap();
     stage.wait_to_serve(FAR);
     (stage, tags)
+}
+
+fn import(stage: &Stage, node: usize, key: &str, text: &str) {
+    let first = u64::from(rand::random::<u32>());
+    let parts = text.as_bytes().chunks(1000).map(String::from_utf8_lossy);
+    let row = |(id, text)| format!("{}\n", json!({"id": id, "text": text}));
+    let rows = String::from_iter((first..).zip(parts).map(row));
+    let path = "worlds/mischief/import/note";
+    let import = |node| stage.post_as(node, path, (&stage.token, key), rows.as_bytes());
+    stage.insist([node], import).success().unwrap();
 }
 
 /// `send` gives the far node a text, which should go to the primary once, and come back once.
@@ -92,13 +106,49 @@ fn a_large_import_crosses_a_slow_link_once_though_it_is_repeated_under_its_key()
     let (stage, tags) = with_a_far_node();
 
     assert_goes_there_and_back(&stage, &tags, 3, |key, text| {
-        let first = u64::from(rand::random::<u32>());
-        let parts = text.as_bytes().chunks(1000).map(String::from_utf8_lossy);
-        let row = |(id, text)| format!("{}\n", json!({"id": id, "text": text}));
-        let rows = String::from_iter((first..).zip(parts).map(row));
-        let path = "worlds/mischief/import/note";
-        let import = |node| stage.post_as(node, path, (&stage.token, key), rows.as_bytes());
-        stage.insist([FAR], import).success().unwrap();
+        import(&stage, FAR, key, &text)
+    });
+}
+
+#[test]
+fn an_import_that_crosses_in_parts_does_so_once() {
+    let (stage, tags) = with_a_far_node();
+
+    assert_goes_there_and_back(&stage, &tags, 6, |key, text| {
+        import(&stage, FAR, key, &text)
+    });
+}
+
+#[test]
+fn another_worlds_entry_passes_a_very_large_one() {
+    let (stage, tags) = move_far(Stage::start("mischief", &["mischief", "other"], &[]));
+
+    wait_until("the later entry to come first", || {
+        let primary = stage.leader();
+        if primary == FAR {
+            stage.post(FAR, "failover", &stage.token, b"");
+            return false;
+        }
+        if stage.primary("other").unwrap() != primary {
+            _ = stage.http(primary, "POST", "worlds/other/failover", &stage.token, b"");
+            return false;
+        }
+        let epochs = || ["mischief", "other"].map(|it| stage.epoch(it));
+        let before = epochs();
+        let [(first, _), (small, _), (last, text)] = [0, 0, 6].map(Tags::text);
+        import(&stage, primary, &last, &(first.clone() + &text));
+        wait_until("the entry to begin", || tags.has_crossed(&first));
+
+        let arguments = json!({"text": small});
+        let call = |node| stage.call(node, "other", "shout", &arguments, Some(&small));
+        stage.insist([primary], call);
+        wait_until("either", || {
+            tags.has_crossed(&small) || tags.has_crossed(&last)
+        });
+        let was_first = !tags.has_crossed(&last);
+        stage.settle();
+        // Another primary would have used another link.
+        was_first && epochs() == before
     });
 }
 

@@ -173,7 +173,7 @@ impl Replicator {
             Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
                 self.tell_addresses(from, effects)
             }
-            Some(Body::Ping(_) | Body::AwaitStart(_)) | None => {}
+            Some(Body::Ping(_) | Body::AwaitStart(_) | Body::Part(_)) | None => {}
         }
     }
 

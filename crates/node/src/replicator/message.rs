@@ -52,6 +52,8 @@ pub(super) enum Body {
     AwaitStart(WorldId),
     /// The answer to that, once it is yes.
     Started(WorldId),
+    /// Some of a world's message that is very large, or has waited behind one.
+    Part(super::peers::Part),
 }
 
 /// The one sign of life that all of a node's worlds share.

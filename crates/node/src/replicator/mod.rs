@@ -229,6 +229,7 @@ impl Actor for Replicator {
                 .filter_map(|it| peers.calendar(it, now.steady));
             self.host.process.calendar.set(calendars, now);
         }
+        self.host.peers.send_parts(now.steady, effects);
         self.host.peers.ping(health, now, effects);
         (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);

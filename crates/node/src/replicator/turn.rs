@@ -234,8 +234,8 @@ impl Turn<'_> {
 
     /// Sends what may be asked for again before it has come.
     pub(super) fn send_cargo(&mut self, peer: NodeId, cargo: Cargo, message: Message) {
-        let (cargo, now) = ((self.world, cargo), self.now());
-        (self.host.peers).send_cargo(peer, (cargo, message), now, self.effects);
+        let (body, now) = (Body::World(self.world, message), self.now());
+        (self.host.peers).send_cargo(peer, (Some(cargo), body), now, self.effects);
     }
 
     /// Whether that is large, and still on its way.
@@ -347,7 +347,7 @@ impl reprise_replication::Host for Turn<'_> {
     }
 
     fn lag(&self, node: NodeId) -> Duration {
-        self.host.peers.lag(node, self.now())
+        self.host.peers.lag(node, self.world, self.now())
     }
 
     fn is_up(&self, node: NodeId) -> bool {

@@ -110,7 +110,7 @@ impl UnderWay {
         let is_unheard_of = |it: &Whereabouts| matches!(it, Whereabouts::Forwarded(_));
         if self.inputs.values().any(is_unheard_of) && turn.has_come(self.ask_at) {
             self.question += 1;
-            let lag = turn.host.peers.lag(primary, turn.now());
+            let lag = turn.host.peers.lag(primary, turn.world, turn.now());
             self.ask_at =
                 turn.wake_after(turn.tuning().peer_retry + lag.min(turn.tuning().input_retry));
             turn.send(primary, Message::Trace(self.question));

@@ -4,14 +4,12 @@
 
 use std::time::Duration;
 
-use reprise_actor::Effect;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId};
 
 use super::Peers;
-use crate::limits::{LARGE_MESSAGE_BYTES, MAX_UNRECEIPTED_MESSAGES};
-use crate::replicator::message::{Body, Message};
+use crate::limits::MAX_UNRECEIPTED_MESSAGES;
 
 /// What a message and its repeats have in common.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,29 +63,13 @@ impl Cargoes {
 impl Peers {
     pub(in crate::replicator) fn is_crossing(&self, peer: NodeId, cargo: (WorldId, Cargo)) -> bool {
         let link = self.links.get(&peer);
-        let is_crossing =
-            link.is_some_and(|link| link.cargoes.0.iter().any(|it| it.cargo == cargo));
+        let is_crossing = link.is_some_and(|link| {
+            link.parcels.holds(cargo) || link.cargoes.0.iter().any(|it| it.cargo == cargo)
+        });
         if is_crossing {
             reached("node: a message that is under way is not repeated");
         }
         is_crossing
-    }
-
-    /// Sends a message, and remembers it if it is large.
-    pub(in crate::replicator) fn send_cargo(
-        &mut self,
-        peer: NodeId,
-        (cargo, message): ((WorldId, Cargo), Message),
-        now: Moment,
-        effects: &mut Vec<Effect>,
-    ) {
-        let earlier = effects.len();
-        self.send(peer, Body::World(cargo.0, message), effects);
-        if matches!(effects.get(earlier), Some(Effect::SendPeer(_, it)) if it.len() > LARGE_MESSAGE_BYTES)
-            && let Some(link) = self.links.get_mut(&peer)
-        {
-            link.cargoes.on_sent(cargo, link.sent, now);
-        }
     }
 }
 

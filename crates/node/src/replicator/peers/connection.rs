@@ -8,6 +8,7 @@ impl Peers {
     pub(in crate::replicator) fn on_closed(&mut self, peer: NodeId) {
         if let Some(link) = self.links.get_mut(&peer) {
             (link.heard_at, link.is_connection_known) = (None, false);
+            link.assembly = Default::default();
         }
     }
 
@@ -25,8 +26,11 @@ impl Peers {
 
     /// Whether a message is taking long to come, so that an answer may be that one or be waiting behind it.
     pub(in crate::replicator) fn is_congested(&self, peer: NodeId, now: Moment) -> bool {
-        let since = self.links.get(&peer).and_then(|link| link.sending_since);
-        let usual = self.process.config.tuning.ping_interval;
-        self.is_up(peer) && since.is_some_and(|since| now.since(since) > usual)
+        let tuning = &self.process.config.tuning;
+        let link = self.links.get(&peer).filter(|it| it.down_since.is_none());
+        link.is_some_and(|link| {
+            (link.sending_since).is_some_and(|since| now.since(since) > tuning.ping_interval)
+                || link.assembly.is_growing(tuning.request_timeout, now)
+        })
     }
 }

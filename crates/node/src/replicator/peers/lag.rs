@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use super::Peers;
 use crate::limits::MAX_UNRECEIPTED_MESSAGES;
@@ -30,12 +30,14 @@ impl Lag {
 
 impl Peers {
     /// How much longer than usual to wait for a peer's answer: two round trips, or nothing if the link is near or down.
-    pub(in crate::replicator) fn lag(&self, peer: NodeId, now: Moment) -> Duration {
+    pub(in crate::replicator) fn lag(&self, peer: NodeId, world: WorldId, now: Moment) -> Duration {
         let link = self.links.get(&peer).filter(|it| it.down_since.is_none());
-        let oldest = link.and_then(|link| link.lag.0.front());
+        let ping = link.and_then(|link| link.lag.0.front()).map(|it| it.1);
+        let parcel = link.and_then(|link| link.parcels.waiting_since(world));
+        let oldest = ping.into_iter().chain(parcel).min();
         // A ping waits for the peer's next, and that may be late.
         let usual = self.process.config.tuning.ping_interval * 2;
-        oldest.map_or(Duration::ZERO, |&(_, at)| now.since(at + usual) * 2)
+        oldest.map_or(Duration::ZERO, |at| now.since(at + usual) * 2)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which peers are within reach, and which run of each process is the current one.
 //!
 //! A link is up while each end hears the other, so a cut in one direction takes it down at both.
-//! Messages cross it in order and at most once, and only between the two processes that shook
+//! A world's messages cross it in order and at most once, and only between the two processes that shook
 //! hands. A process whose disk has been declared lost gets no link, and nor does one of another founding.
 //!
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
@@ -11,6 +11,8 @@ mod cargo;
 mod connection;
 mod lag;
 mod link;
+mod parcels;
+mod sending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,11 +22,15 @@ use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
-use reprise_types::{BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp};
+use reprise_types::{
+    BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
+};
 
 pub(super) use self::cargo::Cargo;
 use self::cargo::Cargoes;
 use self::lag::Lag;
+pub(super) use self::parcels::Part;
+use self::parcels::{Assembly, Parcels};
 use super::fullness::Memory;
 use super::message::{Body, Envelope, Health, Ping};
 
@@ -53,6 +59,8 @@ struct Link {
     received: u64,
     cargoes: Cargoes,
     lag: Lag,
+    parcels: Parcels,
+    assembly: Assembly,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,
     echo: u64,
@@ -185,9 +193,16 @@ impl Peers {
                 let grace = self.process.config.tuning.input_retry;
                 link.cargoes.on_received(ping.received, grace, now);
                 link.lag.on_received(ping.received);
+                link.parcels.on_received(ping.received, now);
                 link.failing_since =
                     (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
                 Some(envelope.body)
+            }
+            Body::Part(part) if is_open => {
+                // It makes room for the next.
+                link.owes_ping = true;
+                let whole = link.assembly.take(part, now);
+                whole.and_then(|it| Some(wire::decode::<Envelope>(&it).ok()?.body))
             }
             body => is_open.then_some(body),
         };
@@ -306,21 +321,6 @@ impl Peers {
                     link.seal(&self.process, self.founding, self.sent, ping),
                 ));
             }
-        }
-    }
-
-    /// Sends a message, or drops it if the peer is out of reach.
-    pub(super) fn send(&mut self, peer: NodeId, body: Body, effects: &mut Vec<Effect>) {
-        let Some(link) = self.links.get_mut(&peer) else {
-            return;
-        };
-        self.sent += 1;
-        match link.down_since {
-            None => effects.push(Effect::SendPeer(
-                peer,
-                link.seal(&self.process, self.founding, self.sent, body),
-            )),
-            Some(_) => link.sent = self.sent,
         }
     }
 

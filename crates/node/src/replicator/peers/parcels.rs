@@ -1,0 +1,266 @@
+//! Letting other worlds' messages pass a very large one.
+//!
+//! It waits here and crosses in parts, only a few of which are on their way at once. Its own world's later messages
+//! wait behind it. So each world's messages keep their order, and the link still has one order for all that crosses it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_types::{Bytes, Moment, WorldId};
+use serde::{Deserialize, Serialize};
+
+use super::Cargo;
+use crate::limits::{
+    LEAST_PARCEL_WINDOW_BYTES, MAX_PARCEL_WINDOW_BYTES, MAX_WAITING_PARCEL_BYTES, PARCEL_BYTES,
+    PARCEL_QUEUE_TIME, PART_BYTES,
+};
+
+/// Some of an encoded envelope, of which only the body counts.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::replicator) struct Part {
+    /// The sequence that the whole would have had.
+    parcel: u64,
+    offset: usize,
+    is_last: bool,
+    bytes: Bytes,
+}
+
+pub(super) struct Parcel {
+    pub number: u64,
+    pub bytes: Bytes,
+    pub cargo: Option<Cargo>,
+    pub since: Moment,
+}
+
+/// What one world has waiting.
+struct Lane {
+    world: WorldId,
+    parcels: VecDeque<Parcel>,
+    /// Those of the parcels, most of which have none.
+    cargoes: VecDeque<Cargo>,
+    /// Whether a later message has been dropped. The peer must learn of that after these, which it may have undone.
+    has_gap: bool,
+}
+
+/// The next thing to send, and what is to be done once it has been.
+pub(super) struct Dispatch {
+    pub part: Part,
+    pub cargo: Option<(WorldId, Cargo)>,
+    pub precedes_gap: bool,
+}
+
+/// Those that one link has yet to send.
+#[derive(Default)]
+pub(super) struct Parcels {
+    lanes: VecDeque<Lane>,
+    waiting_bytes: usize,
+    /// How much of the first has gone.
+    offset: usize,
+    /// The sequence and size of each part that is on its way, and the sum of those sizes.
+    flights: VecDeque<(u64, usize)>,
+    flying_bytes: usize,
+    /// When each recent one was known to have come, and its size, and the sum of those.
+    landings: VecDeque<(Moment, usize)>,
+    landed_bytes: usize,
+}
+
+impl Parcels {
+    /// Since when that world's next message has waited, if one does.
+    pub(super) fn waiting_since(&self, world: WorldId) -> Option<Moment> {
+        Some(self.lanes.iter().find(|it| it.world == world)?.parcels[0].since)
+    }
+
+    pub(super) fn holds(&self, (world, cargo): (WorldId, Cargo)) -> bool {
+        (self.lanes.iter()).any(|it| it.world == world && it.cargoes.contains(&cargo))
+    }
+
+    /// Returns whether there was room.
+    pub(super) fn add(&mut self, world: WorldId, parcel: Parcel) -> bool {
+        if self.waiting_bytes >= MAX_WAITING_PARCEL_BYTES {
+            return false;
+        }
+        self.waiting_bytes += parcel.bytes.len();
+        match self.lanes.iter_mut().find(|it| it.world == world) {
+            Some(lane) => {
+                lane.cargoes.extend(parcel.cargo);
+                lane.parcels.push_back(parcel);
+            }
+            None => self.lanes.push_back(Lane {
+                world,
+                cargoes: parcel.cargo.into_iter().collect(),
+                parcels: [parcel].into(),
+                has_gap: false,
+            }),
+        }
+        true
+    }
+
+    pub(super) fn on_dropped(&mut self, world: WorldId) {
+        let lanes = self.lanes.iter_mut().filter(|it| it.world == world);
+        lanes.for_each(|it| it.has_gap = true);
+    }
+
+    /// Drops them all, and returns whether there were any.
+    pub(super) fn abandon(&mut self) -> bool {
+        !std::mem::take(self).lanes.is_empty()
+    }
+
+    /// The part that is to have this sequence, if there is one and it is time for it.
+    pub(super) fn next(&mut self, sequence: u64, now: Moment) -> Option<Dispatch> {
+        let is_old = |it: &mut (Moment, usize)| now.since(it.0) > PARCEL_QUEUE_TIME;
+        while let Some((_, bytes)) = self.landings.pop_front_if(is_old) {
+            self.landed_bytes -= bytes;
+        }
+        let window = (LEAST_PARCEL_WINDOW_BYTES + self.landed_bytes).min(MAX_PARCEL_WINDOW_BYTES);
+        let lane = (self.lanes.front_mut()).filter(|_| self.flying_bytes < window)?;
+
+        let parcel = &lane.parcels[0];
+        let (offset, end) = (
+            self.offset,
+            parcel.bytes.len().min(self.offset + PART_BYTES),
+        );
+        let is_last = end == parcel.bytes.len();
+        let part = Part {
+            parcel: parcel.number,
+            offset,
+            is_last,
+            bytes: parcel.bytes.slice(offset..end),
+        };
+        let cargo = parcel.cargo.filter(|_| is_last).map(|it| (lane.world, it));
+        self.flights.push_back((sequence, end - offset));
+        self.flying_bytes += end - offset;
+        self.offset = if is_last { 0 } else { end };
+
+        let mut precedes_gap = false;
+        if is_last {
+            lane.parcels.pop_front();
+            lane.cargoes.pop_front_if(|_| cargo.is_some());
+            self.waiting_bytes -= end;
+            match lane.parcels.front() {
+                None => precedes_gap = self.lanes.pop_front().is_some_and(|it| it.has_gap),
+                Some(next) if next.bytes.len() > PARCEL_BYTES => self.lanes.rotate_left(1),
+                Some(_) => {}
+            }
+        }
+        Some(Dispatch {
+            part,
+            cargo,
+            precedes_gap,
+        })
+    }
+
+    pub(super) fn on_received(&mut self, sequence: u64, now: Moment) {
+        while let Some((_, bytes)) = self.flights.pop_front_if(|it| it.0 <= sequence) {
+            self.flying_bytes -= bytes;
+            self.landings.push_back((now, bytes));
+            self.landed_bytes += bytes;
+        }
+    }
+}
+
+/// The one that a link is receiving.
+#[derive(Default)]
+pub(super) struct Assembly {
+    parcel: u64,
+    bytes: Vec<u8>,
+    part_at: Moment,
+}
+
+impl Assembly {
+    /// Returns the whole, if this ends it and no part has been lost.
+    pub(super) fn take(&mut self, part: Part, now: Moment) -> Option<Vec<u8>> {
+        if (self.parcel, self.bytes.len()) != (part.parcel, part.offset) {
+            (self.parcel, self.bytes) = (part.parcel, Vec::new());
+        }
+        if self.bytes.len() != part.offset {
+            return None;
+        }
+        self.bytes.extend_from_slice(&part.bytes);
+        self.part_at = now;
+        part.is_last.then(|| std::mem::take(&mut self.bytes))
+    }
+
+    /// Whether one is half here, and has grown within that time.
+    pub(super) fn is_growing(&self, within: Duration, now: Moment) -> bool {
+        !self.bytes.is_empty() && now.since(self.part_at) < within
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE: usize = PARCEL_BYTES + 1;
+
+    /// Each is for a world and of a size, and is filled with its number.
+    fn waiting(parcels: &[(u64, usize)]) -> Parcels {
+        let mut waiting = Parcels::default();
+        for (number, &(world, size)) in (1..).zip(parcels) {
+            let (bytes, cargo) = (vec![number as u8; size].into(), None);
+            let parcel = Parcel {
+                number,
+                bytes,
+                cargo,
+                since: Moment(0),
+            };
+            assert!(waiting.add(WorldId(world), parcel));
+        }
+        waiting
+    }
+
+    /// The numbers of those that come whole, and 0 for a gap.
+    fn carry(mut parcels: Parcels, is_lost: impl Fn(u64) -> bool) -> Vec<u8> {
+        let (mut assembly, mut arrivals, now) = (Assembly::default(), Vec::new(), Moment(0));
+        for sequence in 1.. {
+            let Some(it) = parcels.next(sequence, now) else {
+                break;
+            };
+            parcels.on_received(sequence, now);
+            if !is_lost(sequence)
+                && let Some(whole) = assembly.take(it.part, now)
+            {
+                assert!(matches!(whole.len(), 1 | LARGE) && whole.iter().all(|it| *it == whole[0]));
+                arrivals.push(whole[0]);
+            }
+            arrivals.extend(it.precedes_gap.then_some(0));
+        }
+        assert_eq!(parcels.waiting_bytes, 0);
+        arrivals
+    }
+
+    #[test]
+    fn worlds_take_turns_and_each_ones_messages_and_losses_keep_their_order() {
+        let mut parcels = waiting(&[(1, LARGE), (2, LARGE), (1, 1), (1, LARGE), (2, 1)]);
+        parcels.on_dropped(WorldId(2));
+
+        assert_eq!(carry(parcels, |_| false), [1, 3, 2, 5, 0, 4]);
+    }
+
+    #[test]
+    fn no_run_of_lost_parts_joins_two_parcels() {
+        let parts = LARGE.div_ceil(PART_BYTES) as u64;
+        for first in 1..=parts {
+            let lost = first..first + parts;
+            let parcels = waiting(&[(1, LARGE), (1, LARGE), (1, 1)]);
+
+            let expected: &[u8] = if first == 1 { &[2, 3] } else { &[3] };
+            assert_eq!(carry(parcels, |it| lost.contains(&it)), expected);
+        }
+    }
+
+    #[test]
+    fn little_more_is_on_its_way_than_has_lately_come() {
+        let (mut parcels, mut sequence) = (waiting(&[(1, 20 << 20)]), 0);
+        let mut bytes_sent_at = |sent_at: Moment, landed_at| {
+            parcels.on_received(sequence, landed_at);
+            while parcels.next(sequence + 1, sent_at).is_some() {
+                sequence += 1;
+            }
+            parcels.flying_bytes / LEAST_PARCEL_WINDOW_BYTES
+        };
+        let now = Moment(0);
+
+        assert_eq!([(); 4].map(|()| bytes_sent_at(now, now)), [1, 2, 4, 8]);
+        assert_eq!(bytes_sent_at(now + PARCEL_QUEUE_TIME * 2, now), 1);
+    }
+}
