@@ -57,7 +57,9 @@ pub use quotas::{Permit, Quotas};
 pub use reader::{Reader, is_too_costly};
 pub use recipient::{Awaited, Recipient};
 pub use refusals::Refusals;
-pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall, TWO_HISTORIES};
+pub use report::{
+    ArchiveNews, INCOMPLETE, Report, Severity, Shortfall, TWO_HISTORIES, WORLD_HAS_TWO_HISTORIES,
+};
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
 };
@@ -65,7 +67,7 @@ pub use room::{Holding, Leaving, Party, Room};
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};
-pub use timing::{Stopwatch, Timing, Timings};
+pub use timing::{Departures, Stopwatch, Timing, Timings};
 pub use to_executor::{Admit, Edition, ExecutorEvent, Incarnation, Purpose, State, ToExecutor};
 pub use to_gateway::{Advance, Done, GatewayEvent, Invitation, Switch, ToGateway, Watching};
 pub use to_replicator::{

@@ -400,7 +400,9 @@ impl Gateway {
         // Each pause is as long as this wait has been so far, but any repeat may be dropped, so it has a bound.
         let is_due = |asked_at: Moment| {
             let so_far = asked_at.since(errand.waiting_since);
+            let is_early = now < asked_at + so_far && planted("pause-without-bound");
             now >= asked_at + tuning.input_retry.max(so_far.min(tuning.request_timeout))
+                && !is_early
         };
 
         match &mut errand.wait {

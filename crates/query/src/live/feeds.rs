@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
-use reprise_types::{Error, ErrorCode, TableId};
+use reprise_types::{Error, ErrorCode, SessionId, TableId};
 
 use super::anchor::{Anchors, Detail};
 use super::audit::check;
@@ -120,6 +120,18 @@ impl Feeds {
     }
 
     fn open_within(&mut self, query: LiveQuery, payer: Option<Watcher>) -> Result<FeedId, Error> {
+        let join = query.link().and_then(|link| self.joins.get(link));
+        match join.is_none_or(|it| it.has_room_for(&query)) || self.by_query.contains_key(&query) {
+            true => self.open_as_it_is(query, payer),
+            false => self.open_as_it_is(query.to_subquery(), payer),
+        }
+    }
+
+    pub(super) fn open_as_it_is(
+        &mut self,
+        query: LiveQuery,
+        payer: Option<Watcher>,
+    ) -> Result<FeedId, Error> {
         if let Some(id) = self.hold_again(&query) {
             self.count_if_uncounted(id, payer)
                 .inspect_err(|_| self.close(id))?;
@@ -200,6 +212,12 @@ impl Feeds {
         self.close(id);
     }
 
+    /// Gives a connection that holds some feed the standing of its session. Sessions are numbered in the
+    /// order in which they began, on every copy, so that outlasts the connection.
+    pub fn note_session(&mut self, connection: u64, session: SessionId) {
+        self.open.watchers.note_session(connection, session);
+    }
+
     /// The watcher on a connection that holds some feed.
     pub fn watcher(&self, connection: u64) -> Option<Watcher> {
         self.open.watchers.get(connection)
@@ -208,8 +226,16 @@ impl Feeds {
     /// Goes on under a new schema, with the same ids. Returns, in order, the feeds that cannot.
     /// They get no more operations, and must still be closed.
     pub fn carry_over(&mut self, passage: &Passage) -> Vec<FeedId> {
-        self.unbind_all();
-        let moving = (self.open).lift(|feed| !feed.has_ended && !passage.spares(&feed.query));
+        let stays = |feed: &Feed| match feed.query.is_plain() {
+            true => passage.spares(&feed.query),
+            false => !feed.is_given_up && passage.leaves_alone(&feed.query),
+        };
+        self.unbind_unless(stays);
+        let moving = self.open.lift(|feed| !feed.has_ended && !stays(feed));
+        let staying = self.open.feeds.iter_mut().flatten();
+        for feed in staying.filter(|it| !it.has_ended && !it.query.is_plain()) {
+            feed.query.set_schema(passage.schema());
+        }
         for (id, feed) in &moving {
             self.unregister(*id, feed);
         }
@@ -287,7 +313,7 @@ impl Feeds {
         if is_derived {
             self.derived.add(id);
         } else if let Some(link) = feed.query.link() {
-            let new_join = || Join::new(*link, feed.query.far(), hasher, self.ceiling.rows);
+            let new_join = || Join::new(*link, &feed.query, hasher, self.ceiling.rows);
             let join = self.joins.entry(*link).or_insert_with(new_join);
             join.insert(id, &feed.query, feed.anchors.as_ref());
         } else {
