@@ -19,13 +19,22 @@ It needed no fault. Three imports that should take 4.3 MB of such a link made it
 - Bytes end a silence, on a connection that has carried a whole message.
 
 The imports are settled in 7 to 11 s, also when 1% or 3% of packets are lost. At 300 calls a second, which still nearly fill the link, the worlds no longer stop for 30 s. With the first three changes both seeds held.
-With all four, on a machine at load 220, each broke one check once, and neither is fully explained. In 8212 a world did not commit within 10 s of `kill all`: debug builds took 3.5 s to load, and then took each other for dead.
-In 8215 a publish got "the live module was published again". By reading, that was the operator's own earlier attempt, which has no key and which it had given up after 10 s.
+With all four, on a machine at load 220, each broke one check once. Their archives show why.
 
-**Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. The waits of reads, hellos and campaigns, and recalls and offers, have no test of their own.
+- In 8212 the last world committed some 11 s after `kill all`, where 10 are allowed. Debug builds took 4 s to load. In the next 7 s, restores and publishes put over 4 MB into the logs, in inputs of 100 to 300 KB.
+  Their first copies alone filled the link, so the checker's calls, which wait for 1 s each and go to one world after another, kept timing out. Nothing has been changed for this:
+  small entries still wait behind inputs of up to 1 MiB. A later run held, with the link as full.
+- In 8215 a publish got "the live module was published again", which was true. The operator had given up on a publish of the live module, at a node that was replaying. That node logged it 1.4 s after the operator's next,
+  which it cancelled. The checker knew of this race only as `superseded`. It now allows this answer too, once for each unanswered attempt with another edition.
+
+**Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. Hellos and campaigns have a scenario beside it, and `peers/cargo.rs` tests how long a message is remembered. The waits of reads, and the repeats of recalls and offers, have no test of their own.
 
 **Cost.** Peer protocol 5 has two more messages, and a number in each ping. A keyed request of over 64 KiB takes one more small entry and its commit, and is hashed twice.
 Where a round trip is over 40 ms, a lost message or a split vote is made up for two round trips later. A read that comes during a round waits for its end. None of this was measured.
+On loopback a failover takes as long as before: 10 to 40 ms after a kill, and 160 to 200 ms after a pause or a cut in one direction. It takes no longer just after one node or all have stalled for 0.9 s.
 
-**What is left.** One copy of a large input still holds up other worlds ([N67](bug-N67-one-queue-for-all-worlds.md)). A large input is sent once more after each change of primary, for a retry on another node,
+**The second reading** found that a link remembered every ping and large message until its peer gave a receipt, which a confined reader need never do. Both lists now have a bound and a test.
+A test in `signatures.rs` that failed once had nothing to do with links. Its sockets answered no ping while it waited for a module to be built, so the node rightly closed them. It now reads them meanwhile.
+
+**What was left.** One copy of a large input held up other worlds ([N67](bug-N67-one-queue-for-all-worlds.md)). A large input is sent once more after each change of primary, for a retry on another node,
 and if it has waited for room in the log. Small inputs are repeated as before, ever more seldom.

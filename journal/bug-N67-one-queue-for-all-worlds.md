@@ -11,9 +11,9 @@ Other worlds' messages pass it. Its own world's wait behind it, and so does the 
 In the same case the other world now waits for 2.4 to 2.6 s at worst.
 
 **Test.** `another_worlds_entry_passes_a_very_large_one` and `an_import_that_crosses_in_parts_does_so_once` in `cluster/slow_peers.rs`, and those in `parcels.rs`.
-The simulator's messages are seldom so large.
+The simulator's messages are seldom so large, so it was run once with a bound of 600 bytes in place of 1 MiB.
 
-**Cost.** Peer protocol 5 has one more message. Such a message is copied once more at each end, and its parts take a few round trips to gather speed.
+**Cost.** Peer protocol 5 has one more message. Such a message is copied once more at each end, and its parts take a few round trips to gather speed. On loopback, a publish of 8 MiB took 2.6 s before and after.
 
 **What is left.** Messages of up to 1 MiB, a snapshot's pieces and what a confined reader sends still cross whole, and two very large messages cross one after the other.
 On so slow a link the start of a transfer may still have nodes take each other for dead. The primary then changes, and the input crosses again: that case carried 48 MB for 17, with this fix or without.
