@@ -10,3 +10,6 @@ held both histories, with a gap between them, so retention would in time have re
 **Test.** `lives::an_era_that_comes_again_after_every_disk_has_gone_back_gets_a_life_of_its_own`.
 
 **Cost.** A thorough look that finds the archive to end before the log begins lists and reads one more segment.
+
+**Second reading.** Epochs did not tell when an early image was put back and then a later one: the later history followed the world into the branch that the early one had begun. A copy now
+also refuses a branch that ends before its own log begins, and before what it had compared in an earlier branch. The test is `lives::a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began`.

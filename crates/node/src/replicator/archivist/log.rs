@@ -51,6 +51,8 @@ pub(super) struct LogSender {
     has_lost: bool,
     /// The rounds that may pass before the next thorough look.
     rounds_to_survey: u32,
+    /// How far an earlier branch had this copy's history, until this one has been found to have it.
+    elsewhere: LogIndex,
     /// For the archivist to take.
     pub news: Option<News>,
 }
@@ -96,6 +98,14 @@ impl LogSender {
     pub(super) fn after(flaw: String) -> Self {
         Self {
             flaw: Some(flaw),
+            ..Self::default()
+        }
+    }
+
+    /// For a branch that another copy has begun, or this one in a history that it has since forgotten.
+    pub(super) fn following(elsewhere: LogIndex) -> Self {
+        Self {
+            elsewhere,
             ..Self::default()
         }
     }
@@ -285,6 +295,7 @@ impl LogSender {
             return self.rest(turn);
         }
 
+        self.elsewhere = LogIndex(0);
         known.compared = known.compared.max(finding.compared(copy));
         // What lies beyond the commit has not been compared, and needs another look.
         let lacking = beyond.map_or(LogIndex(u64::MAX), |segment| segment.after);
@@ -351,6 +362,7 @@ impl LogSender {
                     settled: after,
                     commit: brief.copy.commit,
                     base: brief.copy.log.base(),
+                    elsewhere: self.elsewhere,
                     is_thorough: self.must_survey(),
                     earlier: Survey {
                         origin: known.origin,

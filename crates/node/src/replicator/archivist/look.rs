@@ -21,6 +21,8 @@ pub(super) struct Question {
     pub commit: LogIndex,
     /// Where its log begins.
     pub base: EntryId,
+    /// How far it has found its history in an earlier branch, if it has just followed the world to this one.
+    pub elsewhere: LogIndex,
     /// Whether to take nothing for granted, and ask how far the world could be restored.
     pub is_thorough: bool,
     /// What it found when it last did, and has sent since.
@@ -38,7 +40,7 @@ pub(super) struct Finding {
     pub survey: Option<Survey>,
     /// Whether some of what the earlier survey found has gone.
     pub has_lost: bool,
-    /// Whether it ends before the copy's log begins, and yet in a later epoch.
+    /// Whether it ends before the copy's log begins, and yet cannot have led there.
     pub is_out_of_order: bool,
     pub tail: Tail,
 }
@@ -59,9 +61,11 @@ impl Question {
             has_lost =
                 self.earlier.reach > LogIndex(0) && archive.has_lost(self.earlier, policy)?;
         }
-        // No entry can then be compared. But an era comes again if every disk is put back to before it.
+        // No entry can then be compared. But an era comes again if every disk is put back to before it, and
+        // a later image brings back a history that the world had branched from.
         let is_out_of_order = match survey.filter(|it| (1..=self.base.index.0).contains(&it.end.0))
         {
+            Some(survey) if survey.end < self.elsewhere => true,
             Some(survey) => archive.last_epoch(survey)? > Some(self.base.epoch),
             None => false,
         };
@@ -90,7 +94,7 @@ impl Finding {
     /// Why the archive's history cannot be taken for this copy's, if it cannot.
     pub(super) fn objection(&self, copy: &Holdings<'_>) -> Option<String> {
         if self.is_out_of_order {
-            return Some("its last entry is of a later epoch than this world's was".to_owned());
+            return Some("its last entry cannot have led to this world's log".to_owned());
         }
         let differing = self.tail.shared.iter().find_map(|stretch| {
             let after = stretch.after.max(copy.log.base().index);

@@ -186,7 +186,11 @@ impl Archivist {
                 self.forsaken += u64::from(is_new_gap);
                 return self.snapshots.offer_again(self.log.problem().is_some());
             }
-            Some(News::Moved(life)) => self.move_to(life, LogSender::default()),
+            Some(News::Moved(life)) => {
+                let known = self.known.filter(|it| it.life.0 == life.era);
+                let elsewhere = known.map_or(LogIndex(0), |it| it.compared);
+                self.move_to(life, LogSender::following(elsewhere));
+            }
             Some(News::Refuted(reason)) => {
                 let branch = life.branch.saturating_add(1);
                 let next = Life { branch, ..life };
