@@ -235,3 +235,6 @@ pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 pub(crate) const REACH_SLOTS: usize = 1 << 14;
 /// The golden section of those, which keeps any number of eras about evenly apart.
 pub(crate) const REACH_SLOTS_BETWEEN_ERAS: u64 = 10_125;
+
+/// How often a command reads a running node's log that seems to have lost its end.
+pub(crate) const RUNNING_LOG_READS: u32 = 5;

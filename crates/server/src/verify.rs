@@ -6,9 +6,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use reprise_disk::{Log, Recovered, WorldLog};
+use reprise_disk::{Doubt, Log, Recovered, WorldLog};
 use reprise_node::{Verified, Verifier};
-use reprise_past::KeptLog;
+use reprise_past::{KeptLog, Recording};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, WorldId, WorldNonce, whereabouts};
 use reprise_world::directory;
@@ -16,6 +16,7 @@ use serde::Serialize;
 use std::io;
 
 use crate::disk::{DataFolder, PinnedFiles, holder, read_aborts};
+use crate::limits::RUNNING_LOG_READS;
 use crate::supervisor::panic_message;
 
 /// What a data folder holds, and what is wrong with it.
@@ -68,12 +69,7 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
 /// a log is a true beginning of it, and the snapshots stay readable whatever the node removes.
 /// With a nonce, no other world of the name will do.
 pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Result<KeptLog> {
-    let (_, mut recovered, listing) = inspect(data, DataFolder::unlocked)?;
-    if let Some(damage) = &recovered.damage
-        && holder(data)?.is_none()
-    {
-        anyhow::bail!("{damage}");
-    }
+    let (mut recovered, listing) = read_to_its_end(data)?;
     let tables = listing.world.as_ref().map(|it| it.tables());
     let row = tables.and_then(|it| directory::find(it, name));
     if let Some((row, nonce)) = row.as_ref().zip(nonce) {
@@ -89,11 +85,33 @@ pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Resu
     let found = id.and_then(|id| recovered.worlds.remove_entry(&id));
     let found = found.filter(|(_, log)| log.is_held);
     let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;
-    Ok(KeptLog {
+    let kept = KeptLog {
         folder: Arc::new(PinnedFiles::snapshots(data, world)?),
         world,
         log,
-    })
+    };
+    if let Some(damage) = &recovered.damage {
+        anyhow::ensure!(!kept.origins()?.is_empty(), "{damage}");
+    }
+    Ok(kept)
+}
+
+/// A node runs on with holes in its log, which hide no later state. But a log that has lost its end would give
+/// an old state for the latest. One that is being written may only seem to have, so it is read again.
+fn read_to_its_end(data: &Path) -> Result<(Recovered, Verified)> {
+    let mut reads = 0;
+    loop {
+        let (_, recovered, listing) = inspect(data, DataFolder::unlocked)?;
+        reads += 1;
+        if let Some(damage) = &recovered.damage {
+            anyhow::ensure!(holder(data)?.is_some(), "{damage}");
+            if matches!(recovered.doubt, Some(Doubt::Damaged { .. })) || !damage.harmed.is_empty() {
+                anyhow::ensure!(reads < RUNNING_LOG_READS, "{damage}");
+                continue;
+            }
+        }
+        return Ok((recovered, listing));
+    }
 }
 
 /// Reads the log, and replays the directory, which it takes out of that.

@@ -172,6 +172,49 @@ fn an_era_that_comes_again_after_every_disk_has_gone_back_gets_a_life_of_its_own
 }
 
 #[test]
+fn a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
+    let short_logs = ["--snapshot-log-bytes=20000"];
+    let (operator, mut stage) = Operator::with_cluster("mischief", &[place], &short_logs);
+    let take_images = |stage: &mut Stage| {
+        stage.kill_together(&NODES);
+        let images = NODES.map(|node| stage.back_up(node).unwrap());
+        stage.restart_all(&NODES);
+        write(stage, "given up", 1);
+        stage.wait_for_archive();
+        images
+    };
+    let earlier = take_images(&mut stage);
+    // So that the later image's epoch is no lower than the branch's.
+    (0..3).for_each(|_| drop(take_images(&mut stage)));
+    let crowd = Crowd::gather(&stage);
+    wait_until("many snapshots", || {
+        crowd.make_progress();
+        (backups(&operator).iter()).any(|it| it["snapshots"].as_u64() >= Some(8))
+    });
+    crowd.disperse();
+    let later = take_images(&mut stage);
+
+    let [(branch, its_notes), _] = [earlier, later].map(|images| {
+        stage.kill_together(&NODES);
+        for node in NODES {
+            stage.restore(node, &images[node]).unwrap();
+            stage.erase_mark(node).unwrap();
+        }
+        stage.restart_all(&NODES);
+        write(&stage, "new", 3);
+        stage.settle();
+        stage.wait_for_archive();
+        (life(&stage), stage.rows(NOTES))
+    });
+
+    assert_archived(&operator, &stage);
+    assert_ne!(life(&stage), branch);
+    assert_eq!(notes_in(&branch, &operator), its_notes);
+}
+
+#[test]
 fn neither_a_position_of_an_earlier_life_nor_damage_to_the_latest_gives_another_state() {
     let (folder, operator, mut stage) = with_folder("mischief");
     // Beyond the steps of the restore, which take the new life's first positions.
@@ -348,4 +391,36 @@ fn a_fork_from_a_folder_succeeds_although_the_node_has_moved_on_by_the_time_that
 
         forked.join().unwrap().unwrap();
     });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_running_nodes_log_whose_end_cannot_be_read_gives_no_earlier_state_for_the_latest() {
+    let scratch = tempfile::tempdir().unwrap();
+    let shim = scratch.path().join("shim.so");
+    let source = crate::rig::repository("crates/cli/tests/cluster/rig/failing_tail.c");
+    output(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&shim, &source]),
+    )
+    .unwrap();
+    let stage = Stage::with("mischief");
+    let drill = || {
+        let mut command = stage.command();
+        command.args(["restore", "--dry-run", "--world", "mischief", "--data"]);
+        command.arg(stage.data(0));
+        command
+    };
+    wait_until("the folder to have it", || output(&mut drill()).is_ok());
+    let sound_bytes =
+        crate::rig::files::length(&files(&stage.data(0), "log-")[0]).next_multiple_of(4096);
+    write(&stage, &"x".repeat(1000), 10);
+    stage.settle();
+
+    let mut command = drill();
+    command.arg("--unconfirmed").env("LD_PRELOAD", shim);
+    command.env("SOUND_BYTES", sound_bytes.to_string());
+
+    assert_says(output(&mut command).unwrap_err(), "is damaged");
 }
