@@ -25,6 +25,10 @@ pub trait Bucket: Send + Sync {
     fn date(&self, _path: &str) -> io::Result<Option<Timestamp>> {
         Ok(None)
     }
+    /// Where another process would find it, if one could.
+    fn location(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// A bucket for tests and the simulator.

@@ -154,8 +154,12 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1) == Some(reprise_server::COMPILER_ARGUMENT.into()) {
-        let failure = reprise_server::compile_for_parent().err();
+    let errand = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
+        Some(reprise_server::COMPILER_ARGUMENT) => Some(reprise_server::compile_for_parent()),
+        Some(reprise_server::HISTORIAN_ARGUMENT) => Some(reprise_server::make_page_for_parent()),
+        _ => None,
+    };
+    if let Some(failure) = errand.map(Result::err) {
         return failure.map_or(ExitCode::SUCCESS, |it| Output { json: false }.fail(&it));
     }
     let grammar = project::local::default_to_running_project(Arguments::command());

@@ -140,7 +140,7 @@ fn read_unless_interrupted(child: &mut Child) -> io::Result<Vec<u8>> {
 }
 
 /// On Linux this is the program that is running, even if an upgrade has since replaced its file.
-fn own_program() -> io::Result<PathBuf> {
+pub(crate) fn own_program() -> io::Result<PathBuf> {
     match cfg!(target_os = "linux") {
         true => Ok("/proc/self/exe".into()),
         false => env::current_exe(),

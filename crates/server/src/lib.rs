@@ -48,6 +48,7 @@ pub use disk::{
     Found, FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path,
     reach_path,
 };
+pub use http::{HISTORIAN_ARGUMENT, make_page_for_parent};
 pub use issuer::{JwtIssuer, KeySource};
 pub use keys::{NodeSecrets, ReaderSecrets};
 pub use settings::{Defences, Rotation, Secrets, Settings};

@@ -80,7 +80,7 @@ impl FolderBucket {
             let entry = entry?;
             if let Ok(name) = entry.file_name().into_string()
                 && name.as_str() > after
-                && is_folder(&entry) == are_folders
+                && is_folder(&entry)? == are_folders
             {
                 names.push(name);
             }
@@ -89,8 +89,16 @@ impl FolderBucket {
     }
 }
 
-fn is_folder(entry: &fs::DirEntry) -> bool {
-    (entry.file_type()).is_ok_and(|it| it.is_dir() || it.is_symlink() && entry.path().is_dir())
+/// What cannot be looked at may be a world's latest life, so it is not passed over.
+fn is_folder(entry: &fs::DirEntry) -> io::Result<bool> {
+    let kind = entry.file_type().and_then(|it| match it.is_symlink() {
+        true => Ok(fs::metadata(entry.path())?.file_type()),
+        false => Ok(it),
+    });
+    match kind {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        kind => Ok(kind?.is_dir()),
+    }
 }
 
 fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -105,6 +113,10 @@ fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 impl Bucket for FolderBucket {
+    fn location(&self) -> Option<&str> {
+        self.root.to_str()
+    }
+
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         let draft = self.root.join(format!("{path}#{}", getrandom::u64()?));
         let folder = draft.parent().expect("it is in the root");
@@ -200,6 +212,17 @@ mod tests {
                 assert!(synced.lock().unwrap().contains(&root.path().join(level)));
             }
         }
+    }
+
+    #[test]
+    fn a_life_that_cannot_be_looked_at_is_not_left_out_of_a_listing() {
+        let root = tempfile::tempdir().unwrap();
+        let life = root.path().join("life");
+        std::os::unix::fs::symlink(&life, &life).unwrap();
+
+        let listed = FolderBucket::new(root.path().to_owned()).folders("");
+
+        assert!(listed.is_err());
     }
 
     #[test]

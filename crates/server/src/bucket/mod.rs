@@ -18,6 +18,7 @@ use self::folder::FolderBucket;
 use crate::limits::{ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT, MAX_ARCHIVE_FILE_BYTES};
 
 struct ObjectBucket {
+    location: String,
     store: Box<dyn ObjectStore>,
     root: Path,
     /// Callers block on it. They are never on another runtime's threads.
@@ -37,6 +38,7 @@ pub fn open_bucket(location: &str) -> Result<Arc<dyn Bucket>> {
     builder.worker_threads(1).thread_name("archive");
     let runtime = builder.enable_all().build()?;
     Ok(Arc::new(ObjectBucket {
+        location: location.to_owned(),
         store,
         root,
         runtime,
@@ -81,6 +83,10 @@ fn names<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<String> {
 }
 
 impl Bucket for ObjectBucket {
+    fn location(&self) -> Option<&str> {
+        Some(&self.location)
+    }
+
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.wait(self.store.put(&self.path(path), bytes.into()))
             .map(drop)

@@ -37,6 +37,7 @@ use self::answers::Answers;
 pub(crate) use self::answers::{Caller, Charge, Unread};
 use self::bodies::{Bodies, Body};
 use self::console::Historian;
+pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};

@@ -1,19 +1,25 @@
 //! A page of a world's history, for a browser, which cannot replay it.
 //!
 //! It is made from the archive, so the world never hears of it. But the node does, so there is one at
-//! a time, on a thread that yields to every other, and only of a world that is small.
+//! a time, and only of a world that is small. A child process that yields to every other makes it, since the
+//! archive may hold an input that takes this binary down.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
 use reprise_node::Need;
-use reprise_past::{Filter, Past, Point};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Position};
+use reprise_past::{Filter, Past, Point, RowPattern};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, wire};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::compiler::own_program;
 use crate::http::routes::parameter;
 use crate::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
 use crate::limits::{
@@ -21,7 +27,24 @@ use crate::limits::{
 };
 use crate::visitors::Visit;
 
+/// A program that runs a node must call [`make_page_for_parent`] when this is its first argument.
+pub const HISTORIAN_ARGUMENT: &str = "history-for-parent";
+/// The child's exit code when it has written why there is no such page.
+const REFUSED: i32 = 65;
 const LOWEST_PRIORITY: i32 = 19;
+
+/// What the child reads from its standard input.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    location: String,
+    world: String,
+    life: String,
+    to: Option<Position>,
+    caller: Option<Identity>,
+    reducer: Option<String>,
+    row: Option<String>,
+    has_failed: bool,
+}
 
 /// Leave to make a page.
 pub(in crate::http) struct Historian(Arc<Semaphore>);
@@ -55,23 +78,31 @@ impl Front {
         self.permit(&bearer, &token, (world, None), Need::Inspect)
             .await?;
         let life = self.gauges.actors.life(&bearer, world)?;
-        let archiving = self.config.archiving.as_ref().ok_or_else(|| {
+        let archiving = self.config.archiving.as_ref();
+        let location = (archiving.and_then(|it| it.bucket.location())).ok_or_else(|| {
             ErrorCode::UnknownPath
                 .because("history is read from the archive, and this node has none")
         })?;
-        let bucket = Arc::new(Rationed(archiving.bucket.clone(), AtomicU64::new(0)));
-        let archive = Archive::new(bucket, world, life);
-        let to = parameter(request, "to")?.map_or(Point::End, |it| Point::Position(Position(it)));
-        let filter = filter(request)?;
+        parameter::<RowPattern>(request, "row")?;
+        let order = Order {
+            location: location.to_owned(),
+            world: world.to_owned(),
+            life: life.to_string(),
+            to: parameter(request, "to")?.map(Position),
+            caller: caller(request)?,
+            reducer: parameter(request, "reducer")?,
+            row: parameter(request, "row")?,
+            has_failed: parameter(request, "failed")?.unwrap_or(false),
+        };
 
         let busy = |_| ErrorCode::Overloaded.because("this node is replaying for someone else");
         let turn = self.historian.0.clone().try_acquire_owned().map_err(busy)?;
         let (sender, page) = oneshot::channel();
         let builder = std::thread::Builder::new().name("history".to_owned());
         let failed = |it: &dyn ToString| ErrorCode::Unavailable.because(it.to_string());
-        (builder.stack_size(STACK_BYTES))
+        builder
             .spawn(move || {
-                let page = make_page(archive, to, &filter);
+                let page = run_child(&order);
                 drop(turn);
                 _ = sender.send(page);
             })
@@ -79,29 +110,67 @@ impl Front {
         let page = page.await.map_err(|_| failed(&"the replay failed"))?;
         // The replay may have taken long, and have read what was written since.
         (self.permit(&bearer, &token, (world, None), Need::Inspect)).await?;
-        let page = page.map_err(|error| ErrorCode::BadQuery.because(format!("{error:#}")))?;
+        let Output { status, stdout, .. } = page.map_err(|error| failed(&error))?;
+        let page = match status.code() {
+            Some(0) => stdout,
+            Some(REFUSED) => {
+                return Err(ErrorCode::BadQuery.because(String::from_utf8_lossy(&stdout)));
+            }
+            _ => return Err(failed(&format!("the replay failed ({status})"))),
+        };
         let body =
             (self.answers).hold(Caller(bearer.identity, visit), page, ErrorCode::Throttled)?;
         Ok(respond_with_text(200, body))
     }
 }
 
-fn filter(request: &HttpRequest) -> Result<Filter, Error> {
+fn caller(request: &HttpRequest) -> Result<Option<Identity>, Error> {
     let stranger = || ErrorCode::Malformed.because("a caller is 32 hexadecimal digits");
     let caller = parameter::<String>(request, "caller")?;
-    Ok(Filter {
-        caller: (caller.map(|it| Identity::parse(&it).ok_or_else(stranger))).transpose()?,
-        reducer: parameter(request, "reducer")?,
-        row: parameter(request, "row")?,
-        has_failed: parameter(request, "failed")?.unwrap_or(false),
-    })
+    (caller.map(|it| Identity::parse(&it).ok_or_else(stranger))).transpose()
 }
 
-fn make_page(archive: Archive, to: Point, filter: &Filter) -> anyhow::Result<Vec<u8>> {
-    // Elsewhere a priority is the whole process's.
-    if cfg!(target_os = "linux") {
-        rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
-    }
+fn run_child(order: &Order) -> io::Result<Output> {
+    let mut command = Command::new(own_program()?);
+    command.arg0("reprise").arg(HISTORIAN_ARGUMENT);
+    let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped())).spawn()?;
+    // If it has died first, its status says so.
+    _ = (child.stdin.take().expect("it is piped")).write_all(&wire::encode(order));
+    child.wait_with_output()
+}
+
+/// The whole life of the child.
+pub fn make_page_for_parent() -> anyhow::Result<()> {
+    rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
+    let mut order = Vec::new();
+    io::stdin().read_to_end(&mut order)?;
+    let order = wire::decode(&order)?;
+
+    let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
+    let making = builder.spawn(move || make_page(order))?;
+    let (bytes, code) = match making.join().map_err(|_| anyhow!("it panicked"))? {
+        Ok(page) => (page, 0),
+        Err(error) => (format!("{error:#}").into_bytes(), REFUSED),
+    };
+    io::stdout().write_all(&bytes)?;
+    io::stdout().flush()?;
+    std::process::exit(code)
+}
+
+fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
+    let bucket = Rationed(crate::open_bucket(&order.location)?, AtomicU64::new(0));
+    let life = order.life.parse().ok().context("that is no life")?;
+    let archive = Archive::new(Arc::new(bucket), &order.world, life);
+    let to = order.to.map_or(Point::End, Point::Position);
+    let filter = &Filter {
+        caller: order.caller,
+        reducer: order.reducer,
+        row: (order
+            .row
+            .map(|it| it.parse().ok().context("that is no row")))
+        .transpose()?,
+        has_failed: order.has_failed,
+    };
     let past = Past {
         recording: Box::new(archive.sequels()?.pop().unwrap_or(archive)),
         runtime: crate::compiler::runtime()?,

@@ -7,6 +7,7 @@ use hyper::Method;
 use hyper::header::{self, HeaderValue};
 
 pub(super) use self::history::Historian;
+pub use self::history::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use super::{HttpRequest, HttpResponse};
 
 macro_rules! files {
