@@ -155,6 +155,9 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N66](bug-N66-killed-imports-pile-up.md) | Imports that were killed piled up without a bound |
 | [N67](bug-N67-one-queue-for-all-worlds.md) | One world's large input holds up the others on a slow link |
 | [N68](bug-N68-an-era-comes-again.md) | A second accepted loss could go on in the first one's life |
+| [N71](bug-N71-unreadable-end-of-a-running-log.md) | A running node's folder gave an old state for the latest |
+| [N72](bug-N72-history-page-takes-a-node-down.md) | A page of history took its node down |
+| [N73](bug-N73-replay-finds-false-differences.md) | `replay` found differences with the world's own module |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

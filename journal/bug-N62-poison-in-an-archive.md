@@ -11,3 +11,7 @@ come to the input and panics there names the position before it. One that aborts
 **Test.** `namesakes::a_poison_input_in_an_archive_hides_neither_the_state_before_it_nor_any_other_backup`.
 
 **Cost.** None. `backups` no longer loads each rewind's spare.
+
+**Second reading.** The position that was named could panic too: `--at` runs on to the next comparison of hashes, and the copies may have had another binary. It now gives the state all the same, and says how far
+that was borne out. If the input aborts, the binary that ran it is needed, or a `rewind`. `history`, `bisect` and `replay` now name the input as well. The test is
+`poisoned_past::every_command_names_an_input_that_only_its_own_binary_cannot_run_and_gives_what_came_before`. The console's history had the same fault ([N72](bug-N72-history-page-takes-a-node-down.md)).

@@ -109,7 +109,11 @@ impl Past {
         };
         let mut holds = |it: &Origin| Ok(search.test_afresh(self.load(it)?.tables())?.is_some());
         if !holds(last)? {
-            return search.check_sense().map(|()| None);
+            let advice = "If it made sense only between the two ends, add --thorough";
+            return search
+                .check_sense()
+                .map(|()| None)
+                .map_err(|it| anyhow!("{it:#}. {advice}"));
         }
         let clean = first_true(rest.len(), |place| holds(&rest[place]))?;
         Ok(rest[..clean].last())

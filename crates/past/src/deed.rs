@@ -95,7 +95,9 @@ fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static 
     });
     let name = match keyed.action {
         _ if has_run && keyed.action.import().is_some() => "(import)",
-        Action::Restore(Restoration::Open { .. }) if has_run => "(restore)",
+        Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. }) if has_run => {
+            "(restore)"
+        }
         _ if output.published => "(publish)",
         _ => return None,
     };

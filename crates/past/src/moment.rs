@@ -1,11 +1,14 @@
 //! The world at one point of its past: just that point, or an error that says which there are.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use anyhow::{Result, ensure};
 use reprise_query::{Budget, Catalog};
 use reprise_types::protocol::Rows;
 use reprise_types::{Identity, Position};
 use reprise_world::World;
 
+use crate::playhead::{Outlook, Playhead};
 use crate::{Origin, Past, Point};
 
 /// A world as it once was.
@@ -67,23 +70,22 @@ impl Past {
 
         // A snapshot was borne out when it was taken.
         let outlook = (reached != origin.position).then(|| playhead.look_ahead());
+        let unchecked =
+            |mut playhead: Playhead<'_>| anyhow::Ok((playhead.finish()?, playhead.world));
         let (borne_out, world) = match outlook {
-            None => (playhead.finish()?, playhead.world),
-            // A tick that is stopped half way cannot be finished, so checking it takes a replay of its own.
-            Some(outlook) if outlook.has_verdict() && playhead.may_be_within_tick(point) => {
-                drop(playhead);
-                (self.confirm_whole(&origin, point)?, halted()?.world)
+            Some(outlook) if outlook.has_verdict() => {
+                // The copies may have had another binary, so what they ran may be poison to this one.
+                let confirm = || self.confirm(playhead, outlook, &origin, point);
+                match catch_unwind(AssertUnwindSafe(confirm)) {
+                    Ok(confirmed) => match confirmed? {
+                        (borne_out, Some(world)) => (borne_out, world),
+                        (borne_out, None) => (borne_out, halted()?.world),
+                    },
+                    Err(_) => unchecked(halted()?)?,
+                }
             }
-            Some(outlook) => {
-                let mut kept = None;
-                let keep = |world: &mut World| {
-                    let twin = World::restore(self.runtime.clone(), world.freeze())?;
-                    kept = Some(std::mem::replace(world, twin));
-                    Ok(())
-                };
-                let borne_out = playhead.confirm(outlook, keep)?;
-                (borne_out, kept.unwrap_or(playhead.world))
-            }
+            Some(outlook) => (playhead.confirm(outlook, |_| Ok(()))?, playhead.world),
+            None => unchecked(playhead)?,
         };
         let position = world.position();
         ensure!(world.is_published(), Unrecorded::Unpublished(position));
@@ -94,12 +96,30 @@ impl Past {
         })
     }
 
-    /// Checks a replay that runs all of the input which the point is in.
-    fn confirm_whole(&self, origin: &Origin, point: Point) -> Result<Option<Position>> {
-        let mut playhead = self.play(origin, Point::End)?;
-        playhead.seek(point)?;
-        let outlook = playhead.look_ahead();
-        playhead.confirm(outlook, |_| Ok(()))
+    /// Runs on to the verdict. Also gives the world as it was at the point, unless that takes another replay.
+    fn confirm(
+        &self,
+        mut playhead: Playhead<'_>,
+        outlook: Outlook,
+        origin: &Origin,
+        point: Point,
+    ) -> Result<(Option<Position>, Option<World>)> {
+        // A tick that is stopped half way cannot be finished, so checking it takes a replay of its own.
+        if playhead.may_be_within_tick(point) {
+            drop(playhead);
+            let mut playhead = self.play(origin, Point::End)?;
+            playhead.seek(point)?;
+            let outlook = playhead.look_ahead();
+            return Ok((playhead.confirm(outlook, |_| Ok(()))?, None));
+        }
+        let mut kept = None;
+        let keep = |world: &mut World| {
+            let twin = World::restore(self.runtime.clone(), world.freeze())?;
+            kept = Some(std::mem::replace(world, twin));
+            Ok(())
+        };
+        let borne_out = playhead.confirm(outlook, keep)?;
+        Ok((borne_out, kept.or(Some(playhead.world))))
     }
 
     /// The recording has run out with `world`, which will do only if nothing later can have been meant.

@@ -131,7 +131,7 @@ impl<'a> Playhead<'a> {
     }
 
     /// Like [`finish`](Self::finish), but first goes on to the next round that has a verdict, if there is
-    /// one. Copies have run all that leads there, so none of it is poison. If that moves the world,
+    /// one. Copies have run all that leads there, so none of it was poison to them. If that moves the world,
     /// `before_moving` is called first.
     pub(crate) fn confirm(
         &mut self,

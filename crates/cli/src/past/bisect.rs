@@ -5,6 +5,7 @@ use reprise_past::{Bisection, Condition, Deed, Finding};
 use serde_json::{Value as Json, json};
 
 use super::Passage;
+use super::live::guarded;
 use super::show::{self, FAINT, STRONG, count, indent, paint};
 use crate::output::{Output, rows_table};
 
@@ -33,7 +34,8 @@ impl Bisect {
             is_change: self.changes,
             is_thorough: self.thorough,
         };
-        let bisection = output.during("searching", || past.bisect(span, &condition))?;
+        let search = || guarded("--to", || past.bisect(span, &condition));
+        let bisection = output.during("searching", search)?;
         let from = bisection.from;
         match &bisection.finding {
             Finding::Culprit { deed, answer } => {

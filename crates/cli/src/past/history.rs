@@ -6,6 +6,7 @@ use anyhow::Result;
 use reprise_past::{Deed, Filter, RowPattern};
 use reprise_types::Identity;
 
+use super::live::guarded;
 use super::{Passage, show};
 use crate::output::Output;
 
@@ -55,10 +56,11 @@ impl History {
         };
 
         if span.from.is_some() {
-            past.history(span, &filter, print)?;
+            guarded("--to", || past.history(span, &filter, print))?;
         } else {
             let count = limit.unwrap_or(USUAL_LIMIT);
-            let latest = output.during("replaying", || past.latest(span, &filter, count))?;
+            let latest = || guarded("--to", || past.latest(span, &filter, count));
+            let latest = output.during("replaying", latest)?;
             latest
                 .into_iter()
                 .try_for_each(|deed| print(deed).map(drop))?;

@@ -11,7 +11,7 @@ use crate::output::{list, plain};
 
 /// A recording that ends before the time asked for will do if the world has been idle ever since.
 pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State> {
-    replay(past, point).or_else(|error| {
+    guarded("--at", || past.state_at(point)).or_else(|error| {
         if let Some(&Unrecorded::LaterTime(end)) = error.downcast_ref()
             && let Some(hash) = hash_if_at(end, live)
         {
@@ -25,10 +25,11 @@ pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State
 }
 
 /// A world that was deleted while it was stopped may have its poison input in its archive.
-fn replay(past: &Past, point: Point) -> Result<State> {
+/// The `flag` is how this command is told where to stop.
+pub(crate) fn guarded<T>(flag: &str, replay: impl FnOnce() -> Result<T>) -> Result<T> {
     // Only the position is wanted back.
     whereabouts::enter(WorldId(0), LogIndex(0));
-    let outcome = catch_unwind(AssertUnwindSafe(|| past.state_at(point)));
+    let outcome = catch_unwind(AssertUnwindSafe(replay));
     let culprit = whereabouts::leave().and_then(|(_, place)| place.position);
     outcome.unwrap_or_else(|panic| {
         let Some(position) = culprit else {
@@ -36,7 +37,7 @@ fn replay(past: &Past, point: Point) -> Result<State> {
         };
         let before = position.0.saturating_sub(1);
         bail!(
-            "the input at position {position} trips a fault in this program; `--at {before}` gives \
+            "the input at position {position} trips a fault in this program; `{flag} {before}` gives \
              the world before it"
         )
     })

@@ -7,6 +7,7 @@ use reprise_past::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, W
 use serde_json::{Value as Json, json};
 
 use super::Passage;
+use super::live::guarded;
 use super::show::{self, FAINT, GOOD, STRONG, count, indent, paint, thousands};
 use crate::output::{Output, rows_table};
 use crate::publish::read_module;
@@ -41,8 +42,8 @@ impl Replay {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let module = read_module(&self.module, output)?.into();
         let (past, span) = self.passage.open()?;
-        let rehearsal =
-            output.during("replaying", || past.rehearse(span, &module, self.isolate))?;
+        let rehearse = || guarded("--to", || past.rehearse(span, &module, self.isolate));
+        let rehearsal = output.during("replaying", rehearse)?;
         output.show(&json!(rehearsal), || describe(&rehearsal, self.isolate))?;
         match self.expect_same && !rehearsal.is_same() {
             true => Err(Differs.into()),

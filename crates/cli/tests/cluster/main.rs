@@ -35,12 +35,15 @@ mod lives;
 mod losses;
 mod monitoring;
 mod names;
+#[cfg(debug_assertions)]
 mod namesakes;
 mod neighbours;
 mod older_clients;
 mod older_sessions;
 #[cfg(debug_assertions)]
 mod poison;
+#[cfg(debug_assertions)]
+mod poisoned_past;
 mod presence;
 mod projects;
 mod psql;

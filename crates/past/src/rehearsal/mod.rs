@@ -16,7 +16,7 @@ use reprise_world::World;
 use self::pairing::Pairing;
 pub use self::report::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use crate::playhead::Step;
-use crate::{Deed, Past, Span, deed};
+use crate::{Deed, Past, Point, Span, deed};
 
 /// The world that runs the candidate.
 struct Understudy {
@@ -38,12 +38,18 @@ impl Past {
         report
             .starts
             .extend(understudy.is_ok().then_some(playhead.world.position()));
+        let mut is_paused = playhead.world.is_paused();
         while let Some(step) = playhead.step(span.to)? {
+            // Taking the candidate ends a pause, so it sits that out, and begins again from what was imported.
+            let was_paused = std::mem::replace(&mut is_paused, playhead.world.is_paused());
+            let has_missed = was_paused && !(is_paused && step.deeds.is_empty());
             let has_strayed = match &mut understudy {
-                Ok(it) if !step.published => it.follow(&step, &mut report)?,
+                Ok(it) if !step.published && !was_paused => {
+                    it.follow(&step, span.to, &mut report)?
+                }
                 _ => false,
             };
-            if step.published || has_strayed && isolates {
+            if step.published || has_missed || has_strayed && isolates {
                 let unpaired = understudy.iter().flat_map(|it| &it.pairing.unpaired);
                 report.uncompared.extend(unpaired.cloned());
                 understudy = self.cast(&mut playhead.world, module)?;
@@ -84,7 +90,7 @@ impl Past {
 
 impl Understudy {
     /// The recorded world has just taken the step. Returns whether it went differently here.
-    fn follow(&mut self, step: &Step, report: &mut Rehearsal) -> Result<bool> {
+    fn follow(&mut self, step: &Step, to: Point, report: &mut Rehearsal) -> Result<bool> {
         // It would begin an upgrade away from the candidate.
         if let [Input::Keyed(keyed)] = &step.batch.inputs[..]
             && matches!(keyed.action, Action::Publish { .. })
@@ -92,6 +98,9 @@ impl Understudy {
             return Ok(false);
         }
         self.world.realign(step.start);
+        if let Point::Position(last) = to {
+            self.world.halt_at(last);
+        }
         let (mut rehearsed, _) = deed::perform(&mut self.world, &step.batch)?;
 
         let mut has_strayed = false;
