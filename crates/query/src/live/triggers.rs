@@ -189,10 +189,11 @@ impl Triggers {
         check(is_found, "triggers");
     }
 
-    /// Forgets the tables, whose numbers are about to change. No trigger may be left.
-    pub(super) fn clear(&mut self) {
-        assert!(self.ids.is_empty(), "every feed has let go");
-        self.tables.clear();
+    /// Forgets the tables that have no trigger left, whose numbers may be about to change.
+    pub(super) fn forget_idle_tables(&mut self) {
+        // A matcher is empty even if it has triggers that no row can set off.
+        let used = BTreeSet::from_iter(self.ids.keys().map(|it| it.rows.table));
+        self.tables.retain(|table, _| used.contains(table));
     }
 
     /// As for a [`Finder`].

@@ -2,12 +2,14 @@
 
 mod allowance;
 mod blame;
+mod crowds;
 mod derived;
 mod exceptions;
 mod feeds;
 mod fog;
 mod game;
 mod guessing;
+mod many_to_one;
 mod prying;
 mod recall;
 mod refusals;
