@@ -10,3 +10,6 @@ shut out for ever the disk of a node that was down and had that id.
 **Test.** `namesakes::a_folder_does_not_give_one_world_for_another_whose_name_is_its_id`, and `accepted_losses::a_number_that_is_no_nodes_name_does_not_condemn_the_listed_node_that_has_that_id`.
 
 **Cost.** None.
+
+**Second reading.** If the folder's directory could not be read, every id was without a name, and the same happened. A number is then refused, and `by-id-7` reaches a world.
+The test is `namesakes::nor_does_it_if_its_directory_cannot_be_read`.

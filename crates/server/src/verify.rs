@@ -81,7 +81,19 @@ pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Resu
     }
     // A copy that has been set aside has no name. One that has is not what another's number means.
     let is_nameless = |&id: &WorldId| tables.is_none_or(|it| directory::world(it, id).is_none());
-    let id = (row.map(|row| row.id)).or(name.parse().ok().map(WorldId).filter(is_nameless));
+    let numbered = match listing.problems.first().filter(|_| row.is_none()) {
+        None => name.parse().ok().map(WorldId).filter(is_nameless),
+        Some(problem) => {
+            let number = name.strip_prefix("by-id-").with_context(|| {
+                format!(
+                    "this folder's directory cannot tell which world `{name}` is ({problem}); \
+                 `--world by-id-7` takes the one whose id is 7"
+                )
+            })?;
+            number.parse().ok().map(WorldId)
+        }
+    };
+    let id = (row.map(|row| row.id)).or(numbered);
     let found = id.and_then(|id| recovered.worlds.remove_entry(&id));
     let found = found.filter(|(_, log)| log.is_held);
     let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;

@@ -279,3 +279,15 @@ fn a_table_goes_out_and_comes_in_as_json_lines() {
     assert_says(&told, "+ account  id: 4, balance: 7");
     assert_says(&told, "- account  id: 4, balance: 7");
 }
+
+#[test]
+fn a_nodes_child_finds_s3_for_a_page_of_history() {
+    let s3 = S3::start();
+    let (_, stage) = Operator::with_cluster("mischief", &s3.variables(), &[]);
+    stage.run("write", json!({"text": "archived"}));
+    stage.wait_for_archive();
+
+    let page = |node| stage.http(node, "GET", "worlds/mischief/history", &stage.token, b"");
+
+    assert_says(stage.insist([0], page).body.to_string(), "archived");
+}

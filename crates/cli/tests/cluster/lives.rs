@@ -414,7 +414,7 @@ fn a_running_nodes_log_whose_end_cannot_be_read_gives_no_earlier_state_for_the_l
     };
     wait_until("the folder to have it", || output(&mut drill()).is_ok());
     let sound_bytes =
-        crate::rig::files::length(&files(&stage.data(0), "log-")[0]).next_multiple_of(4096);
+        crate::rig::files::length(&files(stage.data(0), "log-")[0]).next_multiple_of(4096);
     write(&stage, &"x".repeat(1000), 10);
     stage.settle();
 

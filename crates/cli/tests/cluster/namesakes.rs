@@ -7,6 +7,7 @@ use tempfile::TempDir;
 
 use crate::backups::{backups, with_folder};
 use crate::poison::{Poisoning, WORLD};
+use crate::rig::files::{edit, files};
 use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
 
 const NOTES: &str = "SELECT text FROM note";
@@ -24,6 +25,30 @@ fn a_folder_does_not_give_one_world_for_another_whose_name_is_its_id() {
 
     assert_eq!(id, "1");
     assert_says(drill(&id).unwrap_err(), "this folder has no world `1`");
+}
+
+#[test]
+fn nor_does_it_if_its_directory_cannot_be_read() {
+    let mut stage = Stage::start("mischief", &["amber"], &["--snapshot-log-bytes=2000"]);
+    let mut count = 0;
+    wait_until("a snapshot of the directory", || {
+        count += 1;
+        stage.order(&format!("world create other-{count}"));
+        let snapshots = files(stage.data(0), "snapshot-0-");
+        (snapshots.iter()).any(|it| it.to_str().unwrap().ends_with(".proven.manifest"))
+    });
+    stage.kill_together(&NODES);
+    for path in files(stage.data(0), "snapshot-0-") {
+        edit(&path, |bytes| bytes.fill(0xAA));
+    }
+    let drill = |name| {
+        let mut command = stage.command();
+        command.args(["restore", "--dry-run", "--unconfirmed", "--world", name]);
+        output(command.arg("--data").arg(stage.data(0)))
+    };
+
+    assert_says(drill("1").unwrap_err(), "cannot tell which world `1` is");
+    drill("by-id-1").unwrap();
 }
 
 #[test]
