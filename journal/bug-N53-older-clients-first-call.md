@@ -7,6 +7,7 @@ A restart or a drain is promised to fail no call.
 
 **Fix.** A session remembers whether it was opened at the third attempt or later, and only then is it doubted. A hello without a token is logged as the second attempt at most, since its client has never been welcomed.
 The doubt now ends only once a call has run: a receipt for a throttled withdrawal would have ended it too.
+The session then forgets it for good. At first it looked for that call's receipt, and so doubted a client again whose latest call had been throttled.
 
 A client that subscribes and then pings, with no call or withdrawal between, had nothing queued: its queue leaves with its first `Subscribe`. That ends the doubt for the connection, unless it is packing by the view that it is restoring.
 

@@ -78,7 +78,9 @@ impl Header {
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let mut header: Self = wire::take(&mut bytes)?;
         // An earlier release kept only the latest attempt, which is no earlier than the one that opened.
-        let guess = |it: &Session| it.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION;
+        let guess = |it: &Session| {
+            it.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION && !it.receipts.show_a_run()
+        };
         let mut may_be_second = Vec::from_iter(header.sessions.iter().map(|it| guess(it)));
         if !bytes.is_empty() {
             (header.additions, may_be_second) = wire::decode(bytes)?;

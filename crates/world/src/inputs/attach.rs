@@ -52,7 +52,7 @@ impl World {
         // An earlier session may have been in another world of this name, or in a history that was
         // given up. What is left from then is superseded once a later call has run. Even a world that
         // is the first of its name cannot rule that out, since the cluster may have been founded again.
-        let may_be_second = |it: &Session| it.may_be_second && !it.receipts.show_a_run();
+        let may_be_second = |it: &Session| it.may_be_second;
         // A session's id is no lower than where it was opened, and until revision 5 it was just that.
         id.0 < self.game.unrecorded_until(self.revision()).0
             || self.sessions.get(id).is_some_and(may_be_second)

@@ -17,8 +17,9 @@ pub(crate) struct Session {
     pub(crate) attachment: u64,
     pub(crate) presence: Presence,
     pub(crate) receipts: Receipts,
-    /// Whether its client may have had another before it, and still hold calls from then. No outcome
-    /// depends on this and no hash covers it: a copy that began with an older snapshot has had to guess.
+    /// Whether its client may have had another before it, and still hold calls from then, which the first
+    /// call to run supersedes. No outcome depends on this and no hash covers it: a copy that began with an
+    /// older snapshot has had to guess.
     #[serde(skip)]
     pub(crate) may_be_second: bool,
 }

@@ -2,7 +2,7 @@
 
 use reprise_types::input::{Attempt, Call, Claim, Input, Throttled};
 use reprise_types::limits::{PRESENCE_GRACE, RECEIPT_LIFETIME};
-use reprise_types::{BootId, ErrorCode, Identity, NodeId, SessionId};
+use reprise_types::{BootId, ErrorCode, Identity, NodeId, Sequence, SessionId};
 use reprise_world::NoticeBody;
 
 use crate::recorder::{self, UNLUCKY};
@@ -278,20 +278,32 @@ fn only_a_session_that_was_opened_at_a_late_attempt_may_be_a_second_one() {
     assert!(has_unknown_past(&mut stage, resume(2, second, 7)));
 
     // A withdrawal leaves a receipt if it is throttled, and supersedes no later call.
-    let withdrawal = Input::Throttled(Box::new(Throttled {
-        attempt: Attempt::Call(Call {
-            invocation: None,
-            ..call(second, 1, invocation("act", 0_u8))
-        }),
-        caller: Identity(2),
-        reducer: String::new(),
-        retry_after_ms: 70,
-    }));
+    let throttled = |call| {
+        Input::Throttled(Box::new(Throttled {
+            attempt: Attempt::Call(call),
+            caller: Identity(2),
+            reducer: String::new(),
+            retry_after_ms: 70,
+        }))
+    };
+    let withdrawal = throttled(Call {
+        invocation: None,
+        ..call(second, 1, invocation("act", 0_u8))
+    });
     stage.apply([withdrawal, detach(second, 7, false)]);
     assert!(has_unknown_past(&mut stage, resume(2, second, 8)));
 
     stage.apply([act(second, 2, 0), detach(second, 8, false)]);
     assert!(!has_unknown_past(&mut stage, resume(2, second, 9)));
+
+    // The doubt does not return once the receipt of that call has gone.
+    let later = throttled(Call {
+        acknowledged: Sequence(2),
+        ..call(second, 3, invocation("act", 0_u8))
+    });
+    stage.apply([later, detach(second, 9, false)]);
+    reload(&mut stage, false);
+    assert!(!has_unknown_past(&mut stage, resume(2, second, 10)));
 }
 
 #[test]
