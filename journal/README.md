@@ -148,6 +148,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N55](bug-N55-reader-forges-two-histories.md) | A confined reader can have the voters report two histories |
 | [N56](bug-N56-learner-keeps-twin-entries.md) | A learner may keep entries from a founder that was put back |
 | [N57](bug-N57-fresh-seeds-fail.md) | Four of 5,000 fresh seeds fail |
+| [N70](bug-N70-several-spoilt-queries.md) | Several spoilt queries took half a minute each to come back |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -36,8 +36,16 @@ impl Spoilt {
         Some(sql)
     }
 
+    /// They share the pause, so that each is asked for as often as one alone would be.
     fn pause(&mut self, now: Moment) {
-        self.retry_at = now + now.since(self.since).clamp(SPOILT_RETRY.0, SPOILT_RETRY.1);
+        let round = now.since(self.since).clamp(SPOILT_RETRY.0, SPOILT_RETRY.1);
+        self.retry_at = now + round / self.waiting.len().max(1) as u32;
+    }
+
+    /// The first is back, so the next is due.
+    pub(super) fn returned(&mut self, now: Moment) {
+        self.waiting.pop_front();
+        self.retry_at = now;
     }
 
     pub(super) fn wait(&mut self, sql: String, error: Error, now: Moment, outbox: &mut Outbox) {

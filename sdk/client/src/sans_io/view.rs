@@ -281,7 +281,7 @@ impl View {
             }
             (Err(error), State::Restoring { .. }) => self.abandon(error, outbox),
             (Ok(swap), _) if is_retry => {
-                self.spoilt.waiting.pop_front();
+                self.spoilt.returned(now);
                 self.swap(&[], asked.add, &swap)?;
                 self.arrive(swap.position, true, outbox);
             }

@@ -29,8 +29,19 @@ namespace Reprise
             Lost(sql, new RepriseException(ErrorCode.Throttled, error.Message));
         }
 
-        public void Pause(double now) =>
-            retryAt = now + Math.Min(Math.Max(now - since, Limits.LeastSpoiltRetry), Limits.MostSpoiltRetry);
+        /// <summary>They share the pause, so that each is asked for as often as one alone would be.</summary>
+        public void Pause(double now)
+        {
+            var round = Math.Min(Math.Max(now - since, Limits.LeastSpoiltRetry), Limits.MostSpoiltRetry);
+            retryAt = now + round / Waiting.Count;
+        }
+
+        /// <summary>The first is back, so the next is due.</summary>
+        public void Returned(double now)
+        {
+            Waiting.RemoveAt(0);
+            retryAt = now;
+        }
 
         /// <summary>The first is refused again, for now or for good.</summary>
         public void Refused(RepriseException error, bool isFinal, double now)

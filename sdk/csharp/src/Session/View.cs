@@ -244,7 +244,7 @@ namespace Reprise
 
             if (request == retryRequest)
             {
-                if (result.Error == null) Return(asked, result.Value);
+                if (result.Error == null) Return(asked, result.Value, now);
                 else Spoilt.Refused(result.Error, named == null && !result.Error.IsTransient, now);
             }
             else if (request == refreshRequest)
@@ -264,9 +264,9 @@ namespace Reprise
             else Abandon(result.Error);
         }
 
-        private void Return(Subscribe asked, Swap swap)
+        private void Return(Subscribe asked, Swap swap, double now)
         {
-            Spoilt.Waiting.RemoveAt(0);
+            Spoilt.Returned(now);
             Exchange(new List<int>(), asked, swap, true);
         }
 

@@ -28,9 +28,16 @@ export class Spoilt {
     return omitted.map(([sql, { message }]) => [sql, new RepriseError("throttled", message)]);
   }
 
+  /** They share the pause, so that each is asked for as often as one alone would be. */
   pause(now: number): void {
-    const pause = Math.max(now - this.#since, LEAST_SPOILT_RETRY_MS);
-    this.#retryAt = now + Math.min(pause, MOST_SPOILT_RETRY_MS);
+    const round = Math.max(now - this.#since, LEAST_SPOILT_RETRY_MS);
+    this.#retryAt = now + Math.min(round, MOST_SPOILT_RETRY_MS) / this.waiting.length;
+  }
+
+  /** The first is back, so the next is due. */
+  returned(now: number): void {
+    this.waiting.shift();
+    this.#retryAt = now;
   }
 
   /** The first is refused again, for now or for good. */

@@ -294,7 +294,7 @@ export class View {
     if (result instanceof RepriseError) {
       return this.spoilt.refused(result, named === undefined && !result.isTransient, now);
     }
-    this.spoilt.waiting.shift();
+    this.spoilt.returned(now);
     this.#swap([], asked.add, result);
     this.#arrive(result.position, true);
   }

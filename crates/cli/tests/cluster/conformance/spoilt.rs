@@ -7,6 +7,7 @@ use reprise_types::{ErrorCode, Position, QueryId};
 use super::player::Player;
 use super::races::piece;
 use super::scripted_node::ScriptedNode;
+use crate::rig::wait_until;
 
 const VIEW: [(&str, &str); 2] = [("zone:1", "piece"), ("rich:0", "piece")];
 
@@ -150,5 +151,42 @@ fn a_spoilt_query_outlasts_upgrades_that_drop_the_view() {
         assert_eq!(back, [retry.add[0].1.clone(), rest.add[0].1.clone()]);
         player.comes_to_hold("5/1/7 6/1/7");
         assert_eq!(player.reported("lost"), [""; 0]);
+    });
+}
+
+/// At half a minute for each, they would take a quarter of an hour.
+#[test]
+fn many_spoilt_queries_are_asked_for_as_often_as_one_and_come_back_together() {
+    const SPOILT: usize = 30;
+    let queries = Vec::from_iter((0..=SPOILT).map(|zone| format!("zone:{zone}")));
+    let view = Vec::from_iter(queries.iter().map(|it| (&it[..], "piece")));
+    ScriptedNode::tell_at_once(&view, |node, player| {
+        node.welcome(20);
+        let mut asked = node.hear_subscribe();
+        while let [_, (culprit, _), ..] = asked.add[..] {
+            refuse(node, &asked, Some(culprit));
+            asked = node.hear_subscribe();
+        }
+        node.swap(&asked, 20, false, Vec::new());
+        player.wait_for(SPOILT, "spoilt");
+
+        let mut tried = std::collections::BTreeSet::new();
+        wait_until("each to be asked for", || {
+            let retry = node.hear_subscribe();
+            refuse(node, &retry, Some(retry.add[0].0));
+            tried.insert(retry.add[0].1.clone());
+            tried.len() == SPOILT
+        });
+
+        // A change waits only for retries that are due.
+        asked = node.hear_subscribe();
+        player.tell("subscribe zone:0");
+        for _ in 0..SPOILT {
+            assert!(tried.remove(&asked.add.first().expect("the next was not due").1));
+            node.swap(&asked, 21, false, Vec::new());
+            asked = node.hear_subscribe();
+        }
+        node.swap(&asked, 21, false, Vec::new());
+        assert_eq!(player.answer(), "ok");
     });
 }
