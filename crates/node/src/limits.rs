@@ -10,12 +10,16 @@ pub(crate) const LARGE_INPUT_BYTES: usize = 8 << 10;
 pub(crate) const MAX_HELD_INPUT_BYTES: usize = 64 << 20;
 /// It goes after this many `Tuning::request_timeout`s with no repeat. A gateway that wants it lets only one pass.
 pub(crate) const HELD_INPUT_TIMEOUTS: u32 = 2;
+/// A large call is taken to wait in the scheduler for at most this many of `Tuning::call_patience`.
+pub(crate) const SCHEDULED_INPUT_PATIENCES: u32 = 2;
 /// A world is busy while its batches follow each other closely, and have this many inputs.
 pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
 /// How many of `Tuning::entry_gap` its next batch may then be late by, if nothing else happens.
 pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
 /// An entry takes no more inputs once their budgets come to this.
 pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
+/// A message of more than this is not sent again while it is still on its way.
+pub(crate) const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.
@@ -143,14 +147,15 @@ pub(crate) const FOUNDING_GRACE: Duration = Duration::from_millis(500);
 /// A retired node is called in at most one of this many turns, each as long as `node_lost`.
 pub(crate) const LEAST_TURNS_PER_CALL: usize = 4;
 
+/// How many shards of an archived snapshot one job loads, before the archive's other work gets a turn.
+pub(crate) const ARCHIVED_SHARDS_PER_JOB: usize = 8;
+
 /// What a copy takes, however empty and idle its world.
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.
 pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
-/// A world may grow until it is this many times as large as what is left of that...
+/// A world may grow until it is this many times as large as what is left of that.
 pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
-/// ...and always to this size.
-pub(crate) const LEAST_CAP_BYTES: u64 = 1 << 20;
 /// An upgrade that is short of memory waits for this many `Tuning::peer_timeout`s, and its room is counted again.
 pub(crate) const RECOUNT_TIMEOUTS: u32 = 8;
 /// A node lends receipts no more than one part in this many of what its worlds leave free...

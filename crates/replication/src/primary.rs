@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use reprise_types::membership::Life;
 use reprise_types::probe::planted;
@@ -33,6 +34,8 @@ pub(crate) struct Leadership {
     pub transfers: Transfers,
     /// Set while some copy within reach has not caught up.
     heartbeat_at: Option<Moment>,
+    /// When each node was last sent one for that reason.
+    heartbeats: BTreeMap<NodeId, Moment>,
 }
 
 #[derive(Clone, Copy)]
@@ -143,12 +146,54 @@ impl Group {
         self.leadership.heartbeat_at = if !is_anyone_behind {
             None
         } else if host.has_come(due) {
-            self.raft.ping();
+            self.ping_those_that_have_had_time(host);
             self.tell_of_trimming(host);
             Some(host.wake_after(retry))
         } else {
             Some(due)
         };
+    }
+
+    /// Over a slow link, the last heartbeat or its answer may still be on the way.
+    fn ping_those_that_have_had_time(&mut self, host: &impl Host) {
+        let (earlier, now) = (self.raft.raft.msgs.len(), host.now());
+        self.raft.ping();
+        for heartbeat in self.raft.raft.msgs.split_off(earlier) {
+            if let Some(Life { node, .. }) = self.find(heartbeat.to)
+                && (self.leadership.heartbeats.get(&node))
+                    .is_none_or(|&at| now >= at + host.lag(node))
+            {
+                self.leadership.heartbeats.insert(node, now);
+                self.raft.raft.msgs.push(heartbeat);
+            }
+        }
+    }
+
+    /// Until Raft knows where a copy's log ends, it takes each answer for a sign that its entries were lost. But
+    /// they may only be slow, and the heartbeats that have queued behind them would each have them sent again.
+    pub(crate) fn on_heartbeat_answer(
+        &mut self,
+        from: Life,
+        answer: eraftpb::Message,
+        host: &impl Host,
+    ) {
+        let earlier = self.raft.raft.msgs.len();
+        self.step(answer);
+        let raft = &mut self.raft.raft;
+        if (raft.prs().get(from.id())).is_none_or(|it| it.state != ProgressState::Probe) {
+            return;
+        }
+        let is_probe = |it: &eraftpb::Message| it.to == from.id() && !it.entries.is_empty();
+        if let Some(place) = raft.msgs[earlier..].iter().position(is_probe) {
+            let (term, index) = (raft.term, raft.msgs[earlier + place].index);
+            let is_same =
+                |it: &eraftpb::Message| is_probe(it) && (it.term, it.index) == (term, index);
+            if raft.msgs[..earlier].iter().any(is_same)
+                || host.is_sending(from.node, Epoch(term), LogIndex(index))
+            {
+                raft.msgs.remove(earlier + place);
+            }
+        }
     }
 
     /// Raft has nothing to send to a copy whose next entry has been trimmed.
