@@ -33,7 +33,7 @@ Calls by name were packed by the new schema, or refused while there was none. On
 **Cost.** 17 bytes of log and an allocation for each call. A new client message, which a node of an earlier release would take for malformed. An older client has
 one or more calls of a changed reducer refused, and reconnects once. Calls are signed at every revision, since no earlier binary can read this log.
 
-Once a reducer has changed so that the same bytes fit both forms, an older client in any language that reconnects has its calls of that reducer refused with `outdated_client`,
+Once a reducer has changed so that the same bytes fit both forms, an older client that reconnects, unless it [pings with its hello](bug-N53-older-clients-first-call.md), has its calls of that reducer refused with `outdated_client`,
 until it has settled one call of any reducer, or has had its view resumed and been idle until its next ping. That holds at every later reconnection too, and for one with a token whose first two attempts to connect failed.
 A snapshot's header has up to 256 KiB of former forms. Beyond that, every reducer counts as changed.
 

@@ -138,6 +138,10 @@ impl Gateway {
         while !rest.is_empty() && self.connections.contains(slot) {
             let (before, waiting_bytes) = (rest, self.connections[slot].outbox.len());
             let message = ClientMessage::take(&mut rest);
+            if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
+                greeting.pinged_with_hello |=
+                    before.len() < frame.len() && matches!(message, Ok(ClientMessage::Ping));
+            }
             match message.and_then(|message| self.on_message(slot, message)) {
                 Ok(Reading::Done) => {}
                 Ok(Reading::Deferred) => return Some(frame.slice_ref(before)),

@@ -32,6 +32,9 @@ pub(super) struct Greeting {
     is_current: bool,
     /// Whether the client may have been welcomed before, and so have calls and a view from then.
     may_be_back: bool,
+    /// In one frame. The last release's TypeScript and C# clients do, and send no call that was packed for
+    /// another schema. Its Rust client, which does send those, hands over its hello before it can ping.
+    pub pinged_with_hello: bool,
     pub opened_at: Moment,
     /// `None` until the client has said hello.
     attach: Option<Attach>,
@@ -50,6 +53,7 @@ impl Greeting {
             address,
             is_current: minor >= MINOR,
             may_be_back: false,
+            pinged_with_hello: false,
             opened_at: now,
             attach: None,
             bearer: None,
@@ -239,8 +243,9 @@ impl Gateway {
         }));
         connection.outbox.say_at(position, &welcome);
         let party = Party::of(identity, greeting.address);
+        let checks_its_calls = greeting.is_current || greeting.pinged_with_hello;
         let may_have_leftovers =
-            greeting.may_be_back && !greeting.is_current && attachment <= MAX_COUNTED_ATTEMPT;
+            greeting.may_be_back && !checks_its_calls && attachment <= MAX_COUNTED_ATTEMPT;
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,

@@ -165,6 +165,41 @@ fn an_older_client_that_has_subscribed_and_then_only_pinged_has_no_call_in_doubt
     assert_none_was_misread(&stage);
 }
 
+/// The last release's TypeScript and C# clients greet so. They hold back an outdated call themselves.
+#[test]
+fn an_older_client_that_pings_in_the_frame_of_its_hello_has_no_call_in_doubt() {
+    let (stage, first) = visited();
+    let mut attachment = 2;
+    let mut back = |is_one_frame| {
+        find("a welcome", || {
+            attachment += 1;
+            let hello = wire::encode(&ClientMessage::Hello {
+                version: VERSION,
+                token: first.token.clone(),
+                claim: ANEW,
+                attachment,
+            });
+            let (mut socket, ping) = (Socket::open(&stage, 0), wire::encode(&ClientMessage::Ping));
+            match is_one_frame {
+                true => socket.send([hello, ping].concat()),
+                false => [hello, ping].into_iter().for_each(|it| socket.send(it)),
+            }
+            loop {
+                let heard = socket.receive();
+                if (heard.iter()).any(|it| matches!(it, ServerMessage::Welcome(_))) {
+                    return Some(socket);
+                } else if heard != [ServerMessage::Pong] {
+                    return None;
+                }
+            }
+        })
+    };
+
+    // Its Rust client may ping before the welcome too, but in a later frame.
+    assert!(is_in_doubt(&mut back(false), (1, 0), OLD));
+    assert!(!is_in_doubt(&mut back(true), (1, 0), OLD));
+}
+
 /// What is left of N53. The node hears just what it hears after a new founding.
 #[test]
 #[should_panic = "its first call is refused"]
