@@ -11,7 +11,6 @@ mod game;
 mod guessing;
 mod many_to_one;
 mod prying;
-mod recall;
 mod refits;
 mod refusals;
 mod resuming;
