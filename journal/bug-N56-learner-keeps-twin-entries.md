@@ -30,5 +30,9 @@ acknowledge writes until it was told to start again. A copy that is a quorum by 
 In any other the lapse is safe: a candidate that has applied a growth has all that was committed before it, and a forced one is bound by no floor.
 The model has `lone-floor`, which fails with `lone-voter-floor-lapses`, and `lone-floor-with-harm`.
 
+A learner that was forced on another node's lone seat also moved to the last epoch of its era before it had asked for a vote. If it then did not win, it passed that epoch on. The next election
+began an era, in which the voters' configuration was void, and a sound world had no primary. It now stays in its epoch until the seat has granted a pre-vote, like any other forced candidate
+(`a_learner_that_is_forced_on_a_lone_seat_in_vain_does_not_use_up_the_era`).
+
 **Cost.** The epochs of a world that has had one seat are large numbers. The room to draw from shrinks so that no era is used up: by calculation it halves with every 1,400 reboots alone.
 17 more bytes in each message from a learner that knows of one seat.

@@ -78,15 +78,19 @@ impl Group {
         self.recovery.displaced.is_some()
     }
 
+    /// Whether this very life has the only seat.
+    pub(crate) fn needs_no_vote(&self) -> bool {
+        self.configuration.lives().all(|it| it == self.life)
+    }
+
     /// Dates a forced configuration after all that any copy is known to have. Its epoch is the one to stand
     /// for, though this copy enters it only once every seat has granted a pre-vote.
     pub(crate) fn choose_era(&mut self) {
         let epochs = self.recovery.hellos.values().map(|(_, hello)| hello.epoch);
         let first = rules::next_era(epochs.fold(self.epoch(), Ord::max));
         // Any other seat knows a forced election by its epoch, and has one vote in it.
-        let needs_no_vote = self.configuration.lives().all(|it| it == self.life);
         self.configuration.at = EntryId {
-            epoch: match needs_no_vote {
+            epoch: match self.needs_no_vote() {
                 true => rules::lone_epoch(first, self.life),
                 false => first,
             },

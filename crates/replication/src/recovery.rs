@@ -139,7 +139,7 @@ impl Group {
         if self.is_forced() {
             self.choose_era();
             // Raft elects a lone voter at once, so there is no round of pre-votes to end in the new era.
-            if self.configuration.voters.len() == 1 {
+            if self.needs_no_vote() {
                 let before = self.next_epoch() - 1;
                 self.raft.raft.become_follower(before, INVALID_ID);
             }

@@ -73,7 +73,7 @@ fn has_caught_up(cluster: &Cluster, name: char) -> bool {
 }
 
 /// Adds stalls, links that fail in one direction, late messages, and harm to one copy at a time.
-fn harsh_history(seed: u64) -> Cluster {
+fn harsh_history(seed: u64, harms: &mut u32) -> Cluster {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut cluster = Cluster::founded_by("a");
     cluster.gaps = Some(Default::default());
@@ -104,11 +104,11 @@ fn harsh_history(seed: u64) -> Cluster {
             13 if may_harm => {
                 images.remove(&name);
                 cluster.create(name, EntryId::default());
-                harmed = Some(name);
+                (harmed, *harms) = (Some(name), *harms + 1);
             }
             14 if may_harm && images.contains_key(&name) => {
                 cluster.roll_back(name, images[&name].clone());
-                harmed = Some(name);
+                (harmed, *harms) = (Some(name), *harms + 1);
             }
             _ => grow(&mut cluster, ["ab", "ac"][random.random_range(0..2)]),
         }
@@ -129,10 +129,10 @@ fn heal(cluster: &mut Cluster) {
 #[test]
 fn nor_does_harm_to_one_copy_at_a_time_lose_an_entry() {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    let first = number("FIRST_HISTORY", 0);
+    let (first, mut harms) = (number("FIRST_HISTORY", 0), 0);
     for seed in first..first + number("HISTORIES", 60) {
         println!("seed {seed}");
-        let mut cluster = harsh_history(seed);
+        let mut cluster = harsh_history(seed, &mut harms);
         heal(&mut cluster);
         cluster.listed = "abc".to_owned();
         for _ in 0..3 {
@@ -142,6 +142,8 @@ fn nor_does_harm_to_one_copy_at_a_time_lose_an_entry() {
         cluster.commit("gem");
         cluster.assert_seated("abc");
     }
+    println!("{harms} harms");
+    assert!(harms > 0);
 }
 
 /// A machine that is off sees no link go down. Only the gap in its primary's messages tells it what it has missed.

@@ -262,6 +262,32 @@ fn a_learner_is_not_forced_on_a_lone_seat_that_knows_of_a_better_log() {
     assert_eq!(rules::era(cluster['d'].group.epoch()), 0);
 }
 
+/// It has missed the growth, and its request never reaches the wiped founder. The voters have lost nothing.
+#[test]
+fn a_learner_that_is_forced_on_a_lone_seat_in_vain_does_not_use_up_the_era() {
+    let mut cluster = Cluster::founded_by("a");
+    "bcd".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    cluster.split("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+    cluster.wipe('a');
+    cluster.listed = "a".to_owned();
+    cluster.connect("ad");
+    cluster.lossy.insert(('d', 'a'));
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.run();
+    cluster.restart('d');
+
+    cluster.lossy.clear();
+    cluster.listed = "abc".to_owned();
+    cluster.connect("bc");
+    cluster.connect("abcd");
+    cluster.commit("gem");
+    assert_eq!(rules::era(cluster['b'].group.epoch()), 0);
+}
+
 /// Node b has the change that would have seated it, and no word that it is committed.
 #[test]
 fn a_growth_that_an_accepted_loss_has_dropped_does_not_hide_the_next() {
