@@ -7,8 +7,12 @@ trimmed at least that often, so it had always trimmed past the snapshot by then.
 
 **Fix.** The copy keeps the primary's last word, and answers it as soon as it has the snapshot. That is just what it would do if the message were repeated, and it does so only if it still follows that primary in that epoch.
 
+As first written, the answer skipped a test that a repeated message would meet. A learner that followed a lone founder which had been put back, and fetched the real world's snapshot,
+went back to that founder and acknowledged the snapshot to it. It now does not.
+
 **What is left.** A copy must still fetch again if the primary trims while the snapshot is on its way.
 
-**Test.** `a_copy_that_has_fetched_a_snapshot_does_not_wait_to_be_asked_again`, in `replication/tests/scenarios/logs.rs`.
+**Test.** `a_copy_that_has_fetched_a_snapshot_does_not_wait_to_be_asked_again`, in `replication/tests/scenarios/logs.rs`, the two after it,
+and `a_learner_that_fetches_the_worlds_snapshot_does_not_acknowledge_it_to_the_founder`, in `growth.rs`.
 
 **Cost.** None.

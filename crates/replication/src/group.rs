@@ -12,7 +12,7 @@ use reprise_types::{Epoch, LogIndex, NodeId};
 use crate::counts::Counts;
 use crate::election::Election;
 use crate::membership::latest_committed;
-use crate::message::Body;
+use crate::message::{Body, Lone};
 use crate::primary::Leadership;
 use crate::raw::{at_least, empty_append, start_raft};
 use crate::ready::Unflushed;
@@ -45,7 +45,7 @@ pub struct Group {
     pub(crate) unflushed: VecDeque<Unflushed>,
     pub(crate) read_answers: Vec<(Vec<u8>, LogIndex)>,
     /// A primary's last word of where its log begins, if this log did not reach that.
-    unanswered: Option<(Life, Epoch, EntryId)>,
+    unanswered: Option<(Life, Option<Lone>, Epoch, EntryId)>,
 }
 
 /// Why a copy cannot follow its primary by entries alone.
@@ -244,9 +244,11 @@ impl Group {
         self.saved_commit = index;
         self.unflushed = VecDeque::from([Unflushed::new(write)]);
         // Answers the primary at once, since by the time that it asks again it may have trimmed past this snapshot.
-        if let Some((primary, epoch, base)) = self.unanswered.take()
+        if let Some((primary, lone, epoch, base)) = self.unanswered.take()
             && (primary.id(), epoch) == (followed, self.epoch())
             && self.log().reaches(base)
+            // The snapshot may have shown that it is a founder which has been put back.
+            && !lone.is_some_and(|it| self.has_outgrown(it))
         {
             self.step(empty_append(primary, epoch, base));
         }
@@ -273,13 +275,15 @@ impl Group {
             return None;
         }
         self.note_growth(&message, host);
-        let Message { from, body, .. } = message;
+        let Message {
+            from, lone, body, ..
+        } = message;
         self.meet(from);
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
             Body::Hello(hello) => self.on_hello(from, hello, host),
             Body::Trimmed { epoch, base } if !self.log().reaches(base) => {
-                self.unanswered = Some((from, epoch, base));
+                self.unanswered = Some((from, lone, epoch, base));
                 return Some(Need::Snapshot(base.index));
             }
             Body::Trimmed { epoch, base } => self.step(empty_append(from, epoch, base)),

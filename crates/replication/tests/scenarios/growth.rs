@@ -295,3 +295,24 @@ fn no_wipe_or_accepted_loss_stops_a_world_that_has_one_history() {
     }
     assert!(accepted > 100);
 }
+
+#[test]
+fn a_learner_that_fetches_the_worlds_snapshot_does_not_acknowledge_it_to_the_founder() {
+    let mut cluster = with_a_learner_from_before();
+    cluster.has_liars = true;
+    cluster.connect("ad");
+    cluster.commit("astray");
+    let a = &mut cluster['a'];
+    assert!(a.group.trim(a.group.commit(), &mut a.node));
+    cluster.wipe('d');
+    cluster.connect("ad");
+    cluster.run_until(|it| matches!(it['d'].need, Some(Need::Snapshot(_))));
+    cluster['a'].has_stopped_clock = true;
+    cluster.run();
+
+    let b = &cluster['b'].group;
+    let (base, configuration) = (b.log().last(), *b.configuration());
+    let d = &mut cluster['d'];
+    d.group.install_snapshot(base, configuration, &mut d.node);
+    assert_eq!(d.group.primary(), None, "it follows the founder again");
+}

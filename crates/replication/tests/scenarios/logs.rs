@@ -1,6 +1,7 @@
 //! What a copy keeps on its disk, and what it makes of a log that has been trimmed or damaged.
 
 use reprise_replication::{Host, Need};
+use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{LogIndex, seal};
 
 use crate::cluster::{Cluster, node};
@@ -93,6 +94,62 @@ fn a_copy_that_has_fetched_a_snapshot_does_not_wait_to_be_asked_again() {
     c.group.install_snapshot(base, configuration, &mut c.node);
     cluster.run();
     assert!(cluster.has_committed('c', "gem"));
+}
+
+/// The primary has told c where its log begins, and will not say so again.
+fn with_a_copy_that_needs_a_snapshot() -> (Cluster, EntryId, Configuration) {
+    let mut cluster = Cluster::founded_by("a");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+    cluster.split("ab c");
+    cluster.commit("ore");
+    let a = &mut cluster['a'];
+    assert!(a.group.trim(LogIndex(u64::MAX), &mut a.node));
+    let (base, configuration) = (a.group.log().base(), *a.group.configuration());
+    cluster.commit("gem");
+    cluster.connect("abc");
+    assert_eq!(cluster['c'].need, Some(Need::Snapshot(base.index)));
+    cluster['a'].has_stopped_clock = true;
+    cluster.run();
+    (cluster, base, configuration)
+}
+
+#[test]
+fn that_answer_waits_for_its_flush() {
+    let (mut cluster, base, configuration) = with_a_copy_that_needs_a_snapshot();
+    let c = &mut cluster['c'];
+    c.node.is_stalled = true;
+    c.group.install_snapshot(base, configuration, &mut c.node);
+    c.group.advance(&mut c.node);
+    assert!(c.node.outbox.is_empty());
+
+    c.node.is_stalled = false;
+    cluster.run();
+    assert!(cluster.has_committed('c', "gem"));
+}
+
+#[test]
+fn a_copy_that_has_met_another_history_meanwhile_gives_no_such_answer() {
+    let mut other = Cluster::founded_by("a");
+    other.commit("astray");
+    other.wipe('d');
+    other.connect("ad");
+    other.change("ad");
+    let a = &mut other['a'];
+    a.group.propose(b"astray".into());
+    a.group.advance(&mut a.node);
+    let (_, rival) = a.node.outbox.pop().unwrap();
+
+    let (mut cluster, base, configuration) = with_a_copy_that_needs_a_snapshot();
+    let c = &mut cluster['c'];
+    assert_eq!(c.group.on_message(rival, &mut c.node), Some(Need::Choice));
+    c.node.outbox.clear();
+    c.group.install_snapshot(base, configuration, &mut c.node);
+    c.node.flush();
+    c.group.advance(&mut c.node);
+    assert!(c.node.outbox.is_empty(), "{:?}", c.node.outbox);
 }
 
 #[test]
