@@ -9,6 +9,6 @@ read all of it back, met the same block, and rested, which took 12 s. Only then 
 
 **What is left.** The mending still takes two snapshots, since the first is not proven. With this seed's small steps and slow jobs that is 26 s of the 30 allowed, so a slower seed may yet fail.
 
-**Test.** Only the seed, in `crates/sim/tests/failed-seeds.txt`. It takes the same course up to the scrub, with the fix or without. There is no directed test yet.
+**Test.** The scenario `rot_under_the_next_snapshot`, and the planted bug `build-on-damage`. The seed is in `crates/sim/tests/failed-seeds.txt`.
 
 **Cost.** The work on a snapshot is lost even if it would not have shared the damaged block.

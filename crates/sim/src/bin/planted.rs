@@ -19,6 +19,7 @@ const HUNTS_AT_ONCE: usize = 4;
 const DIRECTED: &[(&str, &str)] = &[
     ("archive-ignores-failure", "unreliable_archive"),
     ("audit-only-tables", "flipped_module"),
+    ("build-on-damage", "rot_under_the_next_snapshot"),
     ("keep-wrong-listing", "wrong_listing"),
     ("trust-any-entry", "flipped_entry"),
     ("trust-any-input", "flipped_input"),

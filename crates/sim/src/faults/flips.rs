@@ -4,7 +4,7 @@
 
 use reprise_disk::Entry;
 use reprise_node::{ReplicatorEvent, ToReplicator};
-use reprise_types::input::Batch;
+use reprise_types::input::{Action, Batch, Input};
 use reprise_types::{NodeId, WorldId, probe};
 
 use super::Blow;
@@ -58,6 +58,11 @@ impl Simulation {
 
     /// Changes a call on its way from a gateway, if that is due.
     pub(crate) fn flip_input(&mut self, node: NodeId, event: &mut ReplicatorEvent) {
+        if let ReplicatorEvent::Local(_, ToReplicator::Propose(proposals)) = event
+            && self.storm.spoils_publishes == Some(node)
+        {
+            (proposals.iter_mut()).for_each(|it| spoil_publish(&mut it.input));
+        }
         let is_stormy = !self.is_calm();
         if let ReplicatorEvent::Local(_, ToReplicator::Propose(proposals)) = event
             && let Some(process) = &mut self.machines[node.0 as usize - 1].process
@@ -84,5 +89,13 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+}
+
+fn spoil_publish(input: &mut Input) {
+    if let Input::Keyed(keyed) = input
+        && let Action::Publish { metering, .. } = &mut keyed.action
+    {
+        *metering ^= 1;
     }
 }

@@ -120,6 +120,8 @@ pub(crate) struct Storm {
     has_filled_a_voter: bool,
     /// Inputs as they were once a bit had flipped in them.
     flipped_inputs: Vec<Input>,
+    /// The node on which a bit flips in every publish, so that the primary drops it.
+    spoils_publishes: Option<NodeId>,
 }
 
 impl Storm {
@@ -149,6 +151,7 @@ impl Storm {
             has_overstepped: false,
             has_filled_a_voter: false,
             flipped_inputs: Vec::new(),
+            spoils_publishes: None,
         }
     }
 

@@ -50,6 +50,10 @@ impl Simulation {
     fn spoil_snapshot(&mut self) -> Option<()> {
         let world = *self.dice.pick_any(&self.played_worlds())?;
         let node = *self.dice.pick_any(&self.voters(world))?;
+        self.spoil_snapshot_of(node, world)
+    }
+
+    pub(super) fn spoil_snapshot_of(&mut self, node: NodeId, world: WorldId) -> Option<()> {
         self.copy(node, world)?;
         let disk = self.machine(node).disk.clone();
         let snapshot = proven_snapshots(&disk, world).last()?;

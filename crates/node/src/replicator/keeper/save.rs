@@ -6,7 +6,7 @@ use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
 use reprise_disk::snapshot::{
     self, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
 };
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 use reprise_world::Frozen;
 
@@ -148,7 +148,7 @@ impl Saver {
             Step::Idle => self.begin(shelf, delivery, turn),
             // It may share the damaged block, and would then fail its check only when all the work is done.
             Step::Resting(_) | Step::Reading(..)
-                if self.previous.is_some() && shelf.has_damage() =>
+                if self.previous.is_some() && shelf.has_damage() && !planted("build-on-damage") =>
             {
                 reached("node: a snapshot that builds on a damaged one is given up");
                 turn.discard(step);

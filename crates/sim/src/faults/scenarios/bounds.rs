@@ -95,8 +95,8 @@ impl Simulation {
         self.finish()
     }
 
-    /// A read copy hears of no outcome of its publish. For all that it knows the primary had no room, so it
-    /// must go on proposing it, however long it has waited.
+    /// The primary drops a read copy's publish each time that it comes. The copy must go on sending it,
+    /// however long it has waited.
     pub(super) fn publish_goes_long_unanswered(&mut self) -> Checked {
         let (world, voters) = self.play_apart_from_the_directory()?;
         let [_, node, _] = self.cast(WorldId::DIRECTORY);
@@ -105,10 +105,10 @@ impl Simulation {
         self.run_for(ms(5000))?;
 
         let publication = RequestKind::Publish(self.publication_of_the_live_module());
-        self.ask_aside(0, node, publication);
+        self.storm.spoils_publishes = Some(node);
+        let request = self.ask_aside(0, node, publication);
         self.until_the_module_is_sent(node, voters)?;
         let end = self.now() + ms(30_000);
-        self.inflict(Fault::HungExecutor(world), node, end);
 
         let most = self.settings.tuning.request_timeout + ms(1000);
         let mut sent_at = self.now();
@@ -124,9 +124,14 @@ impl Simulation {
                 "node {node} has not proposed its publish for {most:?}"
             );
         }
-        self.meter = None;
-        self.machine(node).hung.clear();
-        self.reboot(node, ms(300));
+        (self.meter, self.storm.spoils_publishes) = (None, None);
+        self.until("an answer", |it| !it.requests.is_open(request))?;
+        let answer = self.requests.answer_aside();
+        require!(
+            Promise::Progress,
+            answer.is_some_and(Result::is_ok),
+            "a publish that gets through at last is answered {answer:?}"
+        );
         self.finish()
     }
 

@@ -1,9 +1,12 @@
 //! Scenarios in which logs are damaged, and nothing may be lost.
 
+use reprise_disk::Folder;
+use reprise_disk::snapshot::{self, Snapshot};
 use reprise_types::WorldId;
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::proven_snapshots;
 use crate::faults::Fault;
 use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
@@ -47,6 +50,47 @@ impl Simulation {
             self.until("the holes to be filled", |it| it.storm.holed.is_empty())?;
         }
         self.play()?;
+        self.finish()
+    }
+
+    /// A scrub finds a snapshot damaged while the next is being written. That one must not be finished.
+    pub(super) fn rot_under_the_next_snapshot(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.snapshot_log_bytes, tuning.snapshots.step_bytes) = (20_000, 32);
+        tuning.snapshot_scrub = ms(10);
+        let world = self.play()?;
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
+        let [_, node, _] = self.cast(world);
+        let disk = self.machine(node).disk.clone();
+        let packs = || {
+            let (mut names, prefix) = (
+                disk.list().unwrap_or_default(),
+                format!("snapshot-{world}-"),
+            );
+            names.retain(|it| it.starts_with(&prefix) && it.ends_with(".pack"));
+            names
+        };
+        let newest = || snapshot::list(&disk).ok()?.remove(&world)?.pop();
+
+        self.until("a snapshot", |_| {
+            proven_snapshots(&disk, world).next().is_some()
+        })?;
+        let old = packs();
+        self.until("the next to be begun", |_| {
+            packs().iter().any(|it| !old.contains(it))
+        })?;
+        let (old, damaged) = (packs(), newest());
+        self.spoil_snapshot_of(node, world).expect("it has one");
+
+        self.until("another to be finished", |_| newest() > damaged)?;
+        let next = newest().and_then(|it| Snapshot::open(&disk, world, it).ok());
+        let next = next.expect("it has just been written");
+        let mut pieces = (0..next.piece_count()).flat_map(|it| next.piece_extent(it));
+        require!(
+            Promise::Upkeep,
+            pieces.all(|(pack, _)| !old.contains(&pack)),
+            "node {node} has finished a snapshot that builds on a damaged one"
+        );
         self.finish()
     }
 
