@@ -275,13 +275,14 @@ impl Group {
             return None;
         }
         self.note_growth(&message, host);
+        message.growth.into_iter().for_each(|it| self.hear_of(it));
         let Message {
             from, lone, body, ..
         } = message;
         self.meet(from);
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
-            Body::Hello(hello) => self.on_hello(from, hello, host),
+            Body::Hello(hello) => self.on_hello(from, hello, lone.is_some(), host),
             Body::Trimmed { epoch, base } if !self.log().reaches(base) => {
                 self.unanswered = Some((from, lone, epoch, base));
                 return Some(Need::Snapshot(base.index));
