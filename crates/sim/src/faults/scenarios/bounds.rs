@@ -105,6 +105,8 @@ impl Simulation {
         self.run_for(ms(5000))?;
 
         let publication = RequestKind::Publish(self.publication_of_the_live_module());
+        // The owner would order failovers, and each has the publish sent again.
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
         self.storm.spoils_publishes = Some(node);
         let request = self.ask_aside(0, node, publication);
         self.until_the_module_is_sent(node, voters)?;
