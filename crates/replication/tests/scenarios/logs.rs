@@ -247,6 +247,20 @@ fn a_primary_logs_only_so_much_that_is_not_committed() {
 }
 
 #[test]
+fn a_change_of_seats_takes_no_room_once_it_is_committed() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.change("abd");
+    cluster.commit("ore");
+
+    // One entry may always be logged, however large.
+    let primary = &mut cluster['a'].group;
+    assert!(primary.is_primary() && primary.has_room_for(2 << 20));
+    assert!(primary.propose(vec![0xff; 2 << 20]));
+}
+
+#[test]
 fn a_copy_that_is_behind_gets_many_small_entries_in_one_message() {
     let mut cluster = Cluster::founded_by("abc");
     (0..100).for_each(|_| _ = cluster.propose('a', "ore"));
