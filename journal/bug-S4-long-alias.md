@@ -9,3 +9,7 @@
 **The test.** `only_a_few_large_answers_are_written_at_once` in `tenants/guests.rs`.
 
 **What it cost.** Large answers wait for each other, but for the owner's.
+
+**The original case, run again,** still grew a node by 1,150 MB, of which the nine answers that had room were 290. Each of the other 231 was written in full, in a buffer that doubled as it went, and only then refused, and the allocator
+kept what they left. Rows whose JSON passes 1 MiB are now measured, given room, and only then written, in one allocation. The node grew by 416 MB. The test is `a_large_answer_that_has_no_room_is_not_written`,
+which grew by 640 to 800 MB without that. Such an answer is now turned into JSON twice, and its first megabyte three times, which was not timed. A reducer's result, of 8 MiB at most, is still written first.

@@ -123,6 +123,8 @@ pub(crate) const MAX_INLINE_VALUE_BYTES: usize = 1 << 10;
 /// The JSON of a query's result may take this much, or so many times its packed rows if that is more.
 pub(crate) const JSON_RESULT_BYTES: usize = 64 << 20;
 pub(crate) const JSON_RESULT_GROWTH: usize = 8;
+/// Beyond this it is measured, and given room, before it is written.
+pub(crate) const UNMEASURED_JSON_BYTES: usize = 1 << 20;
 /// The JSON of what a reducer returned.
 pub(crate) const JSON_VALUE_BYTES: usize = 8 << 20;
 /// How many larger answers than those are written at once, beside the owner's.

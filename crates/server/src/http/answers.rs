@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use reprise_node::{Holding, Party, Room};
+use reprise_types::json::{measure_rows, write_measured_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use tokio::sync::Semaphore;
@@ -63,6 +64,21 @@ impl Answers {
         };
         text.shrink_to_fit();
         let _charge = Some(charge);
+        Ok(Bytes::from_owner(Held { text, _charge }))
+    }
+
+    /// The same for the JSON of many rows. Text that grew as it was written, only to be refused, would leave
+    /// the allocator holding several times its size.
+    pub(super) fn hold_measured(
+        &self,
+        caller: Caller<'_>,
+        found: &Rows,
+        limit: usize,
+    ) -> Result<Bytes, Error> {
+        let bytes = measure_rows(found, limit)? + 1;
+        let _charge = self.charge(caller, bytes, ErrorCode::Throttled)?;
+        let mut text = write_measured_rows(found, bytes)?;
+        text.push(b'\n');
         Ok(Bytes::from_owner(Held { text, _charge }))
     }
 

@@ -237,7 +237,10 @@ impl Front {
         let waiting = self.answers.hold_rows(caller, found)?;
         let write = || {
             drop(waiting);
-            hold(write_rows(found, limit)?)
+            match write_rows(found, limits::UNMEASURED_JSON_BYTES) {
+                Ok(text) => hold(text),
+                Err(_) => self.answers.hold_measured(caller, found, limit),
+            }
         };
         self.answers.write_large(caller.0, write).await
     }

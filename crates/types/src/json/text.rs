@@ -42,15 +42,21 @@ pub fn write_result(position: Position, ty: &Type, packed: &[u8], limit: usize) 
 
 /// The text of [`from_rows`](super::from_rows), unless its rows are longer than `limit`.
 pub fn write_rows(found: &Rows, limit: usize) -> Result<Vec<u8>, Error> {
-    let (mut text, ty) = (Text::new(limit), Type::Struct(found.columns.clone()));
-    text.bytes.extend(br#"{"position":"#);
-    text.scalar(&found.position);
-    text.bytes.extend(br#","rows":"#);
-    let row = |text: &mut Text, row: &[u8]| text.value(&ty, &mut Reader::new(row));
-    let rows = found.rows.iter().map(|row| &row[..]);
-    text.sequence(*b"[]", rows, row).map_err(refusal)?;
-    text.bytes.push(b'}');
-    Ok(text.bytes)
+    Ok(Text::new(limit).rows(found)?.bytes)
+}
+
+/// The length of what [`write_rows`] gives, or its error. It holds only one scalar's text at a time.
+pub fn measure_rows(found: &Rows, limit: usize) -> Result<usize, Error> {
+    let mut text = Text::new(limit);
+    text.dropped = Some(0);
+    Ok(text.rows(found)?.length())
+}
+
+/// The text of rows that have been measured, in one allocation of `capacity` bytes.
+pub fn write_measured_rows(found: &Rows, capacity: usize) -> Result<Vec<u8>, Error> {
+    let mut text = Text::new(capacity);
+    text.bytes.reserve_exact(capacity);
+    Ok(text.rows(found)?.bytes)
 }
 
 fn refusal(problem: Malformed) -> Error {
@@ -65,12 +71,33 @@ type Written = Result<(), Malformed>;
 struct Text {
     bytes: Vec<u8>,
     limit: usize,
+    /// If the text is only being measured, how much came before `bytes`.
+    dropped: Option<usize>,
 }
 
 impl Text {
     fn new(limit: usize) -> Self {
-        let bytes = Vec::new();
-        Self { bytes, limit }
+        Self {
+            bytes: Vec::new(),
+            limit,
+            dropped: None,
+        }
+    }
+
+    fn length(&self) -> usize {
+        self.dropped.unwrap_or(0) + self.bytes.len()
+    }
+
+    fn rows(mut self, found: &Rows) -> Result<Self, Error> {
+        let ty = Type::Struct(found.columns.clone());
+        self.bytes.extend(br#"{"position":"#);
+        self.scalar(&found.position);
+        self.bytes.extend(br#","rows":"#);
+        let row = |text: &mut Text, row: &[u8]| text.value(&ty, &mut Reader::new(row));
+        let rows = found.rows.iter().map(|row| &row[..]);
+        self.sequence(*b"[]", rows, row).map_err(refusal)?;
+        self.bytes.push(b'}');
+        Ok(self)
     }
 
     fn value(&mut self, ty: &Type, reader: &mut Reader<'_>) -> Written {
@@ -97,9 +124,11 @@ impl Text {
             },
             _ => self.scalar(&from_value(ty, &Value::unpack(ty, reader)?)),
         }
-        (self.bytes.len() <= self.limit)
-            .then_some(())
-            .ok_or(TOO_LONG)
+        if let Some(dropped) = &mut self.dropped {
+            *dropped += self.bytes.len();
+            self.bytes.clear();
+        }
+        (self.length() <= self.limit).then_some(()).ok_or(TOO_LONG)
     }
 
     fn entry(&mut self, name: &str, ty: &Type, reader: &mut Reader<'_>) -> Written {
@@ -182,6 +211,14 @@ mod tests {
         };
 
         let expected = from_rows(&found).unwrap().to_string().into_bytes();
+        let length = expected.len();
+        assert_eq!(measure_rows(&found, length), Ok(length));
+        assert_eq!(
+            measure_rows(&found, 100).err(),
+            write_rows(&found, 100).err()
+        );
+        let measured = write_measured_rows(&found, length).unwrap();
+        assert_eq!((measured.capacity(), &measured), (length, &expected));
         assert_eq!(write_rows(&found, expected.len()), Ok(expected));
         assert_eq!(
             write_rows(&found, 100).unwrap_err().code,

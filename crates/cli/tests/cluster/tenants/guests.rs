@@ -191,6 +191,34 @@ fn only_a_few_large_answers_are_written_at_once() {
 }
 
 #[test]
+fn a_large_answer_that_has_no_room_is_not_written() {
+    let (_, stage) = Operator::with_cluster("bank", &[], &["--memory-mb=2500"]);
+    stage.run("open", json!({"first": 1, "count": 2000, "balance": 1}));
+    let alias = "a".repeat(16_000);
+    let (sql, token) = (format!("SELECT id AS {alias} FROM account"), guest(&stage));
+    let request = format!(
+        "POST /v1/worlds/bank/sql HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {}\r\n\r\n{sql}",
+        sql.len()
+    );
+    let before = peak_megabytes(&stage, 0);
+
+    // The guest's share of 512 MiB has room for two.
+    let address = stage.urls[0].trim_start_matches("http://");
+    let mut streams = [(); 60].map(|()| TcpStream::connect(address).unwrap());
+    (streams.iter_mut()).for_each(|it| _ = it.write_all(request.as_bytes()));
+    streams.iter_mut().for_each(|it| _ = it.read(&mut [0]));
+
+    let growth = peak_megabytes(&stage, 0).saturating_sub(before);
+    assert!(growth < 450, "60 answers of 32 MB took {growth} MB");
+    drop(streams);
+    let answer = find("room for one that is read", || {
+        (stage.post(0, "sql", &token, sql.as_bytes()).success()).ok()
+    });
+    assert_eq!(answer["rows"][1999][&alias], 2000);
+}
+
+#[test]
 fn a_page_of_history_leaves_out_what_is_too_large_and_says_so() {
     let folder = TempDir::new().unwrap();
     let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
