@@ -15,3 +15,11 @@ Guests who come straight back can still slow a world: the player's longest wait 
 
 **On a second reading.** A move within a range counted twice, for the row before and after. So a crowd with 4 million updates a second was closed whole by one late batch. It now counts once:
 `a_move_within_a_players_range_counts_as_one_update`.
+
+**Still open.** The original case, run again, had no guest closed for its updates in any of the three runs that looked. A view actor that is behind holds up the executor, so a second never has more updates than the
+actor can make, and on that machine this was under 8 million. Most likely the ration was last reached while a move counted twice. With most of a processor for each view actor, the player's longest wait was 1.1 to 1.9 s,
+but it made only 70 to 183 calls in the minute. With a quarter of one, copies stopped serving as lagging, and it waited 7.5 s; dce1050 beside it, 50 s. The expected failure is
+`guests_who_keep_a_slow_view_actor_behind_are_given_up_on`.
+
+**A fix to try.** Do not forgive updates after a second in which the actor was never on time, if one player, or the guests of one address, had most of them. Without that last condition a slow machine would close
+an honest crowd. It needs a new bound in SQL.md, and guests who come straight back cost the actor their views again, so it must be measured with the original case. It has not been tried.

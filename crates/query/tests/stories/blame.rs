@@ -149,6 +149,27 @@ fn updates_are_rationed_only_while_changes_are_waiting() {
     assert_eq!(tick(&mut game, 1001).overrun(), []);
 }
 
+#[test]
+#[should_panic = "S15"]
+fn guests_who_keep_a_slow_view_actor_behind_are_given_up_on() {
+    let mut game = Game::new();
+    let greedy = crowd(&mut game, 10, 1000, |n| {
+        format!("SELECT * FROM monster WHERE id < {}", 20 + n)
+    });
+
+    // For five seconds it is never on time, and manages half a ration in each.
+    let turns_a_second = (MAX_UPDATES_WHEN_BEHIND / 2 / greedy.len() / 20) as u32;
+    let is_given_up = (0..5 * turns_a_second).any(|turn| {
+        if turn % turns_a_second == 0 {
+            game.feeds.forgive();
+        }
+        game.feeds.set_behind(true);
+        tick(&mut game, turn).overrun() == greedy
+    });
+
+    assert!(is_given_up, "S15: they were never closed");
+}
+
 /// Ten megabytes, for everyone.
 #[derive(Clone, Default)]
 struct Scarce(Arc<AtomicUsize>);
