@@ -9,3 +9,5 @@
 **Test.** `lives::a_restore_that_was_cut_short_can_be_run_again`.
 
 **Cost.** Choosing among lives, and `backups`, read up to 32 segments of each, and replay an unopened one.
+
+**The original case, run again.** The new cluster now needs `--found` with the old founding's id. The second restore then succeeded, with all 400,000 rows.

@@ -10,3 +10,5 @@ plain feed and its triggers. Work that serves eight or more is shared among them
 **The test.** `a_restless_member_of_a_large_group_has_no_one_given_up_on` in `blame.rs`.
 
 **What it cost.** Up to 2 KiB more for a feed with nested subqueries. The caller is still not charged for the views' work, which differs from copy to copy: LIMITS.md says what a player who changes thousands of rows a second can do.
+
+**The original case, run again.** No member was closed, where dce1050 closed all 999 on the same busy machine. The median call took 57 to 74 ms while the view actor waited for a processor three times as long as it ran, and 23 ms once each node had its own share of them.

@@ -17,3 +17,5 @@ blames whole addresses, and in the end everyone, so it does at most 49 rations o
 That it failed only now and then was the test's doing: its watchers are mostly closed for lag in the middle of the batch, and it measured then. It now waits for the batch's end. The allocator keeps what is freed, so each doubling
 added to the peak, which still grew by 350 to 440 MB. A long list now gets room for a whole ration at once, which makes that 160 to 280.
 A second reading found the test at least as strict: its load and limit are the same, and it reads a high-water mark later. The large room is 128 MiB, which guests could already fill, and the list is shrunk when the batch ends.
+
+**The original case, run again.** Its `rows` view is now refused as too costly to plan, so it was built up to the 288 queries that are let in. An honest call then waited 0.6 s at most.

@@ -14,3 +14,5 @@ second room, which large ones cannot take. The text that a subquery finds is pai
 
 **On a second reading.** Both rooms were 1 GiB on any machine, which is all that a small one has, and too little for a large one's honest players. They now go by its memory:
 `small_views_cannot_fill_a_small_machine_and_have_more_room_on_a_large_one`.
+
+**The original case, run again.** Its first view is now refused as too costly to plan, so it was sent in small steps, on 250 connections. The bound on memory refused it, and the node grew by 193 MB.

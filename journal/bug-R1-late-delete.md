@@ -23,3 +23,5 @@ such a request without a nonce. Setting a quota first brings the node up to date
 a pause still upgraded the next world. It is now refused if the name has changed hands since it came. The check of an issued token
 that comes before a large body could outlast a node's memory of a pause, and now applies the same rule (by reading; it has no test). Test:
 `names::a_bare_publish_that_was_being_compiled_in_a_paused_node_spares_a_later_world`.
+
+**The original case, run again.** The command now passes over a paused node, so the script sent it two deletes itself, with the nonce and without. Both got 503 when it woke, and the new world stayed.

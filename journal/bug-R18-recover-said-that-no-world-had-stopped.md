@@ -14,3 +14,5 @@ that has one copy left a read copy. Once all the directory's voters have been de
 because a copy keeps a seat that the directory has not heard of. `one-seat-moves` fails without either.
 
 **Cost.** The read copy stays until it is removed. Every node has a link to every other while the directory has no voters.
+
+**The original case, run again.** Its `only` story has to take the command's advice, and name `'(directory)'` first. The named world then served, and the other stayed stopped.

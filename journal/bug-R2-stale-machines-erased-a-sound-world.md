@@ -13,3 +13,5 @@ behind is set aside (`disk/src/aside.rs`), and one with a seat that the director
 
 **Cost.** Availability: no loss can be accepted while any listed node is silent, until it is declared lost. `POST /v1/accept-loss` must name a log, and its form for
 one world is gone. Files that are set aside take room until an operator removes them, and a copy cannot start again while the disk is too full to hold its log twice.
+
+**The original case, run again.** It ends at the refusal. With the three sound voters wrongly declared lost, the world went on from the stale copy, and `verify` found all of its later log still in their folders.

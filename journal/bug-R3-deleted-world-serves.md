@@ -19,3 +19,5 @@ check in the log, and two messages between nodes.
 
 **Found on review.** A deletion that was cut short was never finished if the primary could not reach the directory, so the world neither
 served nor went. Any voter now finishes it after a while. Test: the scenario `ended_far_from_the_directory`. What `--force` left open is [N10](bug-N10-forced-deletion-left-voters-serving.md).
+
+**The original case, run again.** Its three scripts are now refused at the delete, even with `--force`, so each brings back all but one voter for that step. Nothing was acknowledged under the old name afterwards. With `node lost` in its place, two voters that had been down acknowledged nothing either; two that ran on behind a cut took 50 writes, as N10 says they can.

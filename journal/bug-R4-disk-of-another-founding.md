@@ -15,3 +15,5 @@ An empty node that hears a stale disk before any sound one joins that disk's fou
 **Test.** `foundings::a_disk_from_before_a_cluster_was_founded_again_is_refused_and_stops_nothing`.
 
 **Cost.** A new record in the log, and ten bytes in each message between nodes. A founding waits half a second, and an empty node has no link until its first flush.
+
+**The original case, run again.** Both scripts now give `--found` with the old founding's id. The old disk then did no harm.

@@ -16,3 +16,5 @@ another nonce, which the leap leaves no known way to bring about. The simulator'
 `inputs_press_on_a_new_era` has an input waiting in each of the winner's turns.
 
 **Cost.** Tokens must be issued again after any accepted loss in the directory, even if nothing was lost. The log has a new record, and the directory a new rule.
+
+**The original case, run again.** Its three scripts are now refused while d, e and f are away. With those brought back (two scripts) the old world was kept; with them declared lost (two) they exited on their return. The new world never had the old one's rows.

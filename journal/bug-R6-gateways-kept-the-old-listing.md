@@ -10,3 +10,5 @@ alike. The special emptying is gone. Connections whose grant is not in the new l
 **Test.** `a_listing_of_a_later_era_replaces_one_that_had_come_further`, in `actor/src/listing.rs`. In R5's cluster test, node d must get past its longer listing.
 
 **Cost.** None.
+
+**The original case, run again.** Both scripts are now refused while d, e and f are out of reach, so they accept the loss once those are back, and one also after `node lost`. No node took the token.

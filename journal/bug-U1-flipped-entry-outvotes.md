@@ -21,3 +21,5 @@ takes the checks out.
 
 **Cost.** 16 bytes an entry, on disk, between nodes and in the archive, where older releases cannot read it, and 56 in memory. An entry is hashed about eight
 times on the primary and copied twice more, once on the disk's thread; this was not timed. One flipped entry restarts the whole node.
+
+**The original case, run again.** The primary now exits where it stopped, so the script starts it again. All three copies then had the payment as it was made.

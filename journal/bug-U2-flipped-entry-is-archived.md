@@ -25,3 +25,5 @@ If the recording has no such round it runs nothing more. A refusal names the las
 **Test.** `a_replay_to_a_point_is_checked_by_the_next_comparison_…`, in the stories of `past`.
 
 **Cost.** About a quarter of a second of play is replayed besides. A point in the middle of a tick takes two replays.
+
+**The original case, run again.** The primary now exits, so the script starts it again. The archive then restored, and `sql --at` and `restore --at` gave the right value.
