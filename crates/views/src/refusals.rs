@@ -3,7 +3,7 @@
 //! A client that is refused for good while it restores its view loses the whole of it. But a load fails
 //! only for what is in the rows, which other players write, and they may yet change.
 
-use reprise_actor::{Purpose, Unloaded, Watch, is_too_costly};
+use reprise_actor::{Done, Purpose, Unloaded, Watch, is_too_costly};
 use reprise_query::{Budget, LiveQuery};
 use reprise_store::Tables;
 use reprise_types::{Bytes, ErrorCode};
@@ -40,6 +40,13 @@ impl Restoring {
             false => error,
         };
         Unloaded { error, culprit }
+    }
+}
+
+pub(super) fn refused(Unloaded { error, culprit }: Unloaded) -> Done {
+    match culprit {
+        Some(place) => Done::Spoilt(place, error),
+        None => Done::Watching(Err(error)),
     }
 }
 

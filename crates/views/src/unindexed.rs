@@ -3,7 +3,7 @@
 //! A table can bear few of these, so no one party may have them all. A feed that several of its
 //! connections share counts once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::Party;
 use reprise_query::limits::MAX_READER_UNINDEXED;
@@ -18,7 +18,8 @@ impl Unindexed {
     /// Counts them even if it fails.
     pub(super) fn add(&mut self, party: Party, ids: &[FeedId], feeds: &Feeds) -> Result<(), Error> {
         let comparisons = |id: FeedId| feeds.unindexed_comparisons(id);
-        let added: usize = ids.iter().copied().map(comparisons).sum();
+        let counted = BTreeSet::from_iter(ids.iter().copied().filter(|&id| comparisons(id) > 0));
+        let added: usize = counted.into_iter().map(comparisons).sum();
         if added == 0 || party.is_administrator() {
             return Ok(());
         }

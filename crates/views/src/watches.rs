@@ -15,12 +15,12 @@ use reprise_query::{
 };
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position};
+use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position};
 
 use super::Place;
 use super::laps::opening_cost;
 use super::memory::party_of;
-use super::refusals::{Restoring, load_each};
+use super::refusals::{Restoring, load_each, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
@@ -213,9 +213,7 @@ impl Watches {
                     },
                     past,
                 )),
-                Err(error) => {
-                    effects.push(watch.ticket.done(reader.world, Done::Watching(Err(error))))
-                }
+                Err(refusal) => effects.push(watch.ticket.done(reader.world, refused(refusal))),
             }
         }
         self.resumes
@@ -253,7 +251,7 @@ impl Watches {
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
         match self.open(&watch) {
             Ok(feeds) => self.fill(watch, permit, (feeds, None), reader),
-            Err(error) => watch.ticket.done(reader.world, Done::Watching(Err(error))),
+            Err(refusal) => watch.ticket.done(reader.world, refused(refusal)),
         }
     }
 
@@ -348,7 +346,7 @@ impl Watches {
         }
     }
 
-    fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Error> {
+    fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
         let (ticket, queries) = (watch.ticket, &watch.queries);
         let watcher = Watcher {
             connection: ticket.0,
@@ -367,8 +365,18 @@ impl Watches {
         self.feeds.note_session(ticket.0, watch.session);
 
         let counted = self.unindexed.add(watch.party, &feeds, &self.feeds);
-        (counted.and(opened)).inspect_err(|_| self.release(ticket, &feeds))?;
-        Ok(feeds)
+        let costliest = |&place: &usize| self.feeds.unindexed_comparisons(feeds[place]);
+        let (error, culprit) = match (counted, opened) {
+            (Ok(()), Ok(())) => return Ok(feeds),
+            (Err(error), _) => (error, (0..feeds.len()).max_by_key(costliest)),
+            (_, Err(error)) => (error, Some(feeds.len())),
+        };
+        self.release(ticket, &feeds);
+        // What a query counts for depends on the other feeds, so the same view may have fitted before.
+        Err(match error.code.is_transient() {
+            true => error.into(),
+            false => Restoring::of(watch).refusal(Unloaded { error, culprit }),
+        })
     }
 
     fn finish(
@@ -390,10 +398,7 @@ impl Watches {
                 resumed,
                 feeds: feeds.into_iter().zip(operations).collect(),
             })),
-            Err(Unloaded { error, culprit }) => match culprit {
-                Some(place) => Done::Spoilt(place, error),
-                None => Done::Watching(Err(error)),
-            },
+            Err(refusal) => refused(refusal),
         };
         ticket.done(reader.world, done)
     }

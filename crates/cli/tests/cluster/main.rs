@@ -70,6 +70,7 @@ mod throttling;
 mod time_alone;
 mod time_travel;
 mod tutorial;
+mod unindexed;
 mod upgrades;
 mod verify;
 mod views;
