@@ -13,6 +13,7 @@ A client that subscribes and then pings, with no call or withdrawal between, had
 
 Only the last release's Rust client sends a call that it packed for another schema, and its hello always has a frame to itself. The TypeScript client pings in that frame, and so does the C# one
 unless its socket's thread takes the hello first. So a client that does is never in doubt, either for this or for a reducer's former forms.
+The last release's protocol already forbade any client to send such a call. Its TypeScript and C# clients were run by hand, calling all the while, through an upgrade and two new worlds that came while they were cut off. No call was misread.
 
 **What is left.** Any other client that has a token, and opens its session at its third attempt or later, is still refused until it has settled one call, or has subscribed and been idle until its next ping. No fix is possible for the calls that it sends at once. A client that was welcomed by an earlier world of the name,
 and has queued a call for that world's module, sends the very same bytes. Nor can a world spare it by being the first of its name, since a cluster that is founded again with the same secrets knows nothing of the last.
