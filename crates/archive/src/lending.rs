@@ -13,15 +13,10 @@ use crate::{Archive, ArchiveError, Result};
 pub type Origin = Option<(Arc<dyn Folder>, Snapshot)>;
 
 impl Archive {
-    /// The newest from which the log leads to `base`, but for so many that have been tried. It fails unless
-    /// the files are still of the history that the copy has `known` here.
-    pub fn origin(
-        &self,
-        base: LogIndex,
-        known: Archived,
-        mut tried: usize,
-    ) -> Result<Option<Origin>> {
-        let (through, (index, digest)) = (known.compared, known.witness);
+    /// Fails unless the files are of the history that the copy has `known` here. They may be replaced at any
+    /// time, so this must follow every reading of them.
+    pub fn confirm(&self, known: Archived) -> Result<()> {
+        let (index, digest) = known.witness;
         let found = self
             .stretches(LogIndex(index.0.saturating_sub(1)))?
             .next()
@@ -31,12 +26,22 @@ impl Archive {
                 "it lacks this copy's entry {index}"
             )));
         }
+        Ok(())
+    }
 
+    /// The newest from which the log leads to `base`, but for so many that have been tried.
+    pub fn origin(
+        &self,
+        base: LogIndex,
+        known: Archived,
+        mut tried: usize,
+    ) -> Result<Option<Origin>> {
+        self.confirm(known)?;
         let names = self
             .snapshots()?
             .into_iter()
             .rev()
-            .filter(|it| it.index <= through);
+            .filter(|it| it.index <= known.compared);
         for name in names.map(Some).chain([None]) {
             if self
                 .coverage(name.map_or(LogIndex(0), |it| it.index))?
@@ -48,7 +53,10 @@ impl Archive {
             match name {
                 Some(name) if self.is_broken(name)? => {}
                 _ if tried > 0 => tried -= 1,
-                _ => return Ok(Some(name.map(|it| self.open(it)).transpose()?)),
+                _ => {
+                    let origin = name.map(|it| self.open(it)).transpose()?;
+                    return self.confirm(known).map(|()| Some(origin));
+                }
             }
         }
         Ok(None)

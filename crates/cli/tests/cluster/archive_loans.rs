@@ -7,6 +7,8 @@ use std::process::Command;
 use serde_json::json;
 use tempfile::TempDir;
 
+mod upsets;
+
 use crate::rig::files::{files, flip_a_bit};
 use crate::rig::{Crowd, NODES, Stage, output, run, wait_until};
 

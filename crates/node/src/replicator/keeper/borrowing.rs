@@ -61,7 +61,8 @@ enum Step {
     Waiting(Moment),
     Finding(Job<Option<Origin>>),
     Found(Origin),
-    Recalling(Origin, Job<Earlier>),
+    /// The entries that end at this one.
+    Recalling(Origin, LogIndex, Job<Earlier>),
     Reading(Arc<dyn Folder>, Box<Receiver>, Job<Vec<Piece>>),
     Storing(Arc<dyn Folder>, Pending<Result<Stored, SnapshotError>>),
     Remaking(Remaking),
@@ -216,19 +217,10 @@ impl Borrowing {
                     ));
                 }
             },
-            Step::Found(origin) => self.pursue(origin, archive, sources, turn)?,
-            Step::Recalling(origin, job) => match job.take().transpose()? {
-                None => Step::Recalling(origin, job),
-                Some((after, entries)) => {
-                    if !self.count(after, &entries, base, turn)? {
-                        return Ok(self.remake(origin, sources, turn));
-                    }
-                    turn.again();
-                    return Ok((
-                        Step::Found(origin),
-                        Some(Borrowed::Entries((after, entries))),
-                    ));
-                }
+            Step::Found(origin) => self.pursue(origin, (archive, known), sources, turn)?,
+            Step::Recalling(origin, last, job) => match job.take().transpose()? {
+                None => Step::Recalling(origin, last, job),
+                Some(earlier) => return self.put_back(origin, last, earlier, sources, turn),
             },
             Step::Reading(source, receiver, job) => match job.take().transpose()? {
                 None => Step::Reading(source, receiver, job),
@@ -260,6 +252,26 @@ impl Borrowing {
         Ok((next, None))
     }
 
+    /// The entries that end at `last` have come.
+    fn put_back(
+        &mut self,
+        origin: Origin,
+        last: LogIndex,
+        earlier: Earlier,
+        sources: Sources<'_>,
+        turn: &mut Turn<'_>,
+    ) -> Result<(Step, Option<Borrowed>), String> {
+        // A peer's may have been put back meanwhile.
+        let base = sources.log.base();
+        let is_wanted = last == base.index;
+        if is_wanted && !self.count(earlier.0, &earlier.1, base, turn)? {
+            return Ok(self.remake(origin, sources, turn));
+        }
+        turn.again();
+        let entries = is_wanted.then_some(Borrowed::Entries(earlier));
+        Ok((Step::Found(origin), entries))
+    }
+
     /// A world that still commits will prove a snapshot of its own, and must not be stopped for this one.
     fn remake(
         &mut self,
@@ -283,7 +295,7 @@ impl Borrowing {
     fn pursue(
         &mut self,
         origin: Origin,
-        archive: &Archive,
+        (archive, known): (&Archive, Archived),
         sources: Sources<'_>,
         turn: &mut Turn<'_>,
     ) -> Result<Step, String> {
@@ -295,9 +307,13 @@ impl Borrowing {
                 return Ok(Step::Found(origin));
             }
             let archive = archive.clone();
-            let recall = move || archive.ending_at(start, base);
+            let recall = move || {
+                let earlier = archive.ending_at(start, base);
+                archive.confirm(known).and(earlier)
+            };
             return Ok(Step::Recalling(
                 origin,
+                base,
                 ask("recall archived entries", turn, recall),
             ));
         }

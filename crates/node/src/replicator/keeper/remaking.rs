@@ -154,6 +154,7 @@ fn go_on(
         return Ok(ask("recall archived entries", turn, move || {
             let stretch = archive.stretches(after)?.next();
             let mut entries = stretch.ok_or("its log has been cut short")??.entries;
+            archive.confirm(known)?;
             entries.truncate((base.0 - after.0) as usize);
             Ok::<_, Box<dyn std::error::Error>>(Stage::Fetched(rerun, entries))
         }));
