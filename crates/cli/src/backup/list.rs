@@ -6,6 +6,7 @@ use reprise_past::Reach;
 use reprise_types::LogIndex;
 use serde_json::{Value as Json, json};
 
+use super::rewind::is_temporary;
 use crate::api::path_step;
 use crate::output::{Output, rows_table};
 use crate::past::{lives, show};
@@ -54,9 +55,9 @@ impl Backups {
 /// Adds a row for each part of a life that can be restored. Returns what it lacks, if anything.
 fn list(world: &str, archive: &Archive, rows: &mut Vec<Json>) -> Result<Option<&'static str>> {
     if lives::is_unopened(archive)? {
-        return Ok(Some(
-            "it has had no publish, and no restore that was finished",
-        ));
+        // A rewind that could not fill one of its own worlds has deleted nothing.
+        let problem = "it has had no publish, and no restore that was finished";
+        return Ok((!is_temporary(world)).then_some(problem));
     }
     for (place, reach) in Reach::of(archive)?.into_iter().enumerate() {
         let is_whole = reach.from.index == LogIndex(0);

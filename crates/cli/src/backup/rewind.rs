@@ -211,7 +211,7 @@ impl Rewind {
         }
         // The stopped world leaves the room of its copies, but they have already let go of their rows.
         if used_bytes > LEAST_CAP_BYTES {
-            // It is opened, or `backups` would list it among the problems. One that an earlier run opened takes no rows.
+            // One that an earlier run opened takes no rows.
             let fill = || {
                 let trial = trial.forced_for(saved.bytes())?;
                 saved.fill(&trial, AMPLE_QUOTA_BYTES, output)?;
@@ -289,6 +289,13 @@ impl Rewind {
         );
         Ok(answers.iter().any(|it| !list(&it["worlds"]).is_empty()))
     }
+}
+
+/// Whether this is the name of a spare, or of a trial.
+pub(super) fn is_temporary(world: &str) -> bool {
+    let spare = world.strip_suffix("-trial").unwrap_or(world);
+    let numbers = (spare.strip_prefix("rewind-")).and_then(|it| it.split_once('-'));
+    numbers.is_some_and(|(id, position)| [id, position].iter().all(|it| it.parse::<u64>().is_ok()))
 }
 
 /// Reads what an earlier run left, unless there is a live world by now.

@@ -224,3 +224,29 @@ fn a_rewind_that_was_killed_in_its_trial_leaves_no_world_and_no_problem_in_the_a
     let problems = listed["problems"].to_string();
     assert!(!problems.contains("-trial"), "{problems}");
 }
+
+#[test]
+fn a_trial_that_was_refused_is_no_problem_in_the_archive() {
+    let archive = tempfile::TempDir::new().unwrap();
+    let flag = format!("--archive={}", archive.path().display());
+    let stage = Stage::sabotaged_with(&[WORLD, "bystander"], &[&flag], |_| "panic".to_owned());
+    (0..16).for_each(|it| stage.add_scores(it * 500..(it + 1) * 500));
+    stage.order("world create rewind-of-mine");
+    let mut poisoning = Poisoning::of(stage, "panic");
+    let (mut rewind, url) = (poisoning.rewind_command(0), &poisoning.stage.urls[0]);
+    held_request(&mut rewind, url, "-trial/restore");
+    let is_archived = |end: &str| {
+        let mut worlds = crate::rig::files::files(archive.path(), "rewind-").into_iter();
+        worlds.any(|it| it.to_string_lossy().ends_with(end))
+    };
+    wait_until("the trial's life", || {
+        is_archived("-trial") && is_archived("-mine")
+    });
+    shrink(&mut poisoning.stage);
+
+    assert_says(poisoning.rewind(0, &[]).unwrap_err(), "nearly full");
+
+    let problems = poisoning.stage.order(&format!("backups {flag}"))["problems"].to_string();
+    assert!(!problems.contains("-trial"), "{problems}");
+    assert_says(problems, "rewind-of-mine");
+}
