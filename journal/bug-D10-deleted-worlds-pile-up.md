@@ -34,3 +34,6 @@ What grows then is about 300 bytes of receipts for each world, which were seen t
 
 So a debug build counts what is allocated if `REPRISE_HEAP_FILE` is set. `deleted_worlds_do_not_pile_up_in_memory_whether_or_not_a_node_restarts` has the same tenant delete as many worlds, with the log kept short.
 It allows 1 KB for each on every node, and after a restart, and a slope of 460 bytes. It fails if the actors of deleted worlds are kept, as they were, or only their meters. The counts of warnings are too small for it to see.
+
+Two runs bear out that the script was wrong. Its measure finds 60 MB, and so the bug, when no world is deleted at all and one is asked for 32,000 times. And it finds 2.5 KB a world, and so no bug, in the run of 85,000 above.
+It did see memory that the count does not, such as stacks and the memories of modules. So the test also allows only 2 KB a world outside the heap. That was 3.3 to 3.6 MB after 1,000 worlds and after 24,000.

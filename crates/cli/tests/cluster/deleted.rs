@@ -95,6 +95,20 @@ fn churn(stage: &Stage, token: &str, numbers: std::ops::Range<usize>) {
     });
 }
 
+/// The memory that a node has written outside its heap, as in stacks and in the memories of modules.
+#[cfg(debug_assertions)]
+fn bytes_beside_the_heap(stage: &Stage, node: usize) -> usize {
+    const LEAST_ARENA_BYTES: usize = 1 << 30;
+    let maps = fs::read_to_string(format!("/proc/{}/smaps", stage.pid(node).unwrap())).unwrap();
+    let bytes = |field: &'static str| {
+        let values = maps.lines().filter_map(move |it| it.strip_prefix(field));
+        values.map(|it| it.trim_matches([' ', 'k', 'B']).parse::<usize>().unwrap() << 10)
+    };
+    let mappings = bytes("Size:").zip(bytes("Anonymous:"));
+    let others = mappings.filter(|(size, _)| *size < LEAST_ARENA_BYTES);
+    others.map(|(_, written)| written).sum()
+}
+
 /// What is allocated is counted, and the directory's log is kept short, so that no bounded cost can pass for a leak.
 /// Nothing is scraped, since a scrape tidies up.
 #[cfg(debug_assertions)]
@@ -137,6 +151,8 @@ fn deleted_worlds_do_not_pile_up_in_memory_whether_or_not_a_node_restarts() {
     };
     churn(&stage, token, 0..FIRST_WORLDS);
     let before = least_heap(&stage);
+    // The least that can leak there is a page.
+    let most_beside = bytes_beside_the_heap(&stage, 0) + WORLDS * 2048;
 
     churn(&stage, token, FIRST_WORLDS..WORLDS);
 
@@ -145,10 +161,13 @@ fn deleted_worlds_do_not_pile_up_in_memory_whether_or_not_a_node_restarts() {
     // A small leak is on every node, and a buffer that a stall has swollen is not.
     let most = before + ((WORLDS - FIRST_WORLDS) * BYTES_PER_WORLD) as isize;
     wait_until("the least heap to shrink", || least_heap(&stage) < most);
-    eprintln!("the heap went from {before} to {}", least_heap(&stage));
+    let (after, beside) = (least_heap(&stage), bytes_beside_the_heap(&stage, 0));
+    eprintln!("the heap went from {before} to {after}, with {beside} beside it");
+    assert!(beside < most_beside);
     stage.kill(0).unwrap();
     stage.restart(0).unwrap();
     churn(&stage, token, WORLDS..WORLDS + 16);
     wait_to_forget(&stage, 0);
     wait_to_shrink(&stage, 0);
+    assert!(bytes_beside_the_heap(&stage, 0) < most_beside);
 }
