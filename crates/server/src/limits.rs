@@ -123,6 +123,8 @@ pub(crate) const MAX_INLINE_VALUE_BYTES: usize = 1 << 10;
 /// The JSON of a query's result may take this much, or so many times its packed rows if that is more.
 pub(crate) const JSON_RESULT_BYTES: usize = 64 << 20;
 pub(crate) const JSON_RESULT_GROWTH: usize = 8;
+/// Beyond this it is measured, and given room, before it is written.
+pub(crate) const UNMEASURED_JSON_BYTES: usize = 1 << 20;
 /// The JSON of what a reducer returned.
 pub(crate) const JSON_VALUE_BYTES: usize = 8 << 20;
 /// How many larger answers than those are written at once, beside the owner's.
@@ -235,3 +237,6 @@ pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 pub(crate) const REACH_SLOTS: usize = 1 << 14;
 /// The golden section of those, which keeps any number of eras about evenly apart.
 pub(crate) const REACH_SLOTS_BETWEEN_ERAS: u64 = 10_125;
+
+/// How often a command reads a running node's log that seems to have lost its end.
+pub(crate) const RUNNING_LOG_READS: u32 = 5;

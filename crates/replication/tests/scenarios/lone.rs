@@ -24,7 +24,7 @@ fn grown_late() -> (Cluster, WorldLog) {
 }
 
 /// As a node's copy of the directory begins, unless it founds the cluster.
-fn join(cluster: &mut Cluster, name: char) {
+pub(crate) fn join(cluster: &mut Cluster, name: char) {
     cluster.wipe(name);
     cluster.start(name, cluster[name].node.life, WorldLog::default());
 }
@@ -262,6 +262,32 @@ fn a_learner_is_not_forced_on_a_lone_seat_that_knows_of_a_better_log() {
     assert_eq!(rules::era(cluster['d'].group.epoch()), 0);
 }
 
+/// It has missed the growth, and its request never reaches the wiped founder. The voters have lost nothing.
+#[test]
+fn a_learner_that_is_forced_on_a_lone_seat_in_vain_does_not_use_up_the_era() {
+    let mut cluster = Cluster::founded_by("a");
+    "bcd".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    cluster.split("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+    cluster.wipe('a');
+    cluster.listed = "a".to_owned();
+    cluster.connect("ad");
+    cluster.lossy.insert(('d', 'a'));
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.run();
+    cluster.restart('d');
+
+    cluster.lossy.clear();
+    cluster.listed = "abc".to_owned();
+    cluster.connect("bc");
+    cluster.connect("abcd");
+    cluster.commit("gem");
+    assert_eq!(rules::era(cluster['b'].group.epoch()), 0);
+}
+
 /// Node b has the change that would have seated it, and no word that it is committed.
 #[test]
 fn a_growth_that_an_accepted_loss_has_dropped_does_not_hide_the_next() {
@@ -330,4 +356,32 @@ fn a_wiped_founder_takes_no_floor_from_a_learner_that_followed_it_when_it_was_pu
         cluster.connect("abc");
         cluster.commit("ore");
     }
+}
+
+/// The voters' primary tells it of the growth, and its answer is slow to arrive.
+#[test]
+fn a_founder_that_is_put_back_keeps_the_floor_that_stops_it_leading_alone() {
+    let mut cluster = Cluster::founded_by("a");
+    cluster.wipe('d');
+    cluster.connect("ad");
+    let image = cluster.image('a');
+    cluster.commit("ore");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+    cluster.connect("bc");
+    cluster.roll_back('a', image);
+    cluster.split("ad bc");
+    cluster.assert_never(|it| it['a'].group.is_primary());
+
+    let primary = cluster.primary().unwrap();
+    cluster.lossy.insert(('a', primary));
+    cluster.split(&format!("ad bc a{primary}"));
+    cluster.propose(primary, "gem");
+    cluster.assert_never(|it| it['a'].group.is_primary());
+
+    cluster.lossy.clear();
+    cluster.connect("abcd");
+    assert_eq!(cluster['a'].need, Some(Need::Company));
 }

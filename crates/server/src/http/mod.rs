@@ -37,6 +37,7 @@ use self::answers::Answers;
 pub(crate) use self::answers::{Caller, Charge, Unread};
 use self::bodies::{Bodies, Body};
 use self::console::Historian;
+pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
@@ -237,7 +238,10 @@ impl Front {
         let waiting = self.answers.hold_rows(caller, found)?;
         let write = || {
             drop(waiting);
-            hold(write_rows(found, limit)?)
+            match write_rows(found, limits::UNMEASURED_JSON_BYTES) {
+                Ok(text) => hold(text),
+                Err(_) => self.answers.hold_measured(caller, found, limit),
+            }
         };
         self.answers.write_large(caller.0, write).await
     }
