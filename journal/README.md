@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N73](bug-N73-replay-finds-false-differences.md) | `replay` found differences with the world's own module |
 | [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
 | [N78](bug-N78-change-stays-uncommitted.md) | A change of seats stayed counted as uncommitted |
+| [N79](bug-N79-pattern-counts-seventeen.md) | A pattern counted as 17 comparisons |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

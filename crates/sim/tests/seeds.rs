@@ -156,3 +156,13 @@ fn a_modules_words_cannot_escape_from_the_trace_page() {
     assert!(page.contains(r#""role":"primary""#));
     assert_eq!(page.matches("</script>").count(), 1);
 }
+
+/// One of its views has two patterns, which is just what a player is allowed.
+#[test]
+fn a_pattern_counts_as_sixteen_comparisons() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "views_change_across_upgrades");
+    let workloads = workloads::NAMES.map(|name| workloads::named(name, &RUNTIME).unwrap());
+    let simulator = Simulator::new(RUNTIME.clone(), workloads.into()).playing(scenario.copied());
+
+    assert_all_pass(&run(&simulator, 2..3));
+}

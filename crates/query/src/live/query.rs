@@ -243,7 +243,7 @@ impl LiveQuery {
     /// watched. A derived query is judged by the kinds of plain one that it may come to.
     pub(super) fn unindexed_comparisons(&self) -> usize {
         if self.is_plain() {
-            let comparisons = self.sides().map(|side| side.filter.comparisons());
+            let comparisons = self.sides().map(|side| side.filter.written_comparisons());
             return (self.anchors(Detail::Single)).map_or_else(|| comparisons.sum(), |_| 0);
         }
         let of_example = |does_caller_pass| {

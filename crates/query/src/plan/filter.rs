@@ -311,6 +311,24 @@ impl Filter {
         }
     }
 
+    /// The same, but a pattern's 16 take in the test of its range, which the planner has added.
+    pub(crate) fn written_comparisons(&self) -> usize {
+        match self {
+            Self::Rule(rule) => rule.written_comparisons(),
+            Self::Any(parts) => parts.iter().map(Self::written_comparisons).sum(),
+            Self::All(parts) => {
+                let is_range = |part: &&Self| {
+                    let is_of =
+                        |it: &Self, of: &Column| matches!(it, Self::Like(at, _, true) if at == of);
+                    matches!(part, Self::In(column, _) if parts.iter().any(|it| is_of(it, column)))
+                };
+                let own = parts.iter().filter(|it| !is_range(it));
+                own.map(Self::written_comparisons).sum()
+            }
+            test => test.comparisons(),
+        }
+    }
+
     /// The column and the number, if all that it asks is that they be equal.
     pub(crate) fn as_point(&self) -> Option<(u16, u128)> {
         let Self::In(column, values) = self else {
