@@ -1,5 +1,6 @@
 //! The HTTP API of one world, as `docs/HTTP.md` describes it.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -184,7 +185,16 @@ impl Http {
             .header("Authorization", format!("Bearer {}", self.target.token))
     }
 
+    /// `None` if the node took no connection, so that it cannot have had the request.
+    pub(crate) fn deliver(&self, node: usize, path: &str, body: &[u8]) -> Option<Response> {
+        self.try_send(self.request("POST", node, path), body)
+    }
+
     fn send(&self, request: Builder, body: impl ureq::AsSendBody) -> Response {
+        self.try_send(request, body).unwrap_or(Response::Unknown)
+    }
+
+    fn try_send(&self, request: Builder, body: impl ureq::AsSendBody) -> Option<Response> {
         let exchange = || -> Result<(u16, Vec<u8>)> {
             let mut response = self.agent.run(request.body(body)?)?;
             Ok((
@@ -192,10 +202,14 @@ impl Http {
                 response.body_mut().read_to_vec()?,
             ))
         };
-        let Ok((status, body)) = exchange() else {
-            return Response::Unknown;
+        let (status, body) = match exchange().map_err(|it| it.downcast()) {
+            Ok(answer) => answer,
+            Err(Ok(ureq::Error::Io(it))) if it.kind() == ErrorKind::ConnectionRefused => {
+                return None;
+            }
+            Err(_) => return Some(Response::Unknown),
         };
-        match (status, serde_json::from_slice::<Json>(&body)) {
+        Some(match (status, serde_json::from_slice::<Json>(&body)) {
             (200, Ok(body)) => Response::Done(body),
             (422, Ok(_)) => Response::Failed,
             (429 | 503, Ok(_)) => Response::Refused,
@@ -203,7 +217,7 @@ impl Http {
             (404, Ok(body)) if body["error"]["code"] == "unknown_world" => Response::Refused,
             (504, Ok(_)) => Response::Unknown,
             _ => Response::Nonsense(format!("{status}: {}", String::from_utf8_lossy(&body))),
-        }
+        })
     }
 }
 

@@ -36,31 +36,57 @@ impl Tools {
     }
 }
 
+/// What has come of one world's publishes, by edition.
+#[derive(Default)]
+struct Attempts {
+    /// The last that succeeded.
+    published: Option<usize>,
+    /// Those that a node may have had and did not answer, and so may yet be logged.
+    unsettled: Vec<usize>,
+}
+
+impl Attempts {
+    /// Whether one of those can have cancelled a publish of this edition. Each can do so once.
+    fn blame(&mut self, cancelled: usize) -> bool {
+        let may_be_live = |edition: usize| {
+            self.published.is_none_or(|it| it == edition)
+                || self.unsettled.iter().filter(|&&it| it == edition).count() > 1
+        };
+        let rival = (self.unsettled.iter()).position(|&it| it != cancelled && may_be_live(it));
+        rival.map(|it| self.unsettled.remove(it)).is_some()
+    }
+}
+
 pub(super) fn upgrade(mut seat: Seat, tools: &Tools) {
     let http = Http::new(&seat.target, &seat.world, PROGRESS);
     let path = format!("publish?destroy={}", destroyed());
-    // The editions of the attempts that had no answer, and so may yet be logged.
-    let mut unsettled = Vec::new();
+    let mut attempts = Attempts::default();
     while !seat.is_stopping() {
         sleep_ms(seat.random.random_range(0..4000));
-        let edition = tools.editions.choose(&mut seat.random);
-        let edition = edition.expect("there are some");
-        let rival = unsettled.iter().position(|it| *it != edition);
-        let note = match http.post(seat.any_node(), &path, edition) {
-            Response::Done(body) => match body["position"].as_u64() {
-                Some(position) => Note::Upgraded { position },
-                None => Note::Nonsense(body.to_string()),
-            },
+        let edition = Vec::from_iter(0..tools.editions.len());
+        let edition = *edition.choose(&mut seat.random).expect("there are some");
+        let Some(response) = http.deliver(seat.any_node(), &path, &tools.editions[edition]) else {
+            continue;
+        };
+        let note = match response {
+            Response::Done(body) => {
+                attempts.published = Some(edition);
+                match body["position"].as_u64() {
+                    Some(position) => Note::Upgraded { position },
+                    None => Note::Nonsense(body.to_string()),
+                }
+            }
             Response::Refused => continue,
             Response::Unknown => {
-                unsettled.push(edition);
+                attempts.unsettled.push(edition);
                 continue;
             }
             // By an earlier attempt, which a paused node had held.
             Response::Nonsense(what) if what.contains("superseded") => continue,
-            // The same, if that one's edition was live. Each can do so once.
-            Response::Nonsense(what) if what.contains("published again") && rival.is_some() => {
-                unsettled.remove(rival.expect("it has just been looked at"));
+            // The same, if that one's edition was live.
+            Response::Nonsense(what)
+                if what.contains("published again") && attempts.blame(edition) =>
+            {
                 continue;
             }
             other => Note::Nonsense(format!("a publish got {other:?}")),
@@ -135,4 +161,24 @@ fn use_and_revoke(seat: &mut Seat) -> Option<Http> {
 
 fn query(holder: &Http, node: usize) -> Response {
     holder.post(node, "sql?freshness=local", Watch::Head.sql().as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancelled_publish_takes_an_unanswered_one_of_an_edition_that_may_be_live() {
+        let excuses = |unsettled: &[usize]| {
+            let (published, unsettled) = (Some(0), unsettled.to_vec());
+            let mut attempts = Attempts {
+                published,
+                unsettled,
+            };
+            (0..9).filter(|_| attempts.blame(1)).count()
+        };
+
+        assert_eq!([&[][..], &[1, 1], &[2]].map(excuses), [0; 3]);
+        assert_eq!([&[0][..], &[2, 2], &[1, 2, 0]].map(excuses), [1; 3]);
+    }
 }
