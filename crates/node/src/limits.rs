@@ -22,7 +22,7 @@ pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
 pub(crate) const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 /// A link remembers at most so many of those, and so many pings, for a peer that never says that it has had them.
 pub(crate) const MAX_UNRECEIPTED_MESSAGES: usize = 4096;
-/// A message of more than this lets other worlds' pass it, and crosses in parts of this size.
+/// Of messages larger than a part, a link has this much on its way uncut. The rest cross in parts, and let other worlds' pass.
 pub(crate) const PARCEL_BYTES: usize = 1 << 20;
 pub(crate) const PART_BYTES: usize = 32 << 10;
 /// A link may have this much of them on its way, and as much more as has come within this time, up to a bound.

@@ -42,9 +42,9 @@ pub(crate) const MAX_PEER_MESSAGE_BYTES: usize = 64 << 20;
 /// Messages to a peer are dropped while this much is waiting.
 pub(crate) const PEER_BACKLOG_BYTES: usize = 32 << 20;
 /// A message crosses a link in frames of at most this size, and a receipt goes back for as many bytes.
-pub(crate) const PEER_FRAME_BYTES: usize = 8 << 10;
-/// A link may always have this much on its way...
-pub(crate) const LEAST_LINK_WINDOW_BYTES: usize = 32 << 10;
+pub(crate) const PEER_FRAME_BYTES: usize = 4 << 10;
+/// A link may always have this much on its way, which is little because the links that share a hop queue it all there...
+pub(crate) const LEAST_LINK_WINDOW_BYTES: usize = 12 << 10;
 /// ...and as much more as keeps a queue on the path about this short.
 pub(crate) const LINK_QUEUE_TIME: Duration = Duration::from_millis(25);
 /// How long a link goes by one measure of its round trip.

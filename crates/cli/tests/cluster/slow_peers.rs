@@ -121,6 +121,16 @@ fn an_import_that_crosses_in_parts_does_so_once() {
 
 #[test]
 fn another_worlds_entry_passes_a_very_large_one() {
+    assert_another_worlds_entry_passes(1, 6);
+}
+
+#[test]
+fn another_worlds_entry_passes_a_run_of_large_ones() {
+    assert_another_worlds_entry_passes(2, 4);
+}
+
+/// It comes before the end of so many imports, each of which takes so long to cross.
+fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
     let (stage, tags) = move_far(Stage::start("mischief", &["mischief", "other"], &[]));
 
     wait_until("the later entry to come first", || {
@@ -135,7 +145,10 @@ fn another_worlds_entry_passes_a_very_large_one() {
         }
         let epochs = || ["mischief", "other"].map(|it| stage.epoch(it));
         let before = epochs();
-        let [(first, _), (small, _), (last, text)] = [0, 0, 6].map(Tags::text);
+        let [(first, _), (small, _), (last, text)] = [0, 0, seconds].map(Tags::text);
+        for (key, text) in (1..imports).map(|_| Tags::text(seconds)) {
+            import(&stage, primary, &key, &(first.clone() + &text));
+        }
         import(&stage, primary, &last, &(first.clone() + &text));
         wait_until("the entry to begin", || tags.has_crossed(&first));
 

@@ -52,7 +52,7 @@ pub(super) enum Body {
     AwaitStart(WorldId),
     /// The answer to that, once it is yes.
     Started(WorldId),
-    /// Some of a world's message that is very large, or has waited behind one.
+    /// Some of a world's message that is large, or has waited behind one.
     Part(super::peers::Part),
 }
 

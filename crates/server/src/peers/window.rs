@@ -135,6 +135,15 @@ mod tests {
     }
 
     #[test]
+    fn nor_do_three_nodes_that_all_send_to_each_other_through_8_mbit_s() {
+        let (queue, usage) = share(6, 1_000_000, |_| Duration::ZERO);
+        assert!(
+            queue < Duration::from_millis(160) && usage > 0.9,
+            "{queue:?} {usage}"
+        );
+    }
+
+    #[test]
     fn a_long_hop_is_filled_too_even_if_it_has_become_long() {
         let far = Duration::from_millis(60);
         for since in [0, 10] {

@@ -1,4 +1,4 @@
-//! Letting other worlds' messages pass a very large one.
+//! Letting other worlds' messages pass a very large one, or a large one that follows others.
 //!
 //! It waits here and crosses in parts, only a few of which are on their way at once. Its own world's later messages
 //! wait behind it. So each world's messages keep their order, and the link still has one order for all that crosses it.
@@ -56,6 +56,10 @@ pub(super) struct Parcels {
     waiting_bytes: usize,
     /// How much of the first has gone.
     offset: usize,
+    /// How much the first lane has been let send after the parcel that began its turn.
+    turn_bytes: usize,
+    /// The sequence and size of each large message that is on its way uncut.
+    wholes: VecDeque<(u64, usize)>,
     /// The sequence and size of each part that is on its way, and the sum of those sizes.
     flights: VecDeque<(u64, usize)>,
     flying_bytes: usize,
@@ -72,6 +76,16 @@ impl Parcels {
 
     pub(super) fn holds(&self, (world, cargo): (WorldId, Cargo)) -> bool {
         (self.lanes.iter()).any(|it| it.world == world && it.cargoes.contains(&cargo))
+    }
+
+    /// Whether a message may cross uncut. If so, it counts against later ones until it has come.
+    pub(super) fn admit_whole(&mut self, sequence: u64, bytes: usize) -> bool {
+        if bytes <= PART_BYTES {
+            return true;
+        }
+        let fits = self.wholes.iter().map(|it| it.1).sum::<usize>() + bytes <= PARCEL_BYTES;
+        self.wholes.extend(fits.then_some((sequence, bytes)));
+        fits
     }
 
     /// Returns whether there was room.
@@ -136,10 +150,12 @@ impl Parcels {
             lane.parcels.pop_front();
             lane.cargoes.pop_front_if(|_| cargo.is_some());
             self.waiting_bytes -= end;
-            match lane.parcels.front() {
+            // A busy world's lane may never be empty, so its turn has to end.
+            let turn_bytes = std::mem::take(&mut self.turn_bytes);
+            match lane.parcels.front().map(|it| turn_bytes + it.bytes.len()) {
                 None => precedes_gap = self.lanes.pop_front().is_some_and(|it| it.has_gap),
-                Some(next) if next.bytes.len() > PARCEL_BYTES => self.lanes.rotate_left(1),
-                Some(_) => {}
+                Some(bytes) if bytes > PARCEL_BYTES => self.lanes.rotate_left(1),
+                Some(bytes) => self.turn_bytes = bytes,
             }
         }
         Some(Dispatch {
@@ -150,6 +166,7 @@ impl Parcels {
     }
 
     pub(super) fn on_received(&mut self, sequence: u64, now: Moment) {
+        self.wholes.retain(|it| it.0 > sequence);
         while let Some((_, bytes)) = self.flights.pop_front_if(|it| it.0 <= sequence) {
             self.flying_bytes -= bytes;
             self.landings.push_back((now, bytes));
@@ -234,6 +251,39 @@ mod tests {
         parcels.on_dropped(WorldId(2));
 
         assert_eq!(carry(parcels, |_| false), [1, 3, 2, 5, 0, 4]);
+    }
+
+    #[test]
+    fn a_world_that_always_has_more_to_send_does_not_keep_its_turn() {
+        let (mut parcels, now) = (waiting(&[(1, LARGE), (2, LARGE)]), Moment(0));
+        let parts = LARGE.div_ceil(PART_BYTES) as u64;
+        for sequence in 3..3 + 3 * parts {
+            let more = Parcel {
+                number: sequence,
+                bytes: vec![0; PART_BYTES].into(),
+                cargo: None,
+                since: now,
+            };
+            assert!(parcels.add(WorldId(1), more));
+            assert!(parcels.next(sequence, now).is_some());
+            parcels.on_received(sequence, now);
+        }
+
+        assert_eq!(parcels.waiting_since(WorldId(2)), None);
+    }
+
+    #[test]
+    fn only_so_much_of_large_messages_is_on_its_way_uncut() {
+        let (mut parcels, half) = (Parcels::default(), PARCEL_BYTES / 2);
+        let sizes = [(1, LARGE), (2, half), (3, half), (4, half), (5, PART_BYTES)];
+        let admitted = sizes.map(|(sequence, bytes)| parcels.admit_whole(sequence, bytes));
+        assert_eq!(admitted, [false, true, true, false, true]);
+
+        parcels.on_received(2, Moment(0));
+        assert_eq!(
+            [6, 7].map(|it| parcels.admit_whole(it, half)),
+            [true, false]
+        );
     }
 
     #[test]

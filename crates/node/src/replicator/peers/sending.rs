@@ -5,7 +5,7 @@ use reprise_types::{Moment, NodeId};
 
 use super::parcels::Parcel;
 use super::{Cargo, Peers};
-use crate::limits::{LARGE_MESSAGE_BYTES, PARCEL_BYTES};
+use crate::limits::LARGE_MESSAGE_BYTES;
 use crate::replicator::message::{Body, Message};
 
 impl Peers {
@@ -47,8 +47,8 @@ impl Peers {
         let cargo = cargo.filter(|_| bytes.len() > LARGE_MESSAGE_BYTES);
 
         let is_parcel = |&world: &_| {
-            (may_be_cut && bytes.len() > PARCEL_BYTES)
-                || link.parcels.waiting_since(world).is_some()
+            link.parcels.waiting_since(world).is_some()
+                || (may_be_cut && !link.parcels.admit_whole(self.sent, bytes.len()))
         };
         let Some(world) = world.filter(is_parcel) else {
             if let Some(cargo) = world.zip(cargo) {
