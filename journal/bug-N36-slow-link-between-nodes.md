@@ -22,6 +22,7 @@ The wiped node now takes four seconds, and no one is taken for dead.
 `a_long_message_is_a_sign_of_life_before_it_is_whole_and_waits_for_its_reader`.
 
 **Cost.** Peer protocol 5 has frames of 8 KiB, a receipt for as many bytes, and two more messages. What is sent is copied once more. A burst of over 32 KiB takes a round trip for each doubling, and more of them on a long path.
+[N67](bug-N67-one-queue-for-all-worlds.md) has since made those 4 and 12 KiB.
 A link that is kept full pauses for one round trip every two seconds. A transfer whose source dies turns to another 800 ms later than it did.
 A rebuild of 16 MB took as long as before over a round trip of 2 ms, 1.9 s for 1.2 over 60 ms, and 10 s for 3.5 over 200 ms, where it asks for one piece at a time.
 On a near link nothing was seen: with 5,000 players, and each node killed or paused, the worst gap was 412 to 461 ms in three runs, and 429 to 437 in two before.

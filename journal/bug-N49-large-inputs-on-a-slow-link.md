@@ -22,10 +22,12 @@ The imports are settled in 7 to 11 s, also when 1% or 3% of packets are lost. At
 With all four, on a machine at load 220, each broke one check once. Their archives show why.
 
 - In 8212 the last world committed some 11 s after `kill all`, where 10 are allowed. Debug builds took 4 s to load. In the next 7 s, restores and publishes put over 4 MB into the logs, in inputs of 100 to 300 KB.
-  Their first copies alone filled the link, so the checker's calls, which wait for 1 s each and go to one world after another, kept timing out. Nothing has been changed for this:
-  small entries still wait behind inputs of up to 1 MiB. A later run held, with the link as full.
+  Their first copies alone filled the link, so the checker's calls, which wait for 1 s each and go to one world after another, kept timing out.
+  A directed case killed and restarted all three nodes on 8 Mbit/s, with keyed publishes outstanding in other worlds, and timed a small world's calls. With seven of 300 KB, much as in 8212, the worst took 1.8 s.
+  With twelve of 900 KB it took 15 s, and with four of 2.7 MB 12 and 29 s. So the first fix for [N67](bug-N67-one-queue-for-all-worlds.md) had not covered this. With the further ones that are told there,
+  at load 240, the worst took 3.4, 6.1 and 8.5 s with the twelve, and 2.2 and 2.6 s with the four. The first commit after the restart took 1.5 to 6.2 s. Seed 8212 then held, in one run.
 - In 8215 a publish got "the live module was published again", which was true. The operator had given up on a publish of the live module, at a node that was replaying. That node logged it 1.4 s after the operator's next,
-  which it cancelled. The checker knew of this race only as `superseded`. It now allows this answer too, once for each unanswered attempt with another edition.
+  which it cancelled. The checker knew of this race only as `superseded`. It now allows this answer too, once for each attempt that a node may have had and did not answer, if its edition is another and may be live. [UPGRADES.md](../docs/UPGRADES.md) says that such a publish cancels.
 
 **Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. Hellos and campaigns have a scenario beside it, and `peers/cargo.rs` tests how long a message is remembered. The waits of reads, and the repeats of recalls and offers, have no test of their own.
 

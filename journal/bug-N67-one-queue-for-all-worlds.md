@@ -15,5 +15,22 @@ The simulator's messages are seldom so large, so it was run once with a bound of
 
 **Cost.** Peer protocol 5 has one more message. Such a message is copied once more at each end, and its parts take a few round trips to gather speed. On loopback, a publish of 8 MiB took 2.6 s before and after.
 
-**What is left.** Messages of up to 1 MiB, a snapshot's pieces and what a confined reader sends still cross whole, and two very large messages cross one after the other.
-On so slow a link the start of a transfer may still have nodes take each other for dead. The primary then changes, and the input crosses again: that case carried 48 MB for 17, with this fix or without.
+## What a second reading found
+
+**A busy world kept its turn.** A world's turn ended only before another very large message, or when it had nothing waiting. With 24 callers of 60 KB on 16 Mbit/s, another world that had an import waiting
+stopped for 14 s. The fix had caused that. A turn now ends after one message and at most 1 MiB more, and that world waits for 1.2 s.
+
+**Many inputs of under 1 MiB did what one large one had.** With twelve publishes of 900 KB outstanding on 8 Mbit/s, a small call waited for 15 s. A link now has only 1 MiB of messages of over 32 KiB on its way uncut,
+and further ones cross in parts.
+
+**Nodes took each other for dead** when all sent at once, which was worse: a small call waited for up to 40 s, and 87 MB were carried for 22. Each link could always have 32 KiB and a frame of 8 KiB on its way, and six links
+queued some 200 ms of that at once, where a peer is missed after 160. Those are now 12 and 4 KiB. [N49](bug-N49-large-inputs-on-a-slow-link.md) has the runs.
+
+**Tests.** `a_world_that_always_has_more_to_send_does_not_keep_its_turn`, `another_worlds_entry_passes_a_run_of_large_ones` and `three_nodes_that_all_send_at_once_through_8_mbit_s_still_hear_each_other`.
+The first cluster test failed now and then, since failovers could go to and fro between two nodes for ever. It now stops the third while it brings the primaries together.
+
+**Cost.** Twice as many frames and receipts, and a burst takes a round trip or two more to gather speed. A publish of 4 MiB took as long as before on loopback, 2.8 s for 2.4 over a round trip of 60 ms, and 4.7 s for 4.3 over 200 ms.
+
+**What is left.** A snapshot's pieces and what a confined reader sends still cross whole, and worlds with large messages take turns. A voter drops any part from a confined reader, which it could not screen.
+A hop that lets a burst through and then slows to 8 Mbit/s may still have nodes take each other for dead as a transfer starts. The primary then changes, and the input crosses again:
+the first case carries 38 to 49 MB for 17, as it did without these fixes, while the other world waits for 2.4 s at worst.

@@ -131,16 +131,22 @@ fn another_worlds_entry_passes_a_run_of_large_ones() {
 
 /// It comes before the end of so many imports, each of which takes so long to cross.
 fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
-    let (stage, tags) = move_far(Stage::start("mischief", &["mischief", "other"], &[]));
+    let (mut stage, tags) = move_far(Stage::start("mischief", &["mischief", "other"], &[]));
 
     wait_until("the later entry to come first", || {
         let primary = stage.leader();
-        if primary == FAR {
-            stage.post(FAR, "failover", &stage.token, b"");
-            return false;
-        }
-        if stage.primary("other").unwrap() != primary {
-            _ = stage.http(primary, "POST", "worlds/other/failover", &stage.token, b"");
+        if primary == FAR || stage.primary("other").unwrap() != primary {
+            // With three to choose from, failovers may go to and fro between the wrong two.
+            stage.kill(FAR).unwrap();
+            wait_until("both worlds to have one primary", || {
+                let primaries = ["mischief", "other"].map(|it| stage.primary(it).unwrap());
+                if primaries[0] != primaries[1] {
+                    _ = stage.http(0, "POST", "worlds/other/failover", &stage.token, b"");
+                }
+                primaries[0] == primaries[1]
+            });
+            stage.restart(FAR).unwrap();
+            stage.settle();
             return false;
         }
         let epochs = || ["mischief", "other"].map(|it| stage.epoch(it));

@@ -95,16 +95,18 @@ mod tests {
     use super::*;
 
     /// Links that always have more to send share a hop, beyond which a receipt takes `delay` at each time.
-    /// Returns the longest that a ping would have queued, and the share of the last ten seconds that the hop was in use.
+    /// Returns the longest that a ping would have queued, the share of the last ten seconds that the hop was in use,
+    /// and the longest gap between pings that are sent every 20 ms.
     fn share(
         links: usize,
         bytes_per_s: u32,
         delay: impl Fn(Duration) -> Duration,
-    ) -> (Duration, f64) {
+    ) -> (Duration, f64, Duration) {
         let mut windows = Vec::from_iter((0..links).map(|_| Window::default()));
         let frame_time = Duration::from_secs(PEER_FRAME_BYTES as u64) / bytes_per_s;
         let (mut receipts, mut free_at) = (VecDeque::<(Moment, usize, u64)>::new(), Moment(0));
         let (mut longest, mut busy) = (Duration::ZERO, Duration::ZERO);
+        let (mut heard_at, mut silence) = (Moment(0), Duration::ZERO);
         for time in (0..30_000).map(Duration::from_millis) {
             let now = Moment(0) + time;
             while let Some((_, link, received)) = receipts.pop_front_if(|it| it.0 <= now) {
@@ -119,14 +121,18 @@ mod tests {
                     busy += frame_time * u32::from(time.as_secs() >= 20);
                 }
             }
+            if time.as_millis() % 20 == 0 {
+                silence = silence.max(free_at.max(now).since(heard_at));
+                heard_at = free_at.max(now);
+            }
         }
-        (longest, busy.as_secs_f64() / 10.0)
+        (longest, busy.as_secs_f64() / 10.0, silence)
     }
 
     #[test]
     fn links_fill_a_narrow_hop_and_keep_no_ping_waiting_until_its_sender_is_taken_for_dead() {
         for links in 1..=2 {
-            let (queue, usage) = share(links, 2_000_000, |_| Duration::ZERO);
+            let (queue, usage, _) = share(links, 2_000_000, |_| Duration::ZERO);
             assert!(
                 queue < Duration::from_millis(140) && usage > 0.9,
                 "{queue:?} {usage}"
@@ -135,11 +141,11 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_three_nodes_that_all_send_to_each_other_through_8_mbit_s() {
-        let (queue, usage) = share(6, 1_000_000, |_| Duration::ZERO);
+    fn three_nodes_that_all_send_at_once_through_8_mbit_s_still_hear_each_other() {
+        let (_, usage, silence) = share(6, 1_000_000, |_| Duration::ZERO);
         assert!(
-            queue < Duration::from_millis(160) && usage > 0.9,
-            "{queue:?} {usage}"
+            silence < Duration::from_millis(160) && usage > 0.9,
+            "{silence:?} {usage}"
         );
     }
 
@@ -147,7 +153,7 @@ mod tests {
     fn a_long_hop_is_filled_too_even_if_it_has_become_long() {
         let far = Duration::from_millis(60);
         for since in [0, 10] {
-            let (_, usage) = share(1, 100_000_000, |it| far * u32::from(it.as_secs() >= since));
+            let (_, usage, _) = share(1, 100_000_000, |it| far * u32::from(it.as_secs() >= since));
             assert!(usage > 0.7, "{usage}");
         }
     }
