@@ -27,7 +27,7 @@ and further ones cross in parts.
 queued some 200 ms of that at once, where a peer is missed after 160. Those are now 12 and 4 KiB. [N49](bug-N49-large-inputs-on-a-slow-link.md) has the runs.
 
 **Tests.** `a_world_that_always_has_more_to_send_does_not_keep_its_turn`, `another_worlds_entry_passes_a_run_of_large_ones` and `three_nodes_that_all_send_at_once_through_8_mbit_s_still_hear_each_other`.
-The first cluster test failed now and then, since failovers could go to and fro between two nodes for ever. It now stops the third while it brings the primaries together.
+The first cluster test failed now and then, since failovers could go to and fro between two nodes for ever. It now has six worlds, and takes two that already share a primary.
 
 **Cost.** Twice as many frames and receipts, and a burst takes a round trip or two more to gather speed. A publish of 4 MiB took as long as before on loopback, 2.8 s for 2.4 over a round trip of 60 ms, and 4.7 s for 4.3 over 200 ms.
 

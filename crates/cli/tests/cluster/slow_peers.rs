@@ -72,12 +72,12 @@ fn move_far(mut stage: Stage) -> (Stage, Tags) {
     (stage, tags)
 }
 
-fn import(stage: &Stage, node: usize, key: &str, text: &str) {
+fn import(stage: &Stage, (node, world): (usize, &str), key: &str, text: &str) {
     let first = u64::from(rand::random::<u32>());
     let parts = text.as_bytes().chunks(1000).map(String::from_utf8_lossy);
     let row = |(id, text)| format!("{}\n", json!({"id": id, "text": text}));
     let rows = String::from_iter((first..).zip(parts).map(row));
-    let path = "worlds/mischief/import/note";
+    let path = &format!("worlds/{world}/import/note");
     let import = |node| stage.post_as(node, path, (&stage.token, key), rows.as_bytes());
     stage.insist([node], import).success().unwrap();
 }
@@ -106,7 +106,7 @@ fn a_large_import_crosses_a_slow_link_once_though_it_is_repeated_under_its_key()
     let (stage, tags) = with_a_far_node();
 
     assert_goes_there_and_back(&stage, &tags, 3, |key, text| {
-        import(&stage, FAR, key, &text)
+        import(&stage, (FAR, "mischief"), key, &text)
     });
 }
 
@@ -115,7 +115,7 @@ fn an_import_that_crosses_in_parts_does_so_once() {
     let (stage, tags) = with_a_far_node();
 
     assert_goes_there_and_back(&stage, &tags, 6, |key, text| {
-        import(&stage, FAR, key, &text)
+        import(&stage, (FAR, "mischief"), key, &text)
     });
 }
 
@@ -131,35 +131,34 @@ fn another_worlds_entry_passes_a_run_of_large_ones() {
 
 /// It comes before the end of so many imports, each of which takes so long to cross.
 fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
-    let (mut stage, tags) = move_far(Stage::start("mischief", &["mischief", "other"], &[]));
+    // So many that a near node leads two, however the primaries are evened out.
+    let worlds = ["a", "b", "c", "d", "e", "f"];
+    let (stage, tags) = move_far(Stage::start("mischief", &worlds, &[]));
 
     wait_until("the later entry to come first", || {
-        let primary = stage.leader();
-        if primary == FAR || stage.primary("other").unwrap() != primary {
-            // With three to choose from, failovers may go to and fro between the wrong two.
-            stage.kill(FAR).unwrap();
-            wait_until("both worlds to have one primary", || {
-                let primaries = ["mischief", "other"].map(|it| stage.primary(it).unwrap());
-                if primaries[0] != primaries[1] {
-                    _ = stage.http(0, "POST", "worlds/other/failover", &stage.token, b"");
-                }
-                primaries[0] == primaries[1]
-            });
-            stage.restart(FAR).unwrap();
-            stage.settle();
+        let primaries = worlds.map(|it| (it, stage.primary(it).unwrap()));
+        let pair = others(FAR).into_iter().find_map(|node| {
+            let mut led = primaries.iter().filter(|it| it.1 == node);
+            Some((node, led.next()?.0, led.next()?.0))
+        });
+        let Some((primary, busy, other)) = pair else {
             return false;
-        }
-        let epochs = || ["mischief", "other"].map(|it| stage.epoch(it));
+        };
+        let epochs = || [busy, other].map(|it| stage.epoch(it));
         let before = epochs();
         let [(first, _), (small, _), (last, text)] = [0, 0, seconds].map(Tags::text);
+        // A copy that has yet to take an entry is sent only one at a time.
+        import(&stage, (primary, busy), &first, "x");
+        stage.settle();
         for (key, text) in (1..imports).map(|_| Tags::text(seconds)) {
-            import(&stage, primary, &key, &(first.clone() + &text));
+            import(&stage, (primary, busy), &key, &(first.clone() + &text));
+            wait_until("an earlier entry to begin", || tags.has_crossed(&first));
         }
-        import(&stage, primary, &last, &(first.clone() + &text));
+        import(&stage, (primary, busy), &last, &(first.clone() + &text));
         wait_until("the entry to begin", || tags.has_crossed(&first));
 
         let arguments = json!({"text": small});
-        let call = |node| stage.call(node, "other", "shout", &arguments, Some(&small));
+        let call = |node| stage.call(node, other, "shout", &arguments, Some(&small));
         stage.insist([primary], call);
         wait_until("either", || {
             tags.has_crossed(&small) || tags.has_crossed(&last)
