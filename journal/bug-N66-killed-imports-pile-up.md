@@ -4,9 +4,12 @@
 
 **Cause.** The parts of [an import](bug-N23-import-is-half-applied.md) wait for ten minutes among their caller's receipts, and the owner's room for those has no end.
 
-**Fix.** A world lists each caller's waiting imports. Beyond the weight of four of the largest, or 256 of them, it drops those that have waited longest for a part. So the latest run always has room.
-The same thirty now level off at 720 MB.
+**Fix.** A world lists each caller's waiting imports. A part that would take them beyond the weight of four of the largest, or beyond 256 imports, is refused, and its import ends with nothing changed.
+The refusal names the import that has waited longest, which can be discarded. Otherwise the killed ones expire within ten minutes, since a refusal renews nothing.
 
-**Test.** `imports_that_are_left_unfinished_give_way_to_those_that_go_on` and `many_small_imports_can_wait_side_by_side`, in the scenarios of `world`.
+The first fix dropped the oldest imports instead. That broke HTTP.md's promise that parts are kept for seven minutes, and no one can tell a killed command from a slow one.
 
-**Cost.** Of more than four of the largest imports into one world at once, some are refused with nothing changed. The bound is for each world, so the owner can still leave that much in many.
+**Test.** `imports_that_are_left_unfinished_are_bounded_and_yet_keep_their_seven_minutes`, `an_import_too_many_is_refused_until_another_has_ended` and `many_small_imports_can_wait_side_by_side`,
+in the scenarios of `world`.
+
+**Cost.** After four of the largest imports have been killed, or beside four that are running, another must wait up to ten minutes, or use `--piecemeal`. The bound is for each world, so the owner can still leave that much in many.

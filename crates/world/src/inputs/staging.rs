@@ -3,7 +3,7 @@
 //!
 //! They wait as receipts of their caller's. So they are hashed, are in snapshots, count towards that
 //! caller's room, and expire if no one comes back for them. The owner's room has no end, so a caller's imports
-//! also give way to its later ones.
+//! also have a bound of their own.
 
 use reprise_types::input::{Import, Staging};
 use reprise_types::limits::RECEIPT_LIFETIME;
@@ -91,6 +91,7 @@ impl World {
         }
 
         let (expires, keys) = (self.clock.receipt_expiry(), &mut self.keys);
+        let waiting = staged.take_place(tally.weight, most_bytes * FULL_STAGED_IMPORTS, keys)?;
         // An import that goes on is kept, however slowly it goes.
         if tally.expires + RECEIPT_LIFETIME / 4 <= expires {
             tally.expires = expires;
@@ -104,7 +105,8 @@ impl World {
         }
         tally.parts += 1;
         staged.write(None, &wire::encode(&tally), tally.expires, keys);
-        staged.make_room(most_bytes * FULL_STAGED_IMPORTS, expires, keys);
+        let list = KeyedReceipt::holding(&wire::encode(&waiting));
+        keys.keep(staged.0, list_key(), expires, &list);
         Ok(())
     }
 }
@@ -133,30 +135,29 @@ impl Staged {
         }
     }
 
-    /// Puts this import first among its caller's, and drops those that have waited longest for a part, until
-    /// the rest fit. No one can tell that a command has been killed, and it may be run again and again.
-    fn make_room(self, mut room_bytes: u64, expires: Timestamp, keys: &mut Keys) {
+    /// The caller's waiting imports, with this one last, if there is room for it at this weight. Those of
+    /// commands that were killed count too: no one can tell them apart, and each has been promised its time.
+    fn take_place(self, weight: u64, room_bytes: u64, keys: &Keys) -> Result<Vec<u128>, Error> {
         let Self(caller, id) = self;
-        let list = xxh3_128(b"imports");
-        let others: Option<Vec<u128>> = keys
-            .bytes(caller, list)
-            .and_then(|it| wire::decode(&it).ok());
-        let others = others.into_iter().flatten().filter(|&it| it != id);
+        let listed = keys.bytes(caller, list_key());
+        let listed: Option<Vec<u128>> = listed.and_then(|it| wire::decode(&it).ok());
+        let (mut waiting, weights): (Vec<_>, Vec<_>) = (listed.into_iter().flatten())
+            .filter(|&it| it != id)
+            .filter_map(|it| Some((it, Self(caller, it).tally(keys)?.weight)))
+            .unzip();
 
-        let mut kept = Vec::new();
-        for staged in [id].into_iter().chain(others).map(|id| Self(caller, id)) {
-            let Some(tally) = staged.tally(keys) else {
-                continue;
-            };
-            if tally.weight <= room_bytes && kept.len() < MAX_STAGED_IMPORTS {
-                room_bytes -= tally.weight;
-                kept.push(staged.1);
-            } else {
-                staged.forget(keys);
-            }
+        let is_full = waiting.len() >= MAX_STAGED_IMPORTS
+            || weight + weights.iter().sum::<u64>() > room_bytes;
+        if let Some(oldest) = waiting.first().filter(|_| is_full) {
+            return Err(ErrorCode::TooLarge.because(format!(
+                "this token's {} unfinished imports leave no room for this one; try again in ten \
+                 minutes, when those that were given up have expired, or use `--piecemeal`. The one \
+                 that has waited longest has the id {oldest}, by which it can be discarded",
+                waiting.len()
+            )));
         }
-        let receipt = KeyedReceipt::holding(&wire::encode(&kept));
-        keys.keep(caller, list, expires, &receipt);
+        waiting.push(id);
+        Ok(waiting)
     }
 
     fn places_of(self, part: u32, keys: &Keys) -> Vec<Place> {
@@ -196,6 +197,11 @@ impl Staged {
             ..last.clone()
         })
     }
+}
+
+/// Where the ids of a caller's waiting imports are.
+fn list_key() -> u128 {
+    xxh3_128(b"imports")
 }
 
 const SPLIT: &str = "import the file as several smaller ones, as `--piecemeal` does";

@@ -194,7 +194,7 @@ fn a_restore_brings_no_parts_even_if_they_pose_as_other_receipts() {
 }
 
 #[test]
-fn imports_that_are_left_unfinished_give_way_to_those_that_go_on() {
+fn imports_that_are_left_unfinished_are_bounded_and_yet_keep_their_seven_minutes() {
     let mut stage = Stage::new();
     let room_bytes = 2 << 20;
     let within_room = |id, before, import| {
@@ -209,19 +209,43 @@ fn imports_that_are_left_unfinished_give_way_to_those_that_go_on() {
         Action::Sent { digest, packing }
     };
 
+    value(stage.ask(within_room(2, 0, trail(&[9], false))));
     for round in 0..40 {
         let steady = trail(&[10 + u64::from(round)], false);
         value(stage.ask(within_room(1, round, steady)));
-        value(stage.ask(within_room(100 + u128::from(round), 0, megabytes(1))));
+        let killed = stage.ask(within_room(100 + u128::from(round), 0, megabytes(1)));
+        match round {
+            ..7 => _ = value(killed),
+            _ => assert_eq!(never_runs(killed), ErrorCode::TooLarge),
+        }
     }
-
+    // One that has begun cannot grow past the bound either.
+    value(stage.ask(within_room(3, 0, trail(&[8], false))));
+    let grown = stage.ask(within_room(3, 1, megabytes(1)));
+    assert_eq!(never_runs(grown), ErrorCode::TooLarge);
+    assert_eq!(never_runs(stage.ask(apply(3, 1))), ErrorCode::BadArguments);
     assert!(receipt_bytes(&mut stage) < 4 * room_bytes);
-    assert_eq!(
-        never_runs(stage.ask(apply(100, 1))),
-        ErrorCode::BadArguments
-    );
+
+    stage.wait(RECEIPT_LIFETIME * 7 / 10);
+    value(stage.ask(apply(2, 1)));
     value(stage.ask(apply(1, 40)));
-    assert_eq!(numbers(&stage).len(), 41);
+    assert_eq!(numbers(&stage).len(), 42);
+
+    // Being refused again and again keeps nothing alive.
+    never_runs(stage.ask(within_room(4, 0, megabytes(1))));
+    stage.wait(RECEIPT_LIFETIME * 4 / 10);
+    value(stage.ask(within_room(5, 0, megabytes(1))));
+}
+
+#[test]
+fn an_import_too_many_is_refused_until_another_has_ended() {
+    let mut stage = Stage::new();
+    (10..266).for_each(|id| _ = value(stage.ask(part(id.into(), 0, &[id]))));
+
+    assert_eq!(never_runs(stage.ask(part(1, 0, &[5]))), ErrorCode::TooLarge);
+    value(stage.ask(part(11, 1, &[6])));
+    value(stage.ask(apply(10, 1)));
+    value(stage.ask(part(1, 0, &[5])));
 }
 
 #[test]
