@@ -163,6 +163,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N71](bug-N71-unreadable-end-of-a-running-log.md) | A running node's folder gave an old state for the latest |
 | [N72](bug-N72-history-page-takes-a-node-down.md) | A page of history took its node down |
 | [N73](bug-N73-replay-finds-false-differences.md) | `replay` found differences with the world's own module |
+| [N74](bug-N74-headers-over-the-limit.md) | Headers of up to 120 kB were taken, where the limit is 64 KiB |
 | [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |

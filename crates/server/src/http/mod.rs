@@ -145,6 +145,8 @@ impl Front {
         builder.timer(TokioTimer::new());
         builder.header_read_timeout(limits::HEADER_TIMEOUT);
         builder.max_buf_size(limits::MAX_HEADER_BYTES);
+        // The buffer may overshoot, and is measured only while the headers are incomplete.
+        builder.max_header_size(limits::MAX_HEADER_BYTES);
         let connection = builder.serve_connection(TokioIo::new(stream), service);
         connection.with_upgrades().await.map_err(io::Error::other)
     }

@@ -49,6 +49,25 @@ fn one_address_has_only_so_many_connections_of_either_kind() {
 }
 
 #[test]
+fn headers_are_taken_up_to_their_limit_and_no_further() {
+    let stage = guarded("--connections-per-address=100");
+    let knock = |bytes| {
+        let mut stream = connect_from(1, &stage.urls[0]);
+        let filler = "x".repeat(bytes);
+        let request = format!("GET /v1/health HTTP/1.1\r\nHost: node\r\nX: {filler}\r\n\r\n");
+        // The node may hang up before it has read all of it.
+        stream.write_all(request.as_bytes()).ok()?;
+        let line = BufReader::new(stream).lines().next()?.ok()?;
+        line.split(' ').nth(1)?.parse::<u16>().ok()
+    };
+
+    wait_until("headers that just fit", || knock(65_400) == Some(200));
+    for bytes in [65_536, 70_000, 100_000] {
+        assert!(matches!(knock(bytes), None | Some(431)), "{bytes}");
+    }
+}
+
+#[test]
 fn one_address_gets_only_so_many_guests_and_guesses() {
     let stage = guarded("--arrivals-per-second=1");
     let guess = "Authorization: Bearer guess\r\n";
