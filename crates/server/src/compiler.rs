@@ -113,7 +113,9 @@ fn run_child(wasm: &[u8], source: Source) -> io::Result<Output> {
 
     // It reads everything before it writes. If it has died first, its status says why.
     let sent = child.stdin.take().expect("it is piped").write_all(wasm);
-    let stdout = read_unless_interrupted(&mut child).inspect_err(|_| _ = child.kill());
+    // A world that is waiting for its module has an executor's thread, which it must give up if it is deleted.
+    let stdout =
+        read_unless(&mut child, Interrupt::is_raised_here).inspect_err(|_| _ = child.kill());
     let mut output = child.wait_with_output()?;
     output.stdout = stdout?;
     match output.status.code() {
@@ -122,8 +124,11 @@ fn run_child(wasm: &[u8], source: Source) -> io::Result<Output> {
     }
 }
 
-/// A world that is waiting for its module has an executor's thread, which it must give up if it is deleted.
-fn read_unless_interrupted(child: &mut Child) -> io::Result<Vec<u8>> {
+/// All that the child writes, if that is still wanted.
+pub(crate) fn read_unless(
+    child: &mut Child,
+    is_unwanted: impl Fn() -> bool,
+) -> io::Result<Vec<u8>> {
     let (mut pipe, (sender, read)) = (child.stdout.take().expect("it is piped"), mpsc::channel());
     thread::Builder::new()
         .name("compile".to_owned())
@@ -131,7 +136,7 @@ fn read_unless_interrupted(child: &mut Child) -> io::Result<Vec<u8>> {
             let mut bytes = Vec::new();
             sender.send(pipe.read_to_end(&mut bytes).map(|_| bytes))
         })?;
-    while !Interrupt::is_raised_here() {
+    while !is_unwanted() {
         if let Ok(bytes) = read.recv_timeout(INTERRUPT_TICK) {
             return bytes;
         }
@@ -147,8 +152,16 @@ pub(crate) fn own_program() -> io::Result<PathBuf> {
     }
 }
 
+/// For a child, whose work is of use only to the thread that started it.
+pub(crate) fn die_with_parent() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    Ok(())
+}
+
 /// The whole life of the child.
 pub fn compile_for_parent() -> Result<()> {
+    die_with_parent()?;
     confine(match env::args().nth(2) {
         None => Source::Request,
         Some(_) => Source::Log,
@@ -187,7 +200,7 @@ fn confine(source: Source) -> io::Result<()> {
     lower(Resource::Data, COMPILE_MEMORY_BYTES * leeway)
 }
 
-fn lower(resource: Resource, to: u64) -> io::Result<()> {
+pub(crate) fn lower(resource: Resource, to: u64) -> io::Result<()> {
     let Rlimit { current, maximum } = getrlimit(resource);
     let current = Some(current.map_or(to, |it| it.min(to)));
     Ok(setrlimit(resource, Rlimit { current, maximum })?)

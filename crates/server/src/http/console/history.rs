@@ -2,7 +2,7 @@
 //!
 //! It is made from the archive, so the world never hears of it. But the node does, so there is one at
 //! a time, and only of a world that is small. A child process that yields to every other makes it, since the
-//! archive may hold an input that takes this binary down.
+//! archive may hold an input that takes this binary down. The child ends when its client or its node does.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
@@ -15,11 +15,12 @@ use reprise_archive::{Archive, Bucket};
 use reprise_node::Need;
 use reprise_past::{Filter, Past, Point, RowPattern};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, wire};
+use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::compiler::own_program;
+use crate::compiler::{die_with_parent, lower, own_program, read_unless};
 use crate::http::routes::parameter;
 use crate::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
 use crate::limits::{
@@ -102,7 +103,7 @@ impl Front {
         let failed = |it: &dyn ToString| ErrorCode::Unavailable.because(it.to_string());
         builder
             .spawn(move || {
-                let page = run_child(&order);
+                let page = run_child(&order, || sender.is_closed());
                 drop(turn);
                 _ = sender.send(page);
             })
@@ -130,17 +131,26 @@ fn caller(request: &HttpRequest) -> Result<Option<Identity>, Error> {
     (caller.map(|it| Identity::parse(&it).ok_or_else(stranger))).transpose()
 }
 
-fn run_child(order: &Order) -> io::Result<Output> {
+fn run_child(order: &Order, is_unwanted: impl Fn() -> bool) -> io::Result<Output> {
     let mut command = Command::new(own_program()?);
     command.arg0("reprise").arg(HISTORIAN_ARGUMENT);
+    // The rest may be needed to reach the archive.
+    command.env_remove("REPRISE_TOKEN");
     let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped())).spawn()?;
     // If it has died first, its status says so.
     _ = (child.stdin.take().expect("it is piped")).write_all(&wire::encode(order));
-    child.wait_with_output()
+    let stdout = read_unless(&mut child, is_unwanted).inspect_err(|_| _ = child.kill());
+    let mut output = child.wait_with_output()?;
+    output.stdout = stdout?;
+    Ok(output)
 }
 
 /// The whole life of the child.
 pub fn make_page_for_parent() -> anyhow::Result<()> {
+    die_with_parent()?;
+    lower(Resource::Core, 0)?;
+    // A short log may make a large world. If memory runs out, this is to go before the node.
+    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
     let mut order = Vec::new();
     io::stdin().read_to_end(&mut order)?;
