@@ -107,7 +107,9 @@ impl Sql {
     fn select(&self, query: &str, output: Output) -> Result<()> {
         let answer = if let Some(point) = self.at {
             let past = (self.source).open(&self.target.world, Namesakes::TakeLatest)?;
-            reprise_types::json::from_rows(&state_at(&past, point, &self.target)?.query(query)?)?
+            reprise_types::json::from_rows(
+                &state_at(&self.source, &past, point, &self.target)?.query(query)?,
+            )?
         } else {
             let freshness = if self.local { "local" } else { "latest" };
             let request = Request::post(format!("sql?freshness={freshness}"), query);

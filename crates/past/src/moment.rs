@@ -52,6 +52,15 @@ impl Past {
     /// The world at a point, from the last snapshot before it and the log in between. The replay goes on to
     /// the next comparison of hashes, if the recording has one, so that all of it is checked.
     pub fn state_at(&self, point: Point) -> Result<State> {
+        self.replay_to(point, true)
+    }
+
+    /// The same, but it runs nothing beyond the point, where an input may abort this program.
+    pub fn unchecked_state_at(&self, point: Point) -> Result<State> {
+        self.replay_to(point, false)
+    }
+
+    fn replay_to(&self, point: Point, may_run_on: bool) -> Result<State> {
         let origin = self.origin_before(point)?;
         // What follows the point may be poison, even within its own tick.
         let halted = || {
@@ -69,7 +78,7 @@ impl Past {
         }
 
         // A snapshot was borne out when it was taken.
-        let outlook = (reached != origin.position).then(|| playhead.look_ahead());
+        let outlook = (may_run_on && reached != origin.position).then(|| playhead.look_ahead());
         let unchecked =
             |mut playhead: Playhead<'_>| anyhow::Ok((playhead.finish()?, playhead.world));
         let (borne_out, world) = match outlook {

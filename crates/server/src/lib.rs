@@ -24,6 +24,7 @@ mod http;
 mod issuer;
 mod jobs;
 mod keys;
+mod last_words;
 mod limits;
 mod mailbox;
 mod metrics;
@@ -51,6 +52,7 @@ pub use disk::{
 pub use http::{HISTORIAN_ARGUMENT, make_page_for_parent};
 pub use issuer::{JwtIssuer, KeySource};
 pub use keys::{NodeSecrets, ReaderSecrets};
+pub use last_words::name_input_on_abort;
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
 pub use supervisor::{Exit, may_start_again};

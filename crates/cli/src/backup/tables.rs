@@ -44,7 +44,7 @@ impl Export {
             let past = self
                 .source
                 .open(&self.target.world, Namesakes::TakeLatest)?;
-            let state = state_at(&past, point, &self.target)?;
+            let state = state_at(&self.source, &past, point, &self.target)?;
             let tables = state.world.tables();
             let id = (tables.schema().table_id(name))
                 .with_context(|| format!("there is no table `{name}`"))?;

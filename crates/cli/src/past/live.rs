@@ -6,16 +6,17 @@ use anyhow::{Context, Result, bail};
 use reprise_past::{Past, Point, State, Unrecorded};
 use reprise_types::{LogIndex, Position, WorldId, whereabouts};
 
+use super::Source;
 use crate::api::{Request, Target};
 use crate::output::{list, plain};
 
 /// A recording that ends before the time asked for will do if the world has been idle ever since.
-pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State> {
-    guarded("--at", || past.state_at(point)).or_else(|error| {
+pub(crate) fn state_at(source: &Source, past: &Past, point: Point, live: &Target) -> Result<State> {
+    guarded("--at", || source.state_at(past, point)).or_else(|error| {
         if let Some(&Unrecorded::LaterTime(end)) = error.downcast_ref()
             && let Some(hash) = hash_if_at(end, live)
         {
-            let state = past.state_at(Point::Position(end))?;
+            let state = source.state_at(past, Point::Position(end))?;
             if state.world.hashes().state.to_string() == hash {
                 return Ok(state);
             }
@@ -27,6 +28,7 @@ pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State
 /// A world that was deleted while it was stopped may have its poison input in its archive.
 /// The `flag` is how this command is told where to stop.
 pub(crate) fn guarded<T>(flag: &str, replay: impl FnOnce() -> Result<T>) -> Result<T> {
+    reprise_server::name_input_on_abort();
     // Only the position is wanted back.
     whereabouts::enter(WorldId(0), LogIndex(0));
     let outcome = catch_unwind(AssertUnwindSafe(replay));

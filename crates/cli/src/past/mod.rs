@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use reprise_archive::{Archive, Life};
-use reprise_past::{KeptLog, Past, Point, Recording, Span};
+use reprise_past::{KeptLog, Past, Point, Recording, Span, State};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, Timestamp, WorldNonce};
 
@@ -43,6 +43,9 @@ pub(crate) struct Source {
     /// Also run the last inputs in that folder, which it does not know to be committed
     #[arg(long, requires = "data")]
     unconfirmed: bool,
+    /// Do not run on past the point to compare hashes, as when a later input aborts this program
+    #[arg(long)]
+    unchecked: bool,
     /// The live world's, if no other of its name will do.
     #[arg(skip)]
     pub(crate) nonce: Option<WorldNonce>,
@@ -95,6 +98,13 @@ impl Source {
             (None, None) => bail!("say where the past is, with --archive or --data"),
         };
         past_of(recording)
+    }
+
+    pub(crate) fn state_at(&self, past: &Past, point: Point) -> Result<State> {
+        match self.unchecked {
+            true => past.unchecked_state_at(point),
+            false => past.state_at(point),
+        }
     }
 
     /// Whether it is the folder of a node that is running.

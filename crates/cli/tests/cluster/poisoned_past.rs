@@ -1,11 +1,16 @@
 //! Looking into the past of a world that has met a poison input.
 
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
+
 use reprise_builder::bundled_module;
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::poison::{Poisoning, WORLD};
-use crate::rig::{NODES, Stage, assert_says, output, wait_until};
+use crate::rig::{NODES, Stage, assert_says, connect_from, output, wait_until};
 
 fn archived(fault: &str) -> (TempDir, Stage) {
     let folder = TempDir::new().unwrap();
@@ -42,7 +47,7 @@ fn ring_twice(stage: &Stage, second: u64) -> u64 {
 
 fn module(scratch: &TempDir) -> String {
     let path = scratch.path().join("mischief.wasm");
-    std::fs::write(&path, bundled_module("mischief").unwrap()).unwrap();
+    fs::write(&path, bundled_module("mischief").unwrap()).unwrap();
     path.display().to_string()
 }
 
@@ -97,6 +102,87 @@ fn every_command_names_an_input_that_only_its_own_binary_cannot_run_and_gives_wh
         let refusal = read(&stage, &folder, "panic", words).unwrap_err();
         assert_says(refusal, &format!("`--to {before}` gives"));
     }
+}
+
+#[test]
+fn the_state_just_before_an_input_that_aborts_this_binary_can_be_had() {
+    let (folder, stage) = archived("");
+    ring_twice(&stage, u64::from_be_bytes(*b"\0{abort}"));
+    let refusal = read(&stage, &folder, "abort", &["restore", "--dry-run"]).unwrap_err();
+    let (_, advice) = refusal.split_once('`').unwrap();
+    let advice = Vec::from_iter(advice.split_once('`').unwrap().0.split(' '));
+    // Only then is there a verdict to run on to.
+    wait_until("the copies' hashes", || {
+        stage.run("write", json!({"text": "later"}));
+        let words = ["restore", "--dry-run", "--at", advice[1]];
+        let drill = read(&stage, &folder, "", &words).unwrap();
+        drill.contains(&format!("hashes through {}", advice[1]))
+    });
+
+    let advised = |words: &[&str]| read(&stage, &folder, "abort", &[words, &advice].concat());
+    let rung = advised(&["sql", "SELECT alarm FROM ring", "--json"]);
+    assert_says(rung.unwrap(), r#""rows":[{"alarm":1}]"#);
+    advised(&["export", "ring"]).unwrap();
+    advised(&["restore", "--as", "mended"]).unwrap();
+}
+
+#[test]
+fn a_page_of_history_that_never_comes_is_given_up_with_its_client_or_its_node() {
+    let (folder, mut stage) = archived("");
+    stage.run("write", json!({"text": "a"}));
+    stage.wait_for_archive();
+    // To open a pipe that no one writes to is to wait for ever.
+    let find = Command::new("find")
+        .arg(folder.path())
+        .args(["-ignore_readdir_race", "-type", "f", "-path", "*/log/*"])
+        .args([
+            "-exec",
+            "sh",
+            "-c",
+            "mkfifo $0.pipe && mv $0.pipe $0",
+            "{}",
+            ";",
+        ])
+        .status();
+    assert!(find.unwrap().success());
+    let ask = |stage: &Stage| {
+        let (mut stream, token) = (connect_from(1, &stage.urls[0]), &stage.token);
+        let head = format!("Host: node\r\nAuthorization: Bearer {token}\r\n\r\n");
+        write!(stream, "GET /v1/worlds/{WORLD}/history HTTP/1.1\r\n{head}").unwrap();
+        stream
+    };
+    stage.set_variable(0, "HISTORIANS_OF", &folder.path().display().to_string());
+    stage.kill_together(&[0]);
+    stage.launch(0, &[]).unwrap();
+    stage.wait_to_serve(0);
+    let has = |process: &Path, file, text: &str| {
+        fs::read(process.join(file)).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text))
+    };
+    let mark = format!("HISTORIANS_OF={}", folder.path().display());
+    // It lowers its priority only once it is sure to end with its node.
+    let is_at_work = || {
+        let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
+        processes.any(|it| {
+            has(&it, "cmdline", "history-for-parent")
+                && has(&it, "environ", &mark)
+                && has(&it, "stat", " 39 19 ")
+        })
+    };
+    let patient_client = |stage: &Stage| {
+        let mut clients = Vec::new();
+        wait_until("a child", || {
+            clients.push(ask(stage));
+            is_at_work()
+        });
+        clients
+    };
+
+    drop(patient_client(&stage));
+    wait_until("it to end with its client", || !is_at_work());
+
+    let _client = patient_client(&stage);
+    stage.kill_together(&[0]);
+    wait_until("it to end with its node", || !is_at_work());
 }
 
 #[test]
