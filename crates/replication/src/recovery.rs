@@ -139,7 +139,7 @@ impl Group {
         if self.is_forced() {
             self.choose_era();
             // Raft elects a lone voter at once, so there is no round of pre-votes to end in the new era.
-            if self.configuration.voters.len() == 1 {
+            if self.needs_no_vote() {
                 let before = self.next_epoch() - 1;
                 self.raft.raft.become_follower(before, INVALID_ID);
             }
@@ -241,6 +241,10 @@ impl Group {
     /// What a copy that knows of only one seat has committed is then either old, or from a founder that was put
     /// back. As a floor, it could keep this copy from voting for any real log.
     pub(crate) fn hear_of(&mut self, growth: Growth) {
+        // This one has been put back itself. No one wants its vote, and its floor is all that keeps it from leading.
+        if rules::is_own_quorum(&self.configuration, self.life) {
+            return;
+        }
         let recovery = &mut self.recovery;
         recovery.grown_in = recovery.grown_in.max(Some(growth.era));
         if era(recovery.floor.epoch) <= growth.era {
