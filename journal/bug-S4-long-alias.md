@@ -12,4 +12,8 @@
 
 **The original case, run again,** still grew a node by 1,150 MB, of which the nine answers that had room were 290. Each of the other 231 was written in full, in a buffer that doubled as it went, and only then refused, and the allocator
 kept what they left. Rows whose JSON passes 1 MiB are now measured, given room, and only then written, in one allocation. The node grew by 416 MB. The test is `a_large_answer_that_has_no_room_is_not_written`,
-which grew by 640 to 800 MB without that. Such an answer is now turned into JSON twice, and its first megabyte three times, which was not timed. A reducer's result, of 8 MiB at most, is still written first.
+which grew by 640 to 800 MB without that. Such an answer is now turned into JSON twice, and its first megabyte three times.
+In a release build, on a busy machine, that took a thread 14 ms instead of 5 for 1.2 MB of ordinary rows, 264 instead of 142 for 31 MB of them, and 27 instead of 16 for the 32 MB above.
+
+**A reducer's result had the same fault.** 240 calls that each returned 8 MB of JSON, of which nine had room, grew a node by 350 to 385 MB. A result of over 1 KiB, packed, is now measured and given room first too,
+and so is turned into JSON twice. The node grows by 64 to 132 MB. The test is `nor_is_a_reducers_large_result`.

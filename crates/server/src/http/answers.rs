@@ -4,12 +4,12 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use reprise_node::{Holding, Party, Room};
-use reprise_types::json::{measure_rows, write_measured_rows};
+use reprise_types::json::{measure_rows, write_measured_result, write_measured_rows};
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode, Identity};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, Type};
 use tokio::sync::Semaphore;
 
-use crate::limits::{LARGE_ANSWERS_AT_ONCE, SMALL_ANSWER_BYTES, UNREAD_REVIEW};
+use crate::limits::{JSON_VALUE_BYTES, LARGE_ANSWERS_AT_ONCE, SMALL_ANSWER_BYTES, UNREAD_REVIEW};
 use crate::visitors::Visit;
 
 pub(crate) struct Answers {
@@ -78,6 +78,21 @@ impl Answers {
         let bytes = measure_rows(found, limit)? + 1;
         let _charge = self.charge(caller, bytes, ErrorCode::Throttled)?;
         let mut text = write_measured_rows(found, bytes)?;
+        text.push(b'\n');
+        Ok(Bytes::from_owner(Held { text, _charge }))
+    }
+
+    /// The same for what a call returned. It has run, so a refusal must not say that it did not.
+    pub(super) fn hold_result(
+        &self,
+        caller: Caller<'_>,
+        result: (Position, &Type, &[u8]),
+    ) -> Result<Bytes, Error> {
+        let mut _charge = None;
+        let mut text = write_measured_result(result, JSON_VALUE_BYTES, |length| {
+            _charge = self.charge(caller, length + 1, ErrorCode::Unknown)?;
+            Ok(Vec::with_capacity(length + 1))
+        })?;
         text.push(b'\n');
         Ok(Bytes::from_owner(Held { text, _charge }))
     }

@@ -213,12 +213,12 @@ impl Front {
             Answer::Json(json) => hold(json.to_string().into())?,
             Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
             Answer::Rows(rows) => self.write_rows(caller, &rows).await?,
+            Answer::Value(at, ty, value) if value.len() <= limits::MAX_INLINE_VALUE_BYTES => {
+                hold(write_result(at, &ty, &value, limits::JSON_VALUE_BYTES))?
+            }
             Answer::Value(at, ty, value) => {
-                let write = || hold(write_result(at, &ty, &value, limits::JSON_VALUE_BYTES));
-                match value.len() <= limits::MAX_INLINE_VALUE_BYTES {
-                    true => write()?,
-                    false => self.answers.write_large(caller.0, write).await?,
-                }
+                let write = || self.answers.hold_result(caller, (at, &ty, &value));
+                self.answers.write_large(caller.0, write).await?
             }
         };
         Ok(respond_with_text(200, body))

@@ -19,7 +19,10 @@ mod text;
 
 pub use self::canonical::canonical;
 pub use self::read::{pack_arguments_text, pack_rows_text};
-pub use self::text::{measure_rows, write_measured_rows, write_packed, write_result, write_rows};
+pub use self::text::{
+    measure_rows, write_measured_result, write_measured_rows, write_packed, write_result,
+    write_rows,
+};
 
 /// Shows a packed value.
 pub fn from_packed(ty: &Type, packed: &[u8]) -> Result<Json, Malformed> {

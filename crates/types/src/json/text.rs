@@ -22,19 +22,36 @@ pub fn write_packed(ty: &Type, packed: &[u8], limit: usize) -> Result<Vec<u8>, E
 /// The text of [`from_result`](super::from_result). A value that is longer than `limit` is left out,
 /// and `"omitted"` says so, since the call has run and must not seem to have been refused.
 pub fn write_result(position: Position, ty: &Type, packed: &[u8], limit: usize) -> Vec<u8> {
-    let mut text = Text::new(limit);
+    match Text::new(limit).result(position, ty, packed) {
+        Ok(text) => text.bytes,
+        Err(problem) => without_value(position, problem),
+    }
+}
+
+/// The same, but it is measured first. Unless its value is left out, it is written only once `allocate` has
+/// given an empty buffer for that length.
+pub fn write_measured_result(
+    (position, ty, packed): (Position, &Type, &[u8]),
+    limit: usize,
+    allocate: impl FnOnce(usize) -> Result<Vec<u8>, Error>,
+) -> Result<Vec<u8>, Error> {
+    let (mut measured, mut text) = (Text::new(limit), Text::new(limit));
+    measured.dropped = Some(0);
+    text.bytes = match measured.result(position, ty, packed) {
+        Ok(measured) => allocate(measured.length())?,
+        Err(problem) => return Ok(without_value(position, problem)),
+    };
+    Ok(text.result(position, ty, packed).map_err(refusal)?.bytes)
+}
+
+fn without_value(position: Position, problem: Malformed) -> Vec<u8> {
+    let mut text = Text::new(0);
     text.bytes.extend(br#"{"position":"#);
     text.scalar(&position);
-    text.bytes.extend(br#","value":"#);
-    let (start, mut reader) = (text.bytes.len(), Reader::new(packed));
-    if let Err(problem) = text.value(ty, &mut reader).and_then(|()| reader.finish()) {
-        text.bytes.truncate(start);
-        text.bytes.shrink_to_fit();
-        text.scalar(&());
-        if problem == TOO_LONG {
-            text.bytes
-                .extend(br#","omitted":"as JSON the value is too long; use a WebSocket""#);
-        }
+    text.bytes.extend(br#","value":null"#);
+    if problem == TOO_LONG {
+        text.bytes
+            .extend(br#","omitted":"as JSON the value is too long; use a WebSocket""#);
     }
     text.bytes.push(b'}');
     text.bytes
@@ -86,6 +103,17 @@ impl Text {
 
     fn length(&self) -> usize {
         self.dropped.unwrap_or(0) + self.bytes.len()
+    }
+
+    fn result(mut self, position: Position, ty: &Type, packed: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(packed);
+        self.bytes.extend(br#"{"position":"#);
+        self.scalar(&position);
+        self.bytes.extend(br#","value":"#);
+        self.value(ty, &mut reader)?;
+        reader.finish()?;
+        self.bytes.push(b'}');
+        Ok(self)
     }
 
     fn rows(mut self, found: &Rows) -> Result<Self, Error> {
@@ -169,8 +197,13 @@ mod tests {
     fn a_result_is_written_whole_or_is_null() {
         let (at, ty, packed) = (Position(7), Vec::<u8>::ty(), vec![1u8; 20].to_packed());
         let write = |ty, limit| {
-            serde_json::from_slice::<serde_json::Value>(&write_result(at, ty, &packed, limit))
-                .unwrap()
+            let text = write_result(at, ty, &packed, limit);
+            let measured = write_measured_result((at, ty, &packed), limit, |length| {
+                assert_eq!(length, text.len());
+                Ok(Vec::new())
+            });
+            assert_eq!(measured.as_ref(), Ok(&text));
+            serde_json::from_slice::<serde_json::Value>(&text).unwrap()
         };
 
         assert_eq!(

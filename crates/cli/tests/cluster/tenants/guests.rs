@@ -14,7 +14,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use super::amplification::{publish_list_of, wide_struct};
-use super::{ask, guest, module_with, peak_megabytes};
+use super::{ask, giving_module, guest, module_with, peak_megabytes};
 use crate::rig::{Operator, Socket, Stage, assert_says, find, wait_until};
 
 /// Why a view of these queries is refused, if it is, on a socket that stays open until it has been told.
@@ -216,6 +216,33 @@ fn a_large_answer_that_has_no_room_is_not_written() {
         (stage.post(0, "sql", &token, sql.as_bytes()).success()).ok()
     });
     assert_eq!(answer["rows"][1999][&alias], 2000);
+}
+
+#[test]
+fn nor_is_a_reducers_large_result() {
+    let stage = Stage::start("mischief", &[], &["--memory-mb=2500"]);
+    let nest = |inner, length| Type::Struct(vec![Field::new(&"n".repeat(length), inner)]);
+    let module = giving_module([64, 48].into_iter().fold(Type::U8, nest));
+    let published = ask(&stage, &stage.token, "POST worlds/odd/publish", &module);
+    published.success().unwrap();
+    let token = guest(&stage);
+    let request = format!(
+        "POST /v1/worlds/odd/call/give HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: 2\r\n\r\n{{}}"
+    );
+    let answer = ask(&stage, &token, "POST worlds/odd/call/give", b"{}");
+    let answer = answer.success().unwrap();
+    assert_eq!(answer["value"].as_array().unwrap().len(), 65_000);
+    let before = peak_megabytes(&stage, 0);
+
+    // The guest's share has room for nine.
+    let address = stage.urls[0].trim_start_matches("http://");
+    let mut streams = [(); 240].map(|()| TcpStream::connect(address).unwrap());
+    (streams.iter_mut()).for_each(|it| _ = it.write_all(request.as_bytes()));
+    streams.iter_mut().for_each(|it| _ = it.read(&mut [0]));
+
+    let growth = peak_megabytes(&stage, 0).saturating_sub(before);
+    assert!(growth < 280, "240 results of 8 MB took {growth} MB");
 }
 
 #[test]
