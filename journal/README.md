@@ -170,6 +170,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder can go by the one seat between two accepted losses |
 | [N78](bug-N78-change-stays-uncommitted.md) | A change of seats stayed counted as uncommitted |
 | [N79](bug-N79-pattern-counts-seventeen.md) | A pattern counted as 17 comparisons |
+| [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

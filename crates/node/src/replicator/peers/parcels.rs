@@ -272,6 +272,20 @@ mod tests {
         assert_eq!(parcels.waiting_since(WorldId(2)), None);
     }
 
+    /// N82, which is expected to fail.
+    #[test]
+    #[should_panic = "it waits for all of the other"]
+    fn a_smaller_parcel_passes_another_worlds_very_large_one() {
+        let mut parcels = waiting(&[(1, 8 * PARCEL_BYTES), (2, PARCEL_BYTES / 2)]);
+        for sequence in 1..=(2 * PARCEL_BYTES / PART_BYTES) as u64 {
+            parcels.next(sequence, Moment(0));
+            parcels.on_received(sequence, Moment(0));
+        }
+
+        let waiting_since = parcels.waiting_since(WorldId(2));
+        assert_eq!(waiting_since, None, "it waits for all of the other");
+    }
+
     #[test]
     fn only_so_much_of_large_messages_is_on_its_way_uncut() {
         let (mut parcels, half) = (Parcels::default(), PARCEL_BYTES / 2);
