@@ -167,6 +167,8 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
 | [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder can go by the one seat between two accepted losses |
 | [N78](bug-N78-change-stays-uncommitted.md) | A change of seats stayed counted as uncommitted |
+| [N80](bug-N80-founder-waits-to-be-told.md) | A founder that was put back led alone although the voters had reached it |
+| [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that is put back behind its read copy has no primary, and no advice |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -34,5 +34,8 @@ A learner that was forced on another node's lone seat also moved to the last epo
 began an era, in which the voters' configuration was void, and a sound world had no primary. It now stays in its epoch until the seat has granted a pre-vote, like any other forced candidate
 (`a_learner_that_is_forced_on_a_lone_seat_in_vain_does_not_use_up_the_era`).
 
+**What a fourth reading found.** Both of those hold. A learner that is cut off *after* the pre-vote has begun the era, like any forced candidate. The voters then need a second accepted loss,
+which keeps their log unless the learner had won. Two older faults showed: [N80](bug-N80-founder-waits-to-be-told.md) and [N81](bug-N81-lone-voter-behind-its-learner.md).
+
 **Cost.** The epochs of a world that has had one seat are large numbers. The room to draw from shrinks so that no era is used up: by calculation it halves with every 1,400 reboots alone.
 17 more bytes in each message from a learner that knows of one seat.

@@ -276,6 +276,9 @@ impl Group {
         }
         self.note_growth(&message, host);
         message.growth.into_iter().for_each(|it| self.hear_of(it));
+        if message.growth.is_some_and(|it| self.has_forgotten(it)) {
+            return Some(Need::Company);
+        }
         let Message {
             from, lone, body, ..
         } = message;

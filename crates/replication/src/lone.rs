@@ -63,6 +63,12 @@ impl Group {
                 .is_none()
     }
 
+    /// Whether it is alone in an era in which the world has grown. It must not wait to be told so, since the
+    /// link may fail before its answer has crossed, and it would then lead.
+    pub(crate) fn has_forgotten(&self, growth: Growth) -> bool {
+        era(self.epoch()) <= growth.era && self.is_alone()
+    }
+
     /// The one that it knows to be committed. Any other may yet be replaced.
     pub fn growth(&self) -> Option<Growth> {
         let unapplied = || self.committed_change(self.only_seat()?)?.growth;

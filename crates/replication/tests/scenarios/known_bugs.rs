@@ -76,3 +76,19 @@ fn a_growth_that_a_second_accepted_loss_takes_up_again_hides_the_seat_between() 
     cluster.connect("a");
     assert!(!accept_loss(&mut cluster, 'a'), "it gives up the voters");
 }
+
+/// N81. The founder knows that it lacks a committed entry, and the learner that has it has no seat.
+#[test]
+#[should_panic(expected = "it neither leads nor says why")]
+fn a_lone_voter_that_is_put_back_behind_its_learner_leads_or_says_why_not() {
+    let mut cluster = Cluster::founded_by("a");
+    cluster.wipe('d');
+    cluster.connect("ad");
+    let image = cluster.image('a');
+    cluster.commit("ore");
+    cluster.roll_back('a', image);
+    cluster.run();
+
+    let is_plain = cluster.primary().is_some() || cluster.obstacle('a').is_some();
+    assert!(is_plain, "it neither leads nor says why");
+}

@@ -385,3 +385,18 @@ fn a_founder_that_is_put_back_keeps_the_floor_that_stops_it_leading_alone() {
     cluster.connect("abcd");
     assert_eq!(cluster['a'].need, Some(Need::Company));
 }
+
+/// The link fails before its answer arrives, so no one tells it to start again.
+#[test]
+fn a_founder_that_is_put_back_starts_again_on_first_hearing_of_the_growth() {
+    let (mut cluster, alone) = grown_late();
+    cluster.connect("bc");
+    let primary = cluster.primary().unwrap();
+    cluster.roll_back('a', alone);
+    cluster.lossy.insert(('a', primary));
+    cluster.propose(primary, "gem");
+    cluster.split(&format!("bc a{primary}"));
+    cluster.run_until(|it| it['a'].need.is_some() || it['a'].group.is_primary());
+    assert!(!cluster['a'].group.is_primary(), "it leads alone");
+    assert_eq!(cluster['a'].need, Some(Need::Company));
+}
