@@ -10,4 +10,9 @@ A confined reader's word for a growth is not taken. No quorum rule changes.
 
 **Test.** `lone::a_founder_that_is_put_back_starts_again_on_first_hearing_of_the_growth`, in the replication crate. It has not been shown on real nodes.
 
+**What a second reading found.** The fix could make a *sound* founder give up its state. It sends a growth ahead of its flush, loses it in a reboot, and goes on alone. One message then replaces that change on the
+joiner and commits its place. Until its next turn the joiner read Raft's new commit index against its old log, and so named a growth that never was. The same misreading, which is older than this fix, stopped a sound world for
+two histories if the founder had seated another node. A change now counts as committed only below the entries that Raft has yet to hand over (`Group::committed_change`).
+The tests are `growth::a_change_that_is_being_replaced_does_not_have_a_sound_founder_start_again` and `growth::nor_is_it_taken_for_a_second_history`.
+
 **Cost.** None.

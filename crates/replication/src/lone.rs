@@ -134,7 +134,9 @@ impl Group {
     }
 
     fn committed_change(&self, seat: Life) -> Option<Configuration> {
-        let commit = LogIndex(self.raft.raft.raft_log.committed);
+        // The log is as of the last turn. Raft may since have replaced its end, and committed the new entries.
+        let raft = &self.raft.raft.raft_log;
+        let commit = LogIndex(raft.committed.min(raft.unstable.offset - 1));
         self.next_change(seat).filter(|it| it.at.index <= commit)
     }
 

@@ -8,7 +8,7 @@ use reprise_disk::WorldLog;
 use reprise_replication::Need;
 use reprise_types::membership::EntryId;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, node};
 use crate::losses::accept_loss;
 
 /// With what a's disk held after each step of giving b a seat.
@@ -315,4 +315,55 @@ fn a_learner_that_fetches_the_worlds_snapshot_does_not_acknowledge_it_to_the_fou
     let d = &mut cluster['d'];
     d.group.install_snapshot(base, configuration, &mut d.node);
     assert_eq!(d.group.primary(), None, "it follows the founder again");
+}
+
+/// Node b holds a change that the founder sent ahead of its flush, and lost in a reboot.
+fn with_a_change_that_never_was() -> Cluster {
+    let mut cluster = Cluster::founded_by("a");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("ab");
+    cluster['a'].node.is_stalled = true;
+    assert!(cluster.begin_change("ab"));
+    let change = cluster['a'].group.last_index();
+    cluster.run_until(|it| it.image('b').entries.len() as u64 == change.0);
+    cluster.reboot('a');
+    cluster.connect("a");
+    cluster.commit("ore");
+    cluster
+}
+
+/// One message replaces the change and commits its place. Node b speaks between that and its next turn.
+#[test]
+fn a_change_that_is_being_replaced_does_not_have_a_sound_founder_start_again() {
+    let mut cluster = with_a_change_that_never_was();
+    cluster.split("ab");
+    for _ in 0..100 {
+        cluster.step();
+        let a = &mut cluster['a'];
+        a.group.advance(&mut a.node);
+        for (_, message) in std::mem::take(&mut a.node.outbox) {
+            cluster['b'].receive(message);
+        }
+        let b = &mut cluster['b'];
+        b.group.introduce_to(node('a'), &mut b.node);
+    }
+    assert_eq!(cluster['a'].need, None, "it gives up what it has committed");
+    assert!(cluster.has_committed('b', "ore"));
+}
+
+/// The founder has seated c instead. Node b takes a second message before its next turn.
+#[test]
+fn nor_is_it_taken_for_a_second_history() {
+    let mut cluster = with_a_change_that_never_was();
+    cluster.connect("ac");
+    cluster.change("ac");
+    cluster.split("abc");
+    for _ in 0..100 {
+        let a = &mut cluster['a'];
+        a.group.advance(&mut a.node);
+        a.group.introduce_to(node('b'), &mut a.node);
+        cluster.step();
+    }
+    assert!("abc".chars().all(|it| cluster[it].need.is_none()));
+    assert!(cluster.has_committed('b', "ore"));
 }
