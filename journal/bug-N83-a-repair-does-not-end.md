@@ -1,8 +1,13 @@
-# N83. In one fresh seed a repair does not end
+# N83. A node whose empty disk stalled never said so, and held up a repair for ever
 
-**This is open and undiagnosed, and no fix has been tried.**
+**How it showed.** Seed 8007724 broke `upkeep`. Node 3 was gone for good, and the disk of node 4, which was new, stalled for good. The steward chose node 4 for the directory's third seat, and never gave it up.
 
-**How it showed.** Seed 8007724 breaks `upkeep` at a1eb0c57. Node 3 is gone for good, and node 4 has been wiped. Sixty seconds after the storm, world 0 still has its seat on node 3.
-The directory's goal for it names node 4, where the check takes nodes 1, 2 and 5 to be fit. The product or the check may be at fault.
+**Cause.** A node judges its disk against those of the voters of a world, or else of the directory. But a copy learns who votes only from entries that it has flushed, and this one had flushed none.
+With no one to compare with, it never found that it had stalled. It had run what it had been sent, so it reported no hitch either. A node that knew only of voters which had since gone would have done the same.
 
-**Test.** `tests/known-bugs/simulator/failing_seeds.py`, which is expected to fail. Any change to simulated code may reshuffle the seed, which is no fix.
+**Fix.** If it knows no voter within reach, a node compares its disk with those of the peers whose pings say that they vote in the directory (`review_disk`).
+The steward is such a peer, so a node that the steward takes to be within reach has a yardstick.
+
+**Test.** The scenario `stalled_before_it_knows_the_voters`. The seed runs as before up to the stall, and then gives the seat to node 5. It has not been shown on real nodes.
+
+**Cost.** None. No message changes.

@@ -158,7 +158,7 @@ impl WorldCopy {
 
     /// Whether the world would do as well without this copy.
     pub(in crate::replicator) fn is_dispensable(&self, peers: &Peers) -> bool {
-        peers.best_flush_time(self.configuration()).is_none()
+        (peers.best_flush_time(self.configuration().nodes())).is_none()
             || self.group.is_stand_in()
             || self.group.has_rival()
             || self.primary().is_some() && !self.group.is_primary()

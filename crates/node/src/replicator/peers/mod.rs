@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::Life;
 use reprise_types::probe::reached;
 use reprise_types::{
     BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
@@ -388,11 +388,9 @@ impl Peers {
         self.is_up(peer) && (self.links.get(&peer)).is_some_and(|link| link.health.willing_to_lead)
     }
 
-    /// Among the other voters that are within reach.
-    pub(super) fn best_flush_time(&self, configuration: &Configuration) -> Option<Duration> {
-        let links = configuration
-            .nodes()
-            .filter_map(|voter| self.links.get(&voter));
+    /// Among those of these peers that are within reach.
+    pub(super) fn best_flush_time(&self, peers: impl Iterator<Item = NodeId>) -> Option<Duration> {
+        let links = peers.filter_map(|peer| self.links.get(&peer));
         let up = links.filter(|link| link.down_since.is_none());
         up.map(|link| link.health.flush_time).min()
     }
