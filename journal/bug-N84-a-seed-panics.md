@@ -1,8 +1,13 @@
-# N84. In one fresh seed the simulator panics
+# N84. Rows that a flipped bit had spoiled made the simulator panic, and a PostgreSQL connection
 
-**This is open and undiagnosed, and no fix has been tried.**
+**How it showed.** Seed 8011028 broke `no breakdown`. A bit had flipped in a row's text on one copy, and a query found that row before the audit did. The simulator panicked as it turned the rows into JSON.
 
-**How it showed.** Seed 8011028 breaks `no breakdown` at a1eb0c57, with a panic at line 75 of `crates/sim/src/cluster/effects.rs`, where a node's effects are carried out. The product or the simulator may be at fault.
-It and [N83](bug-N83-a-repair-does-not-end.md) were the only failures among seeds 8000000 to 8015000.
+**Cause.** A query passes on text that it has no need to read. The server's HTTP side fails such an answer with `malformed`, but the simulator's stand-in for it took every row to fit its columns.
+That was the simulator's fault: such a copy [may answer wrongly until it is caught](../docs/GUARANTEES.md#their-limits), and in this seed it is caught.
+The server's PostgreSQL side made the same assumption, and its panic would have ended that connection.
 
-**Test.** `tests/known-bugs/simulator/failing_seeds.py`, which is expected to fail. Any change to simulated code may reshuffle the seed, which is no fix.
+**Fix.** Both now fail the query with `malformed`. In the simulator such rows still break `no breakdown`, unless they come from the node that it has corrupted, in an answer that it was already keeping from the caller.
+
+**Test.** `a_query_of_a_row_that_a_flip_has_left_malformed_fails_and_harms_nothing` in the simulator, and `a_row_that_a_flipped_bit_has_left_malformed_is_an_error` in the server.
+
+**Cost.** None.

@@ -166,3 +166,14 @@ fn a_pattern_counts_as_sixteen_comparisons() {
 
     assert_all_pass(&run(&simulator, 2..3));
 }
+
+#[test]
+fn a_query_of_a_row_that_a_flip_has_left_malformed_fails_and_harms_nothing() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "flipped_row_is_asked_for");
+    let game = workloads::named("lanternfall", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+    let summary = run(&simulator, 0..12);
+
+    assert_all_pass(&summary);
+    assert!((summary.reached).contains_key("sim: a corrupt copy's rows do not fit their columns"));
+}

@@ -67,9 +67,8 @@ pub(super) fn write_row(
 ) -> Result<DataRow, Error> {
     let (mut reader, mut data) = (Reader::new(row), BytesMut::new());
     for (place, Field { ty, .. }) in columns.iter().enumerate() {
-        let packed = ty
-            .take(&mut reader)
-            .expect("a query's rows fit its columns");
+        // A query passes on what it has no need to read, so a bit that has flipped may first show here.
+        let packed = (ty.take(&mut reader)).map_err(|it| ErrorCode::Malformed.because(it.0))?;
         let written = match (ty, type_of(ty)) {
             (Type::Option(_), _) if packed == [0] => None,
             (_, JSON) => Some(json::write_packed(
@@ -162,4 +161,23 @@ pub(super) fn read(bytes: Option<&[u8]>, pg_type: u32, is_binary: bool) -> Resul
         (true, _) => None,
     };
     read().ok_or_else(|| bad("an argument is not a number, a boolean, text or bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_a_flipped_bit_has_left_malformed_is_an_error() {
+        let columns = [Field {
+            name: "name".into(),
+            ty: Type::String,
+        }];
+        let write = |row: &[u8]| write_row(row, &columns, &Formats::default()).map(drop);
+
+        assert_eq!(write(&[1, b'a']), Ok(()));
+        for row in [[1, b'a' ^ 0x80], [3, b'a']] {
+            assert_eq!(write(&row).unwrap_err().code, ErrorCode::Malformed);
+        }
+    }
 }

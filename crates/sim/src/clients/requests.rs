@@ -49,6 +49,10 @@ impl Requests {
     pub(crate) fn is_open(&self, id: RequestId) -> bool {
         self.open.contains_key(&id)
     }
+
+    pub(crate) fn is_cut_off(&self, id: RequestId) -> bool {
+        self.open.get(&id).is_some_and(|it| it.is_cut_off)
+    }
 }
 
 impl Simulation {

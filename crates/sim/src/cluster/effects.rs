@@ -1,7 +1,8 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
 use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, Report, Role};
-use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json};
+use reprise_types::protocol::Rows;
+use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json, probe};
 use serde_json::Value as Json;
 
 use super::stopwatch::Skewed;
@@ -72,8 +73,8 @@ impl Simulation {
             Effect::PauseClient(connection, is_paused) => self.pause_socket(connection, is_paused),
             Effect::CloseClient(connection) => self.close_from_node(connection),
             Effect::Found(request, rows) => {
-                let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
-                self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
+                let answer = self.rows_as_json(node, request, &rows)?;
+                self.carry_out(node, sender, Effect::Respond(request, answer))?
             }
             Effect::Returned(request, position, ty, value) => {
                 let result = json::from_result(position, &ty, &value);
@@ -92,6 +93,26 @@ impl Simulation {
             Effect::Report(report) => self.hear(node, &report)?,
         }
         Ok(())
+    }
+
+    /// The server fails a query whose rows do not fit their columns. Only a corrupt copy may find such rows.
+    fn rows_as_json(
+        &self,
+        node: NodeId,
+        id: RequestId,
+        rows: &Rows,
+    ) -> Checked<Result<Json, Error>> {
+        let answer = json::from_rows(rows);
+        if let Err(problem) = &answer {
+            let is_stray = self.stray.as_ref().is_some_and(|it| it.node == node);
+            require!(
+                Promise::NoBreakdown,
+                is_stray && self.requests.is_cut_off(id),
+                "node {node} finds rows that do not fit their columns: {problem}"
+            );
+            probe::reached("sim: a corrupt copy's rows do not fit their columns");
+        }
+        Ok(answer.map_err(|it| ErrorCode::Malformed.because(it.0)))
     }
 
     fn start_executor(&mut self, node: NodeId, world: WorldId, mut executor: Executor) {

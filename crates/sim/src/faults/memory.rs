@@ -191,7 +191,7 @@ impl Simulation {
         Some(format!("has a bit flipped in a mirror's {place}"))
     }
 
-    fn flip(&mut self, node: NodeId, world: WorldId, choice: u64) -> Option<String> {
+    pub(super) fn flip(&mut self, node: NodeId, world: WorldId, choice: u64) -> Option<String> {
         let executor = self.machine(node).process.as_mut()?.executor_mut(world)?;
         let place = executor.world_mut()?.flip_bit(choice)?;
         self.taint(node);

@@ -1,8 +1,10 @@
 //! Scenarios in which a bit flips where the copies' hashes do not reach.
 
-use reprise_node::FleetRequest;
+use reprise_node::{FleetRequest, RequestKind};
+use reprise_store::Tables;
 use reprise_types::input::Input;
-use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::protocol::Freshness;
+use reprise_types::{NodeId, Position, TableId, Type, Value, WorldId};
 use reprise_world::{Part, directory};
 
 use super::script::ms;
@@ -101,6 +103,33 @@ impl Simulation {
         Err(Promise::Progress.broken("no one watches a row"))
     }
 
+    /// A row is asked for when a flip has spoiled its text, which a query passes on unread. Some games have no text.
+    pub(super) fn flipped_row_is_asked_for(&mut self) -> Checked {
+        let world = self.play_one_module()?;
+        self.run_for(ms(1000))?;
+        let [node, ..] = self.cast(world);
+        let tables = self.copy(node, world).expect("it serves").tables().clone();
+        let spoiling = (0..1 << 14).find_map(|choice| {
+            let mut trial = tables.clone();
+            trial.flip_bit(choice)?;
+            Some((choice, table_with_spoiled_text(&trial)?))
+        });
+        let Some((choice, table)) = spoiling else {
+            return self.finish();
+        };
+        self.choose_stray(node, world);
+        self.flip(node, world, choice).expect("it was tried");
+        let query = RequestKind::Sql {
+            sql: format!("SELECT * FROM {table}"),
+            arguments: Vec::new(),
+            freshness: Freshness::Local,
+        };
+        let id = self.ask_aside(0, node, query);
+        self.until("an answer", |it| !it.requests.is_open(id))?;
+        self.until("the audit", |it| !it.is_tainted(node))?;
+        self.finish()
+    }
+
     /// One node's directory deletes a world by mistake, and is slow to be rebuilt once it has been caught.
     pub(super) fn wrong_listing(&mut self) -> Checked {
         self.play()?;
@@ -159,4 +188,15 @@ impl Simulation {
         let process = self.machine(node).process.as_ref().expect("it is up");
         (process.gateways()).all(|it| it.listing().world(name).is_some())
     }
+}
+
+/// The name of a table with a text that is not UTF-8.
+fn table_with_spoiled_text(tables: &Tables) -> Option<String> {
+    (0..).zip(&tables.schema().tables).find_map(|(id, table)| {
+        (tables.len(TableId(id)) > 0).then_some(())?;
+        let ty = Type::Struct(table.columns.clone());
+        let mut rows = tables.rows(TableId(id));
+        let is_spoiled = |row| Value::from_packed(&ty, row).is_err_and(|it| it.0.contains("UTF-8"));
+        rows.any(is_spoiled).then(|| table.name.clone())
+    })
 }
