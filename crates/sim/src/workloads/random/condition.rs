@@ -1,6 +1,9 @@
 //! Random SQL conditions, each made together with its meaning.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use reprise_types::{Field, Identity, Table, Type, Value};
@@ -21,11 +24,14 @@ enum Truth {
 pub(super) type Rows<'a> = &'a [&'a [Value]];
 
 /// Who asks, and the tables that subqueries read.
-#[derive(Clone, Copy)]
 pub(super) struct Viewer<'a> {
-    pub(super) identity: Identity,
-    pub(super) state: &'a State,
+    identity: Identity,
+    state: &'a State,
+    /// What each subquery has found. Run again for every row, nested ones can make a seed all but endless.
+    found: RefCell<BTreeMap<*const Subquery, Found<'a>>>,
 }
+
+type Found<'a> = Rc<[Option<&'a Value>]>;
 
 /// `SELECT column FROM table WHERE condition`, of the rows that pass a rule.
 pub(super) struct Subquery {
@@ -35,7 +41,7 @@ pub(super) struct Subquery {
     pub(super) rule: Option<Condition>,
 }
 
-type Meaning = dyn Fn(Rows<'_>, Viewer<'_>) -> Truth + Send + Sync;
+type Meaning = dyn Fn(Rows<'_>, &Viewer<'_>) -> Truth + Send + Sync;
 type Accepts = fn(Ordering) -> bool;
 
 const COMPARISONS_PER_PATTERN: usize = 16;
@@ -71,6 +77,17 @@ pub(super) enum Operand {
     Column(Column),
     Constant(Type, Value),
     Caller,
+}
+
+impl<'a> Viewer<'a> {
+    /// It must not outlast the conditions that it is used with, whose subqueries it knows by their addresses.
+    pub(super) fn new(identity: Identity, state: &'a State) -> Self {
+        Self {
+            identity,
+            state,
+            found: RefCell::default(),
+        }
+    }
 }
 
 impl Column {
@@ -111,7 +128,7 @@ impl Operand {
         }
     }
 
-    fn value(&self, rows: Rows<'_>, viewer: Viewer<'_>) -> Option<Value> {
+    fn value(&self, rows: Rows<'_>, viewer: &Viewer<'_>) -> Option<Value> {
         match self {
             Self::Column(column) => column.present(rows).cloned(),
             Self::Constant(_, value) => Some(value.clone()),
@@ -127,18 +144,23 @@ impl Subquery {
     }
 
     /// In the order of the primary key.
-    fn values<'a>(&'a self, viewer: Viewer<'a>) -> impl Iterator<Item = Option<&'a Value>> {
+    fn values<'a>(&self, viewer: &Viewer<'a>) -> Found<'a> {
+        if let Some(found) = viewer.found.borrow().get(&std::ptr::from_ref(self)) {
+            return found.clone();
+        }
         // An event may be from before the upgrade that added the table.
         let exists = viewer.state.schema().table_id(&self.table);
         let rows = (exists.into_iter()).flat_map(|id| viewer.state.rows(id).iter());
         let conditions = || [&self.condition].into_iter().chain(&self.rule);
-        rows.filter(move |row| conditions().all(|it| it.holds(&[row], viewer)))
-            .map(|row| self.column.present(&[row]))
+        let rows = rows.filter(|row| conditions().all(|it| it.holds(&[row], viewer)));
+        let found: Found<'a> = rows.map(|row| self.column.present(&[row])).collect();
+        viewer.found.borrow_mut().insert(self, found.clone());
+        found
     }
 }
 
 impl Condition {
-    pub(super) fn holds(&self, rows: Rows<'_>, viewer: Viewer<'_>) -> bool {
+    pub(super) fn holds(&self, rows: Rows<'_>, viewer: &Viewer<'_>) -> bool {
         (self.meaning)(rows, viewer) == Truth::True
     }
 
@@ -227,7 +249,8 @@ impl Condition {
                 Some((subject, value)) => Truth::from(subject == value),
                 None => Truth::Unknown,
             };
-            (subquery.values(viewer).map(is_equal).max()).unwrap_or(Truth::False)
+            let found = subquery.values(viewer);
+            (found.iter().copied().map(is_equal).max()).unwrap_or(Truth::False)
         })
     }
 
@@ -236,7 +259,8 @@ impl Condition {
         let (sign, accepts) = *dice.pick(&COMPARISONS);
         let sql = format!("{} {sign} {}", subject.sql, subquery.sql(" + 1"));
         Self::new(sql, move |rows, viewer| {
-            match (subject.read(rows), subquery.values(viewer).next().flatten()) {
+            let first = subquery.values(viewer).first().copied().flatten();
+            match (subject.read(rows), first) {
                 (Value::Integer(own), Some(Value::Integer(found))) => {
                     accepts(own.cmp(&(found + 1))).into()
                 }
@@ -299,7 +323,7 @@ impl Condition {
 
     fn new(
         sql: String,
-        meaning: impl Fn(Rows<'_>, Viewer<'_>) -> Truth + Send + Sync + 'static,
+        meaning: impl Fn(Rows<'_>, &Viewer<'_>) -> Truth + Send + Sync + 'static,
     ) -> Self {
         Self {
             sql,
@@ -339,5 +363,50 @@ fn literal(ty: &Type, value: &Value) -> String {
             format!("'{}'", variants[usize::from(*tag)].name)
         }
         _ => panic!("SQL has no way to write {value:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+
+    use super::*;
+    use crate::workloads::modules;
+
+    #[test]
+    fn a_nested_subquery_is_run_once_and_not_for_each_row_around_it() {
+        const ROWS: i128 = 10;
+        static TRIED: AtomicUsize = AtomicUsize::new(0);
+        let runtime = Runtime::new(Compilation::Serial).unwrap();
+        let module = runtime
+            .load(&modules::named("bank"), METERING_VERSION)
+            .unwrap();
+        let mut state = State::default().migrate(module.schema().clone());
+        let table = state.table("account");
+        for id in 0..ROWS {
+            (state.insert(table, [id, 0].map(Value::Integer).into())).unwrap();
+        }
+        let id = Column::all(state.schema().table(table), 0, "").remove(0);
+        let innermost = Condition::new(String::new(), |_, _| {
+            TRIED.fetch_add(1, Relaxed);
+            Truth::True
+        });
+        let nested = (0..3).fold(innermost, |condition, _| {
+            let subquery = Subquery {
+                table: "account".into(),
+                column: id.clone(),
+                condition,
+                rule: None,
+            };
+            Condition::among_found(id.clone(), subquery)
+        });
+
+        let viewer = Viewer::new(Identity::OWNER, &state);
+        let holds = |id| nested.holds(&[&[id, 0].map(Value::Integer)], &viewer);
+
+        assert!(holds(ROWS - 1) && !holds(ROWS));
+        assert_eq!(TRIED.load(Relaxed), ROWS as usize);
     }
 }

@@ -362,16 +362,9 @@ impl Selection {
         state: &'a State,
         firsts: impl IntoIterator<Item = &'a [Value]>,
     ) -> Vec<Vec<&'a [Value]>> {
+        let viewer = Viewer::new(self.viewer, state);
         let passes = |condition: &Option<Condition>, rows: Rows<'_>| {
-            (condition.iter()).all(|it| {
-                it.holds(
-                    rows,
-                    Viewer {
-                        identity: self.viewer,
-                        state,
-                    },
-                )
-            })
+            condition.iter().all(|it| it.holds(rows, &viewer))
         };
         let visible = (firsts.into_iter()).filter(|row| passes(&self.sources[0].rule, &[row]));
         let mut matches: Vec<_> = visible.map(|row| vec![row]).collect();
