@@ -175,6 +175,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | A node whose empty disk stalled never said so, and held up a repair for ever |
 | [N84](bug-N84-a-seed-panics.md) | Rows that a flipped bit had spoiled made the simulator panic, and a PostgreSQL connection |
+| [N86](bug-N86-last-wait-counted-early.md) | The fault test counted a wait from before it began |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |

@@ -8,6 +8,7 @@ pub(super) fn play(mut seat: Seat) {
     let http = seat.http();
     let mut is_settled = true;
     while !seat.is_stopping() {
+        seat.note_nothing_owed();
         let Some(tag) = seat.act(0) else {
             sleep_ms(2);
             continue;

@@ -75,6 +75,8 @@ struct Seat {
     /// The mean time between acts.
     pause: Time,
     next_act: Time,
+    /// When it last had nothing to wait for, before it was told to stop.
+    owed_nothing_at: Time,
 }
 
 impl Load {
@@ -139,6 +141,7 @@ impl Load {
                 tag: seats << 40 | random.random_range(0..1 << 32),
                 pause: if is_busy { busy_pause } else { QUIET_PAUSE },
                 next_act: 0,
+                owed_nothing_at: 0,
             };
             group.threads.push(thread::spawn(move || work(seat)));
             anyhow::Ok(())
@@ -262,15 +265,29 @@ impl Seat {
         self.stop.get().is_some()
     }
 
+    /// Says that all that it has asked for has come. The load goes on while the cluster recovers, and what is
+    /// first asked for then cannot have been late since the mending.
+    fn note_nothing_owed(&mut self) {
+        let now = now();
+        if !self.is_stopping() {
+            self.owed_nothing_at = now;
+        }
+    }
+
+    /// From when its last wait is counted, once it is stopping.
+    fn waiting_since(&self) -> Option<Time> {
+        Some(self.owed_nothing_at.max(*self.stop.get()?))
+    }
+
     /// Whether it has been stopping for longer than any cluster should need.
     fn is_out_of_time(&self) -> bool {
         let since = |stopped| Duration::from_micros(now() - stopped);
-        self.stop.get().map(since) > Some(RECOVERY)
+        self.waiting_since().map(since) > Some(RECOVERY)
     }
 
     /// Notes whether the last thing that this client waited for came.
     fn finish(mut self, what: &str, came: bool) {
-        let since = self.stop.get().copied().unwrap_or_else(now);
+        let since = self.waiting_since().unwrap_or_else(now);
         self.recorder.awaited(what, since, came);
     }
 
@@ -330,12 +347,8 @@ mod tests {
     use super::*;
     use crate::record::Log;
 
-    #[test]
-    fn a_client_that_was_stuck_counts_its_wait_from_the_mending() {
-        let folder = tempfile::tempdir().unwrap();
-        let file = folder.path().join("stuck");
-        let mut group = Group::default();
-        let seat = Seat {
+    fn seat(group: &Group, file: &Path) -> Seat {
+        Seat {
             target: Target {
                 urls: Vec::new(),
                 token: String::new(),
@@ -343,13 +356,22 @@ mod tests {
                 twin: None,
             },
             world: String::new(),
-            recorder: Recorder::create(&file).unwrap(),
+            recorder: Recorder::create(file).unwrap(),
             random: ChaCha8Rng::seed_from_u64(0),
             stop: group.stop.clone(),
             tag: 0,
             pause: 0,
             next_act: 0,
-        };
+            owed_nothing_at: 0,
+        }
+    }
+
+    #[test]
+    fn a_client_that_was_stuck_counts_its_wait_from_the_mending() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("stuck");
+        let mut group = Group::default();
+        let seat = seat(&group, &file);
         group.threads.push(thread::spawn(move || {
             while !seat.is_stopping() {
                 sleep_ms(1);
@@ -362,5 +384,26 @@ mod tests {
         group.finish(mended).unwrap();
         let note = Log::read(&file).unwrap().lines().next().unwrap().note;
         assert!(matches!(note, Note::Awaited { since, .. } if since == mended));
+    }
+
+    #[test]
+    fn a_wait_that_began_after_the_mending_is_counted_from_its_beginning() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("late");
+        let group = Group::default();
+        let mut seat = seat(&group, &file);
+
+        let mended = now();
+        sleep_ms(2);
+        seat.note_nothing_owed();
+        let asked = now();
+        group.finish(mended).unwrap();
+        // An answer that comes after the stop must not wipe out the wait for it.
+        sleep_ms(2);
+        seat.note_nothing_owed();
+        seat.finish("an answer", true);
+
+        let note = Log::read(&file).unwrap().lines().next().unwrap().note;
+        assert!(matches!(note, Note::Awaited { since, .. } if mended < since && since <= asked));
     }
 }

@@ -164,6 +164,9 @@ impl Player {
     }
 
     fn take_turn(&mut self, link: &mut Link) {
+        if self.unsettled() == 0 {
+            self.seat.note_nothing_owed();
+        }
         while let Some(tag) = self.seat.act(self.unsettled()) {
             self.last_call.0 += 1;
             let stage = Stage::FirstAttempt;

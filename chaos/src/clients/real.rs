@@ -42,6 +42,9 @@ pub(super) fn play(mut seat: Seat) {
         seat,
     };
     while !(player.seat.is_stopping() && player.is_settled() || player.seat.is_out_of_time()) {
+        if player.is_settled() {
+            player.seat.note_nothing_owed();
+        }
         player.take_turn();
         player.drive();
         player.listen();

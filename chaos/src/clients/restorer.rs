@@ -36,8 +36,12 @@ pub(super) fn restore(seat: Seat, tools: &Tools) {
     };
     let mut outcome = Ok(());
     while outcome.is_ok() && !restorer.seat.is_stopping() {
+        restorer.seat.note_nothing_owed();
         restorer.take_marks();
-        outcome = restorer.restore_one();
+        restorer.seat.note_nothing_owed();
+        if !restorer.seat.is_stopping() {
+            outcome = restorer.restore_one();
+        }
     }
     let outcome = outcome.and_then(|()| restorer.note_reach());
     let problem = outcome.as_ref().err().map(|it| format!(": {it:#}"));

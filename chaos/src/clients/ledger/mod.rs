@@ -64,6 +64,7 @@ impl Load {
                 tag: number << 40 | random.random_range(0..1 << 32),
                 pause: PAUSE,
                 next_act: 0,
+                owed_nothing_at: 0,
             };
             players.threads.push(std::thread::spawn(move || work(seat)));
         }
@@ -82,6 +83,7 @@ fn call(mut seat: Seat) {
     let http = seat.http();
     let (mut keys, mut is_settled) = (VecDeque::new(), true);
     while !seat.is_stopping() {
+        seat.note_nothing_owed();
         let Some(tag) = seat.act(0) else {
             sleep_ms(2);
             continue;
