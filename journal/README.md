@@ -165,7 +165,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N72](bug-N72-history-page-takes-a-node-down.md) | A page of history took its node down |
 | [N73](bug-N73-replay-finds-false-differences.md) | `replay` found differences with the world's own module |
 | [N74](bug-N74-headers-over-the-limit.md) | Headers of up to 120 kB were taken, where the limit is 64 KiB |
-| [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
+| [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilt a table's indexes of visible rows in one go |
 | [N76](bug-N76-a-view-is-refused-for-good-on-its-return.md) | A view that had been taken was refused for good when its client came back |
 | [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder can go by the one seat between two accepted losses |
 | [N78](bug-N78-change-stays-uncommitted.md) | A change of seats stayed counted as uncommitted |

@@ -33,7 +33,7 @@ games. Every generated test also runs on worlds with such rules, and `a_query_co
 **What it cost.**
 
 - A table with a sieve has its indexes and keys twice in memory. A write that moves a row in two indexes took about 2 µs, where it had taken 1.1 to 2.
-- The copies are built on the world's thread when a copy starts, and at the switch of an upgrade that changes that table. That took 0.7 s for 2 million rows, and grows with them. At a switch it is a bug, [N75](bug-N75-switch-rebuilds-visible-indexes.md).
+- The copies are built on the world's thread when a copy starts. That took 0.7 s for 2 million rows, and grows with them. They were also built at the switch of an upgrade, which was a bug, [N75](bug-N75-switch-rebuilds-visible-indexes.md).
 - A rule that differs from player to player needs the index that [SQL.md](../docs/SQL.md#who-sees-what) names, and one with a pattern has none. Without it a query reads the whole table, and is refused from
   one or two million rows, or from 250,000 for a live total. Under `cloak <= (SELECT …)`, 1,830 of the 5,000 boxes were closed without `(cloak, x, y)`, and none with it.
 - Under `owner <> :caller`, following 45,000 joins over 30,000 moves took 2.5 s where it had taken 1.3, on a busy machine and in a build with more checks.

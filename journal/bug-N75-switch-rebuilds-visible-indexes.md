@@ -1,16 +1,25 @@
-# N75. The switch of an upgrade rebuilds a table's indexes of visible rows in one go
+# N75. The switch of an upgrade rebuilt a table's indexes of visible rows in one go
 
-**This is open.** The fix for [N26](bug-N26-hidden-value-by-cost.md) caused it. That fix stays, because the old bug gave away hidden values, and this one is a wait that loses nothing.
+**How it showed.** [UPGRADES.md](../docs/UPGRADES.md#what-it-costs) bounds an upgrade's stalls at 50 ms. If it changed the columns, indexes or rule of a table whose rule shows some rows to everyone, the world
+stopped at the switch, for about 0.7 s for each 2 million rows. The fix for [N26](bug-N26-hidden-value-by-cost.md) caused it.
 
-**How it shows.** [UPGRADES.md](../docs/UPGRADES.md#what-it-costs) bounds an upgrade's stalls at 50 ms. If it changes the columns, indexes or rule of a table whose rule shows some rows to everyone, the world
-stops at the switch. Building the copies took 0.7 s for 2 million rows in the store alone, and grows with them. It has not been timed on a cluster.
+**The cause.** A draft kept the sieve's copies of the indexes only if the table's definition was the same. Otherwise the executor had them made again from every row, on the world's thread.
 
-**The cause.** A draft keeps the sieve's copies of the indexes only if the table's definition is the same (`store/src/draft.rs`). Otherwise the executor has them made again from every row, on the world's
-thread, before it gives the views the new tables (`executor/src/running/editions.rs`).
+**The fix.** If the rule, the columns and the key stay, so do the copies of the indexes that stay. The draft makes the others as it converts and follows rows (`store/src/draft.rs`), with a sieve that the executor
+gives it after the first step, or when the copy starts. From revision 5 each such copy counts as a tree in a step's work, and a table has a draft even if that is all there is to do.
 
-**What there is to try.** Neither has been tried.
+The step at which an upgrade goes live is an outcome, so that work is counted from the two schemas alone: whether the table has a rule, and not whether the planner finds a sieve in it, or a copy was given one.
+A copy that was given none, such as a replay, switches at the same step. The store still makes any copies that are missing after the switch, so no answer depends on the draft's having made them.
 
-- The draft could build them as it builds a declared index. But a new rule, or a column added at the end, may convert no rows, so it would need steps of its own. The step at which an upgrade goes live is an outcome.
-- If the sieve passes the same rows and the key is the same, the copies of the indexes that stay could be kept. That would leave only new rules and new indexes.
+**The tests.** `the_switch_of_an_upgrade_does_not_read_a_whole_table` in the query crate's `upkeep.rs`. Its `switches.rs` compares the copies with ones built from scratch after each of 1,600 random upgrades
+beside writes. In the world crate's `sieving.rs`, a copy restarts after each step, and all switch together.
 
-**The test.** `the_switch_of_an_upgrade_does_not_read_a_whole_table` in the query crate's `upkeep.rs`, which is expected to fail.
+On three real nodes, in a debug build on a busy machine, the rule of a table of 2 million rows with two indexes was changed three times beside a writer. Its longest wait had been 572 to 870 ms, and is now 34 to 43.
+
+**What it cost.**
+
+- An upgrade of a table with a rule takes up to twice the steps, or more if it adds one index and also changes the rule. One that changes only a rule, or a column's name, had taken one step and now passes over the rows,
+  even under a rule such as `owner = :caller`, which has no sieve. The upgrade above took 26 to 30 s, where it had taken about one.
+- Until the switch the old copies and the new are both in memory. The new are counted in the node's memory as they grow, so they can leave too little for an upgrade's other drafts. As before they are in no quota,
+  weigh no more than the table's keys and indexes, and alone never fail an upgrade.
+- The copies are still made at the switch in a world that has yet to reach revision 5, where steps cannot be added, if the upgrade converts nothing else in that table. So they are if the rule is unchanged but had been too costly to plan.

@@ -1,11 +1,14 @@
 //! The trees that a migration is making for one table, which nothing reads until it is over.
 
-use reprise_types::upgrade::Descent;
-use reprise_types::{IndexId, Table, TableId};
+use std::ops::Bound;
 
+use reprise_types::upgrade::Descent;
+use reprise_types::{IndexId, Table, TableId, Visibility};
+
+use crate::sieve::Sieved;
 use crate::table::{Scratch, StoredTable, Totals};
 use crate::tree::{Edit, Generation};
-use crate::{Tables, WriteError};
+use crate::{Direction, KeyRange, Sieve, Tables, WriteError};
 
 pub(crate) struct Draft {
     /// The old table.
@@ -13,6 +16,8 @@ pub(crate) struct Draft {
     /// Only the trees of `building` hold anything.
     table: StoredTable,
     building: Vec<IndexId>,
+    /// The indexes whose copies for visible rows it makes, once it has been given a sieve.
+    copying: Vec<IndexId>,
     primary_key: Vec<u8>,
     scratch: Scratch,
     /// Whether rows are now checked and counted, but only their keys are kept.
@@ -20,11 +25,20 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    pub(crate) fn new(definition: &Table, descent: &Descent) -> Self {
+    pub(crate) fn new(old: &Table, definition: &Table, descent: &Descent) -> Self {
+        let table = StoredTable::new(definition);
+        let copying = match definition.visibility {
+            Visibility::Rule(_) if has_same_sieve(old, definition, descent) => {
+                descent.unbuilt().collect()
+            }
+            Visibility::Rule(_) => table.plan.indexes().collect(),
+            _ => Vec::new(),
+        };
         Self {
             from: descent.from,
-            table: StoredTable::new(definition),
+            table,
             building: descent.unbuilt().collect(),
+            copying,
             primary_key: Vec::new(),
             scratch: Scratch::default(),
             is_hollow: false,
@@ -48,8 +62,39 @@ impl Draft {
         }
     }
 
-    pub(crate) fn tree_count(&self) -> usize {
-        self.building.len()
+    /// How many trees a row is written to, with or without the copies that a sieve would call for.
+    pub(crate) fn tree_count(&self, with_copies: bool) -> usize {
+        self.building.len() + usize::from(with_copies) * self.copying.len()
+    }
+
+    pub(crate) fn sieved_bytes(&self) -> u64 {
+        self.table.sieved_trees().iter().map(|it| it.weight).sum()
+    }
+
+    /// Begins to make copies, with the rows that it has been given so far. Those came from the old keys
+    /// below `end`.
+    pub(crate) fn sieve(&mut self, sieve: Sieve, end: Option<&[u8]>, old: &Tables) {
+        // A hollow one has lost its rows, and will be made again.
+        if self.copying.is_empty() || self.is_hollow {
+            return;
+        }
+        let (plan, rows) = (&*self.table.plan, &self.table.trees[0]);
+        let mut sieved = Sieved::empty(plan, sieve);
+        let mut add = |row: &[u8]| {
+            let scratch = (&mut self.primary_key, &mut self.scratch);
+            sieved.draft((plan, &self.copying), (row, true), scratch);
+        };
+        if self.building.contains(&IndexId::PRIMARY) {
+            let mut cursor = rows.seek(Some(&[]));
+            while let Some(entry) = cursor.forward() {
+                add(rows.layout.value(entry));
+            }
+        } else {
+            let end = end.map_or(Bound::Unbounded, Bound::Excluded);
+            let done = KeyRange::new(Bound::Unbounded, end);
+            (old.scan(self.from, IndexId::PRIMARY, &done, Direction::Forward)).for_each(add);
+        }
+        self.table.sieved = Some(sieved);
     }
 
     pub(crate) fn add(&mut self, row: &[u8], old: &Tables) -> Result<(), String> {
@@ -98,6 +143,10 @@ impl Draft {
                 return Err(WriteError::Duplicate { index });
             }
         }
+        if let Some(sieved) = &mut self.table.sieved {
+            let scratch = (&mut self.primary_key, &mut self.scratch);
+            sieved.draft((plan, &self.copying), (row, is_added), scratch);
+        }
         Ok(())
     }
 
@@ -128,11 +177,24 @@ impl Draft {
         }
         if self.building.is_empty() {
             table.totals = before.totals;
-            if table.plan.definition == before.plan.definition {
-                table.sieved.clone_from(&before.sieved);
-            }
+        }
+        if has_same_sieve(&before.plan.definition, &table.plan.definition, descent) {
+            // Unless it has a copy of every index it keeps none, and they are made when it is given a sieve.
+            let (made, had) = (table.sieved.take(), before.sieved.as_ref());
+            let copy = |(place, kept): (usize, &Option<IndexId>)| match kept {
+                Some(kept) => Some(had?.trees[usize::from(kept.0)].clone()),
+                None => Some(made.as_ref()?.trees[place].clone()),
+            };
+            let trees: Option<_> = descent.indexes.iter().enumerate().map(copy).collect();
+            let sieve = made.as_ref().or(had).map(|it| it.sieve.clone());
+            table.sieved = (sieve.zip(trees)).map(|(sieve, trees)| Sieved { sieve, trees });
         }
         table.counter = (table.plan.definition.auto_increment).map_or(0, |_| before.counter);
         table
     }
+}
+
+/// Whether the same rows pass the sieves of both tables. A sieve follows from a rule and the columns.
+fn has_same_sieve(old: &Table, new: &Table, descent: &Descent) -> bool {
+    descent.keeps_rows && (&old.visibility, &old.columns) == (&new.visibility, &new.columns)
 }

@@ -5,20 +5,24 @@
 //! the rows behind the cursor convert to: they follow from the tables and the cursor, and a snapshot
 //! need not hold them.
 //!
+//! A draft also makes the [copies of indexes](crate::Store::sieve) that its table cannot keep, so that the
+//! switch reads no rows. From revision 5 that counts as work, and a table has a draft even for that alone.
+//!
 //! Rows may become far larger than they were. Beyond its room, a draft becomes hollow: it gives the same
 //! sizes, hashes and errors, but keeps no more rows, and must be made again before it can be used.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use reprise_types::upgrade::{self, Descent};
-use reprise_types::{Bytes, IndexId, ReducerId, TableId, probe};
+use reprise_types::{Bytes, IndexId, ReducerId, Revision, TableId, probe};
 
 use crate::draft::Draft;
 use crate::limits::CONVERTED_BYTES_PER_US;
 use crate::table::StoredTable;
-use crate::{Change, Direction, KeyRange, Tables};
+use crate::{Change, Direction, KeyRange, Sieve, Tables};
 
 /// Runs a migration function on a row. It gives the new row, and the work that it took in nominal
 /// microseconds. The same row must always give the same answer.
@@ -30,6 +34,7 @@ pub type Frontier = (TableId, Vec<u8>);
 /// A change of schema that is under way. After an error it is only fit to be dropped.
 pub struct Migration {
     plan: Arc<upgrade::Plan>,
+    revision: Revision,
     /// By new table, for those that need any work.
     drafts: BTreeMap<TableId, Draft>,
     frontier: Frontier,
@@ -43,13 +48,12 @@ pub struct Migration {
 
 impl Migration {
     /// Reads no rows yet.
-    pub fn new(plan: Arc<upgrade::Plan>) -> Self {
-        let unbuilt = plan
-            .descents()
-            .filter(|(_, it)| it.unbuilt().next().is_some());
-        let draft = |(id, descent)| (id, Draft::new(plan.new.table(id), descent));
+    pub fn new(plan: Arc<upgrade::Plan>, revision: Revision) -> Self {
+        let drafts = plan.descents().map(|(id, it)| (id, draft(&plan, id, it)));
+        let with_copies = revision >= Revision::CORRECTIONS;
         Self {
-            drafts: unbuilt.map(draft).collect(),
+            drafts: (drafts.filter(|(_, it)| it.tree_count(with_copies) > 0)).collect(),
+            revision,
             frontier: Frontier::default(),
             rekeyed: BTreeMap::new(),
             room_bytes: u64::MAX,
@@ -68,6 +72,24 @@ impl Migration {
         self.convert_until(Some(&frontier), u64::MAX, tables, functions)?;
         self.frontier = frontier;
         Ok(())
+    }
+
+    /// Gives a new table's draft the sieve that the table will have. It reads the rows that have been converted,
+    /// whose changes must all have been followed, and changes no result but [`Self::sieved_bytes`].
+    pub fn sieve(&mut self, table: TableId, sieve: Sieve, tables: &Tables) {
+        let end = match table.cmp(&self.frontier.0) {
+            Ordering::Less => None,
+            Ordering::Equal => Some(&self.frontier.1[..]),
+            Ordering::Greater => Some(&[][..]),
+        };
+        if let Some(draft) = self.drafts.get_mut(&table) {
+            draft.sieve(sieve, end, tables);
+        }
+    }
+
+    /// The weight of the copies that it has made for those.
+    pub fn sieved_bytes(&self) -> u64 {
+        self.drafts.values().map(Draft::sieved_bytes).sum()
     }
 
     /// Bounds the memory that converted rows take from now on. It changes no result but
@@ -106,7 +128,8 @@ impl Migration {
         if !self.drafts.values().any(|draft| draft.is_hollow) {
             return Ok(());
         }
-        let Self { frontier, .. } = std::mem::replace(self, Self::new(self.plan.clone()));
+        let afresh = Self::new(self.plan.clone(), self.revision);
+        let Self { frontier, .. } = std::mem::replace(self, afresh);
         self.catch_up(frontier, tables, functions)
     }
 
@@ -198,7 +221,8 @@ impl Migration {
                 draft.add(&converted, tables)?;
                 *self.rekeyed.entry(id).or_default() += is_rekeyed(&self.plan, id, row, &converted);
                 let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
-                work_us += u64::from(function_us) + (draft.tree_count() + size_us) as u64;
+                let trees = draft.tree_count(self.revision >= Revision::CORRECTIONS);
+                work_us += u64::from(function_us) + (trees + size_us) as u64;
             }
         }
         // The switch may have to wait, and every write meanwhile is behind the frontier.
@@ -269,8 +293,8 @@ impl Migration {
                 let Some(descent) = descent else {
                     return StoredTable::new(definition);
                 };
-                let draft = self.drafts.remove(&id);
-                (draft.unwrap_or_else(|| Draft::new(definition, descent))).finish(descent, old)
+                let made = self.drafts.remove(&id);
+                (made.unwrap_or_else(|| draft(&self.plan, id, descent))).finish(descent, old)
             });
         Tables {
             tables: tables.collect(),
@@ -280,6 +304,10 @@ impl Migration {
             undone_bytes: old.undone_bytes,
         }
     }
+}
+
+fn draft(plan: &upgrade::Plan, table: TableId, descent: &Descent) -> Draft {
+    Draft::new(plan.old.table(descent.from), plan.new.table(table), descent)
 }
 
 /// 1 if an old row's primary key is not that of the row which it becomes, and otherwise 0.

@@ -1,6 +1,7 @@
 //! Copies of a table's indexes that name only some of its rows: those that its rule shows to everyone.
 //!
-//! They follow from the rows, so they are in no hash, quota or snapshot, and decide no outcome.
+//! They follow from the rows, so they are in no hash, quota or snapshot, and decide no outcome. A migration
+//! makes time for them by the schemas alone, whether or not it is given any sieve.
 
 use std::sync::Arc;
 
@@ -48,6 +49,35 @@ fn layout(plan: &Plan, index: IndexId) -> Layout {
 }
 
 impl Sieved {
+    pub(crate) fn empty(plan: &Plan, sieve: Sieve) -> Self {
+        let trees = plan.indexes().map(|it| Tree::new(layout(plan, it)));
+        let trees = trees.collect();
+        Self { sieve, trees }
+    }
+
+    /// For a draft: puts a row with checked keys into the copies of some indexes, or takes it out.
+    pub(crate) fn draft(
+        &mut self,
+        (plan, indexes): (&Plan, &[IndexId]),
+        (row, is_added): (&[u8], bool),
+        (primary_key, Scratch { key, entry }): (&mut Vec<u8>, &mut Scratch),
+    ) {
+        if !(self.sieve)(row) {
+            return;
+        }
+        let row = plan.locate(row);
+        (plan.tree_key(primary_key, IndexId::PRIMARY, &row)).expect(CHECKED);
+        for &index in indexes {
+            plan.tree_key(key, index, &row).expect(CHECKED);
+            let tree = &mut self.trees[usize::from(index.0)];
+            let edit = match is_added {
+                true => Edit::Put(tree.layout.entry(key, primary_key, entry)),
+                false => Edit::Remove,
+            };
+            tree.write(key, Generation::RESTORED, |_| edit);
+        }
+    }
+
     /// One pass over the rows. The trees start by sharing the leaves of the whole indexes.
     pub(crate) fn new(table: &StoredTable, sieve: Sieve, now: Generation) -> Self {
         let (plan, rows, mut trees) = (&table.plan, &table.trees[0], table.trees.clone());

@@ -4,7 +4,7 @@ use std::iter::once_with;
 use std::sync::Arc;
 
 use reprise_types::upgrade::Plan;
-use reprise_types::{IndexId, Schema, TableId, probe};
+use reprise_types::{IndexId, Revision, Schema, TableId, probe};
 
 use crate::limits::KEPT_CHANGES;
 use crate::sieve::Sieved;
@@ -132,8 +132,8 @@ impl Store {
     }
 
     /// From now on keeps [copies of a table's indexes](Tables::sieved_entries) for the rows that pass. That
-    /// reads every row. Copies last as long as the table's definition, and any that it has are kept for the
-    /// new test, which must pass the same rows.
+    /// reads every row, unless the table has them: they last as long as its rule and columns, and a
+    /// [migration](Migration::sieve) can make them. The new test must then pass the same rows.
     pub fn sieve(&mut self, table: TableId, sieve: Sieve) {
         let stored = &mut self.tables.tables[usize::from(table.0)];
         if let Some(sieved) = &mut stored.sieved {
@@ -256,7 +256,7 @@ impl Store {
     pub fn migrate(&mut self, schema: Arc<Schema>) -> Result<(), String> {
         assert!(self.changes.is_empty(), "a transaction is open");
         let plan = Plan::new(self.tables.schema.clone(), schema, &[])?;
-        let mut migration = Migration::new(Arc::new(plan));
+        let mut migration = Migration::new(Arc::new(plan), Revision::NEWEST);
         let mut refuse = |_, _: &[u8]| Err("there is no module to run a function".to_owned());
         while !migration.advance(u32::MAX, &self.tables, &mut refuse)? {}
         self.tables = migration.finish(&self.tables);

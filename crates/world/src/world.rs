@@ -7,7 +7,7 @@ use reprise_store::{Sieve, Tables};
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
 use reprise_types::{
-    BootId, Digest, Identity, NodeId, Position, TableId, Timestamp, Trigger, whereabouts,
+    BootId, Digest, Identity, NodeId, Position, Schema, TableId, Timestamp, Trigger, whereabouts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +140,18 @@ impl World {
     /// As [`Store::sieve`](reprise_store::Store::sieve). It has no bearing on any outcome.
     pub fn sieve(&mut self, table: TableId, sieve: Sieve) {
         self.game.sieve(table, sieve);
+    }
+
+    /// Asks for the sieves of the schema that an upgrade is converting to, unless it has them, so that its switch
+    /// leaves [`sieve`](Self::sieve) no rows to read. It reads those that are converted, so call it early.
+    #[inline]
+    pub fn sieve_upgrade(&mut self, sieves: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, Sieve)>) {
+        self.game.sieve_upgrade(sieves);
+    }
+
+    /// What the copies of indexes for visible rows weigh, with those that an upgrade has made.
+    pub fn sieved_bytes(&self) -> u64 {
+        self.tables().sieved_bytes() + self.game.upgrades.sieved_bytes()
     }
 
     /// Whether the world has rules.

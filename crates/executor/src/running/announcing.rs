@@ -82,7 +82,7 @@ impl Running {
             bytes: self.world.room().used_bytes,
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
-            sieved_bytes: self.world.tables().sieved_bytes(),
+            sieved_bytes: self.world.sieved_bytes(),
             receipt_bytes: self.world.receipt_bytes(),
             receipt_loan_bytes: self.world.receipt_loan_bytes(),
             is_published: self.world.is_published(),

@@ -51,6 +51,14 @@ impl Running {
         Ok(())
     }
 
+    /// Has an upgrade make its copies of indexes as it goes, and not at the switch while the world waits.
+    #[inline]
+    pub(super) fn sieve_upgrade(&mut self) {
+        // Rules that do not compile are reported if they ever become the world's.
+        let sieves = |catalog: Catalog| catalog.sieves().collect();
+        (self.world).sieve_upgrade(|new| Catalog::new(new.clone()).map_or(Vec::new(), sieves));
+    }
+
     /// This comes before the answer to the publish that began the upgrade.
     pub(super) fn announce_upgrade(&mut self, effects: &mut Vec<Effect>) {
         if !self.output.spent.is_empty() {

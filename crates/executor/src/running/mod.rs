@@ -150,6 +150,7 @@ impl Running {
         if self.world.is_published() {
             self.replan(None, effects)?;
         }
+        self.sieve_upgrade();
         self.list(effects)?;
         // No entry may follow for as long as the directory is down.
         if self.agreed_listing.is_some() {
@@ -284,6 +285,7 @@ impl Running {
             (self.handover.changes).push(from, to, &self.output.changes[changes..], events);
         }
 
+        self.sieve_upgrade();
         self.checks.follow(&mut self.output.footprints);
         if !has_ended {
             self.unfinished = Some((sealed, batch, done));

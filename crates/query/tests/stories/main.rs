@@ -16,6 +16,7 @@ mod refusals;
 mod resuming;
 mod selecting;
 mod standing;
+mod switches;
 mod upgrades;
 mod upkeep;
 mod visibility;

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use reprise_types::{Field, Schema, TableId, Type, Visibility};
+use reprise_query::Catalog;
+use reprise_store::{Migration, Store};
+use reprise_types::upgrade::Plan;
+use reprise_types::{Field, Revision, Schema, TableId, Type, Visibility};
 use serde_json::json;
 
 use crate::game::{Game, table};
@@ -38,16 +41,22 @@ fn a_write_tries_no_pattern_and_few_comparisons() {
     assert_eq!(sieves, [1, 0, 0]);
 }
 
-/// The executor gives the store its sieves straight after the switch, while the world waits.
+/// The executor gives the upgrade its sieves after its first step, and the store straight after the switch.
 #[test]
-#[should_panic = "N75"]
 fn the_switch_of_an_upgrade_does_not_read_a_whole_table() {
     let mut game = notes("e = 0");
     (0..10_000).for_each(|id| game.put("note", json!([id.to_string(), 0, 0, 0, 0, 0])));
     game.commit();
     let mut new = Schema::clone(game.catalog.schema());
     (new.tables[0].columns).push(Field::new("f", Type::Option(Type::U8.into())));
-    game.store.migrate(new.into()).unwrap();
+    let plan = Plan::new(game.catalog.schema().clone(), new.into(), &[]).unwrap();
+    let (tables, new) = (game.store.tables(), Catalog::new(plan.new.clone()).unwrap());
+    let mut migration = Migration::new(plan.into(), Revision::CORRECTIONS);
+    let none = &mut |_, _: &[u8]| Err(String::new());
+    assert_eq!(migration.advance(1000, tables, none), Ok(false));
+    (new.sieves()).for_each(|(id, sieve)| migration.sieve(id, sieve, tables));
+    while !migration.advance(1000, tables, none).unwrap() {}
+    game.store = Store::holding(migration.finish(tables));
 
     static TRIED: AtomicUsize = AtomicUsize::new(0);
     let sieve = |_: &[u8]| {
@@ -55,5 +64,5 @@ fn the_switch_of_an_upgrade_does_not_read_a_whole_table() {
         true
     };
     game.store.sieve(TableId(0), Arc::new(sieve));
-    assert!(TRIED.load(Ordering::Relaxed) < 10_000, "N75");
+    assert_eq!(TRIED.load(Ordering::Relaxed), 0);
 }

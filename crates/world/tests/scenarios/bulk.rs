@@ -12,7 +12,12 @@ use crate::stage::*;
 const BEFORE: Revision = Revision::BOXES_AND_SUBQUERIES;
 
 /// Memory begins with `data`, and the reducers are `bodies`.
-fn module(schema: &Schema, heritage: &[Heritage], data: &[u8], bodies: &[String]) -> Bytes {
+pub(crate) fn module(
+    schema: &Schema,
+    heritage: &[Heritage],
+    data: &[u8],
+    bodies: &[String],
+) -> Bytes {
     let quoted = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("\\{it:02x}")));
     let description = wire::encode(&(schema, heritage));
     let case =
@@ -35,7 +40,7 @@ fn module(schema: &Schema, heritage: &[Heritage], data: &[u8], bodies: &[String]
 }
 
 /// The first column is its key.
-fn table(name: &str, columns: &[Field]) -> Table {
+pub(crate) fn table(name: &str, columns: &[Field]) -> Table {
     Table {
         name: name.into(),
         kind: TableKind::Rows,
@@ -46,7 +51,7 @@ fn table(name: &str, columns: &[Field]) -> Table {
     }
 }
 
-fn index(column: u16, unique: bool) -> Index {
+pub(crate) fn index(column: u16, unique: bool) -> Index {
     Index {
         name: format!("by_{column}"),
         columns: vec![column],
@@ -54,7 +59,7 @@ fn index(column: u16, unique: bool) -> Index {
     }
 }
 
-fn reducer(name: &str, trigger: Trigger, parameters: Vec<Field>) -> Reducer {
+pub(crate) fn reducer(name: &str, trigger: Trigger, parameters: Vec<Field>) -> Reducer {
     Reducer {
         name: name.into(),
         trigger,
@@ -64,14 +69,14 @@ fn reducer(name: &str, trigger: Trigger, parameters: Vec<Field>) -> Reducer {
     }
 }
 
-fn repeat(count: u32, body: &str) -> String {
+pub(crate) fn repeat(count: u32, body: &str) -> String {
     format!(
         "(loop {body}
             (br_if 0 (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {count}))))"
     )
 }
 
-fn upsert(table: u32, length: usize) -> String {
+pub(crate) fn upsert(table: u32, length: usize) -> String {
     format!("(drop (call $upsert (i32.const {table}) (i32.const 0) (i32.const {length})))")
 }
 
@@ -80,7 +85,7 @@ fn revise(stage: &mut Stage, revision: Revision) {
     stage.apply([Input::Revise(vec![Pledge { node, revision }])]);
 }
 
-fn published(module: Bytes, revision: Revision) -> Stage {
+pub(crate) fn published(module: Bytes, revision: Revision) -> Stage {
     let mut stage = Stage::unpublished();
     revise(&mut stage, revision);
     stage.apply([Input::DefaultQuota(10 << 20)]);

@@ -18,6 +18,7 @@ mod recorder;
 mod restoring;
 mod revisions;
 mod sessions;
+mod sieving;
 mod stage;
 mod throttling;
 mod timers;

@@ -16,6 +16,8 @@ pub(super) struct Conversion {
     pub(super) migration: Migration,
     /// What the present input has changed so far.
     pub(super) unfollowed: Vec<Change>,
+    /// Whether it has been given the sieves of its tables, which not every copy need have.
+    pub(super) is_sieved: bool,
 }
 
 /// The new module, and what its migration functions see of the world: nothing.
@@ -44,7 +46,8 @@ impl Conversion {
                 void,
                 revision: for_functions(revision),
             },
-            migration: Migration::new(Arc::new(plan)),
+            migration: Migration::new(Arc::new(plan), revision),
+            is_sieved: false,
             unfollowed: Vec::new(),
         })
     }

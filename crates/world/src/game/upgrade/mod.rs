@@ -11,9 +11,9 @@ mod jobs;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
-use reprise_store::{Change, Frontier};
+use reprise_store::{Change, Frontier, Sieve};
 use reprise_types::upgrade::{Plan, Stage, Standing};
-use reprise_types::{Bytes, NodeId, Position, Revision, Trigger, probe, wire};
+use reprise_types::{Bytes, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -181,6 +181,11 @@ impl Upgrades {
     pub(crate) fn draft_bytes(&self) -> u64 {
         let conversion = self.pending.as_ref().and_then(|it| it.conversion.as_ref());
         conversion.map_or(0, |it| it.migration.draft_bytes())
+    }
+
+    pub(crate) fn sieved_bytes(&self) -> u64 {
+        let conversion = self.pending.as_ref().and_then(|it| it.conversion.as_ref());
+        conversion.map_or(0, |it| it.migration.sieved_bytes())
     }
 
     #[inline]
@@ -356,6 +361,22 @@ impl Game {
         match (self.upgrades.conversion()).map(|it| it.follow(self.store.tables(), quota, room)) {
             Some(Err(error)) => self.upgrades.fail(error, out),
             _ => Ok(()),
+        }
+    }
+
+    /// See [`World::sieve_upgrade`](crate::World::sieve_upgrade).
+    #[inline]
+    pub(crate) fn sieve_upgrade(
+        &mut self,
+        sieves: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, Sieve)>,
+    ) {
+        let conversion = self.upgrades.conversion();
+        if let Some(conversion) = conversion.filter(|it| !it.is_sieved && it.unfollowed.is_empty())
+        {
+            conversion.is_sieved = true;
+            for (table, sieve) in sieves(&conversion.migration.plan().new) {
+                (conversion.migration).sieve(table, sieve, self.store.tables());
+            }
         }
     }
 
