@@ -9,3 +9,6 @@
 **Test.** `a_pattern_counts_as_sixteen_comparisons`, in `crates/sim/tests/seeds.rs`, which plays that seed.
 
 **Cost.** A table's 128 comparisons may hold eight patterns, where they held seven.
+
+**On a second reading,** a pattern in a visibility rule still counted as 17, since each part of a rule is marked on its own. So one there and one in the query were still refused. The count now looks
+through the marks. The test is `a_pattern_counts_as_sixteen_comparisons_wherever_it_is`, in the query crate's `allowance.rs`.

@@ -318,9 +318,11 @@ impl Filter {
             Self::Any(parts) => parts.iter().map(Self::written_comparisons).sum(),
             Self::All(parts) => {
                 let is_range = |part: &&Self| {
-                    let is_of =
-                        |it: &Self, of: &Column| matches!(it, Self::Like(at, _, true) if at == of);
-                    matches!(part, Self::In(column, _) if parts.iter().any(|it| is_of(it, column)))
+                    let Self::In(column, _) = part.unmarked() else {
+                        return false;
+                    };
+                    let mut tests = parts.iter().map(Self::unmarked);
+                    tests.any(|it| matches!(it, Self::Like(at, _, true) if at == column))
                 };
                 let own = parts.iter().filter(|it| !is_range(it));
                 own.map(Self::written_comparisons).sum()

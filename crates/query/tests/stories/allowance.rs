@@ -1,10 +1,10 @@
 //! Who gives way when a table has all the queries that it can bear to try on every change.
 
 use reprise_query::{FeedId, Watcher};
-use reprise_types::{ErrorCode, Identity};
+use reprise_types::{ErrorCode, Identity, Schema, Type, Visibility};
 
 use crate::blame::{tick, watch};
-use crate::game::{Game, told};
+use crate::game::{ANN, Game, table, told};
 use crate::standing::{account, proxied};
 
 /// It has one comparison.
@@ -112,4 +112,35 @@ fn a_query_that_another_came_to_first_still_counts_against_the_allowance() {
     assert_eq!(tick(&mut game, 2).iter().count(), 127);
     assert_eq!(displaced_by(&mut game, proxied(0), 0), Some(vec![]));
     assert_eq!(displaced_by(&mut game, proxied(0), 1).unwrap().len(), 1);
+}
+
+#[test]
+fn a_pattern_counts_as_sixteen_comparisons_wherever_it_is() {
+    let (open, ruled) = (Visibility::Public, |it: &str| Visibility::Rule(it.into()));
+    let cases = [
+        (open.clone(), "text LIKE '%a%'", 16),
+        (open.clone(), "tag NOT LIKE '%a%'", 16),
+        (open.clone(), "text LIKE '%a%' AND text LIKE '%b%'", 32),
+        (open.clone(), "text LIKE '%a%' AND tag LIKE '_b'", 32),
+        (open.clone(), "text LIKE '%a%' OR tag LIKE '%b%'", 32),
+        (
+            open.clone(),
+            "NOT (text NOT LIKE '%a%' OR tag LIKE '%b')",
+            32,
+        ),
+        (open, "tag LIKE '%a%' AND id <> 1", 17),
+        (ruled("tag LIKE '%a%'"), "id <> 1", 17),
+        (ruled("tag LIKE '%a%'"), "tag LIKE '%b%'", 32),
+        (ruled("tag LIKE '%a%' OR id <> 1"), "text LIKE '%b%'", 33),
+    ];
+    let counted = cases.clone().map(|(visibility, condition, _)| {
+        let tag = ("tag", Type::Option(Type::String.into()));
+        let columns = [("id", Type::U8), ("text", Type::String), tag];
+        let tables = vec![table("note", visibility, &columns, &[&[0]])];
+        let reducers = Vec::new();
+        let mut game = Game::with_schema(Schema { tables, reducers });
+        let feed = game.watch(ANN, &format!("SELECT * FROM note WHERE {condition}"));
+        game.feeds.unindexed_comparisons(feed)
+    });
+    assert_eq!(counted, cases.map(|it| it.2));
 }
