@@ -9,3 +9,5 @@
 **Test.** `security::strangers::headers_are_taken_up_to_their_limit_and_no_further`.
 
 **Cost.** None.
+
+**On a second reading** it held to the byte: for headers that were dribbled, pipelined, many, padded or a WebSocket's, and with a long address. Trailers are bounded too.

@@ -17,3 +17,6 @@ In a release build, on a busy machine, that took a thread 14 ms instead of 5 for
 
 **A reducer's result had the same fault.** 240 calls that each returned 8 MB of JSON, of which nine had room, grew a node by 350 to 385 MB. A result of over 1 KiB, packed, is now measured and given room first too,
 and so is turned into JSON twice. The node grows by 64 to 132 MB. The test is `nor_is_a_reducers_large_result`.
+
+**On a second reading** that held. A result of up to 1 KiB is still written first, but types nest only 16 deep, so its JSON is about 1 MB at most, and 240 of those grew a node by 72 MB. Results that wait for their turn
+hold their types uncounted, but did not pile up: with a type of 1 MB, a node grew by 320 MB for 900 calls and 427 MB for 3,000.
