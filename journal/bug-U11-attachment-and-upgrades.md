@@ -12,5 +12,6 @@ promised not to get beyond its quota. Keeping a default once, and converting row
 index, which must hold every key, and 16 of those can take 16 KB for a row of four bytes. What can be kept is kept: an upgrade that leaves the world no larger is never refused, even far over the quota.
 
 **Tests.** `a_hellos_attachment_may_be_the_time_in_milliseconds`, in `cluster/security/players.rs`, and `an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them`.
+What is left, U12, is shown by `the_quota_never_refuses_an_upgrade` in `world/tests/scenarios/bulk.rs`, which is expected to fail.
 
 **Cost.** None.

@@ -424,6 +424,19 @@ fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
     assert!(stage.world.room().used_bytes < used_bytes / 2);
 }
 
+/// That is promise ORD-18, which cannot be kept along with the test above.
+#[test]
+#[should_panic = "U12"]
+fn the_quota_never_refuses_an_upgrade() {
+    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    assert_eq!(fill(&mut stage, 20), 20);
+
+    if let Err(problem) = stage.upgrade(indexed(16), None) {
+        assert!(problem.contains("quota"), "{problem}");
+        panic!("U12: {problem}");
+    }
+}
+
 #[test]
 fn an_upgrade_cannot_add_indexes_that_its_nodes_have_no_room_for() {
     let mut stage = published(indexed(2), Revision::CORRECTIONS);
