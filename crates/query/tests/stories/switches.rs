@@ -7,7 +7,7 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use reprise_query::Catalog;
 use reprise_store::{Audit, Change, Direction, KeyRange, Migration, Sieve, Store};
-use reprise_types::upgrade::Plan;
+use reprise_types::upgrade::{Heritage, Plan};
 use reprise_types::{Data, Field, IndexId, Revision, Schema, TableId, Type, Visibility};
 
 use crate::game::table;
@@ -194,4 +194,70 @@ fn they_are_not_kept_if_a_new_variant_changes_the_sieve() {
     rows_tried(&mut store, &new);
 
     assert_eq!(visible(&store, TableId(0)), []);
+}
+
+/// Tables of `id`, `a` and `b` under a rule, after their last two columns have been given these names.
+fn renamed(rule: &str, [a, b]: [&str; 2]) -> (Catalog, Vec<Heritage>) {
+    let columns = ["id", a, b].map(|it| (it, Type::U8));
+    let rule = Visibility::Rule(rule.into());
+    let tables = ["ship", "other"].map(|it| table(it, rule.clone(), &columns, &[&[0], &[1]]));
+    let heritage = Vec::from_iter(tables.iter().map(|it| Heritage {
+        table: it.name.clone(),
+        renamed: vec![(a.into(), "a".into()), (b.into(), "b".into())],
+        ..Heritage::default()
+    }));
+    let (tables, reducers) = (tables.into(), Vec::new());
+    let catalog = Catalog::new(Arc::new(Schema { tables, reducers }));
+    (catalog.unwrap(), heritage)
+}
+
+/// Upgrades a world of 100 ships. Gives the number of steps, and of the rows that the switch reads.
+fn cost_of(
+    old: &Catalog,
+    (new, heritage): (Catalog, Vec<Heritage>),
+    revision: Revision,
+) -> [usize; 2] {
+    let mut store = Store::new(old.schema().clone());
+    rows_tried(&mut store, old);
+    (0..100).for_each(|id| _ = store.insert(TableId(0), &[id, id % 2, id % 3]).unwrap());
+    store.commit(&mut Vec::new());
+
+    let plan = Plan::new(old.schema().clone(), new.schema().clone(), &heritage).unwrap();
+    let (mut migration, tables) = (Migration::new(plan.into(), revision), store.tables());
+    (new.sieves()).for_each(|(id, sieve)| migration.sieve(id, sieve, tables));
+    let none = &mut |_, _: &[u8]| Err(String::new());
+    let steps = (1..).find(|_| migration.advance(20, tables, none).unwrap());
+    store = Store::holding(migration.finish(tables));
+
+    let tried = rows_tried(&mut store, &new);
+    assert_as_if_built_from_scratch(&store, &new);
+    [steps.unwrap(), tried]
+}
+
+#[test]
+fn a_new_name_for_a_column_that_the_rule_does_not_test_costs_nothing() {
+    for revision in [Revision::BOXES_AND_SUBQUERIES, Revision::CORRECTIONS] {
+        for rule in ["a <> 1", "id = 7 OR a = 0", "\"a\"<1"] {
+            let old = renamed(rule, ["a", "b"]).0;
+            assert_eq!(cost_of(&old, renamed(rule, ["a", "aa"]), revision), [1, 0]);
+        }
+    }
+}
+
+#[test]
+fn names_that_change_places_under_one_rule_leave_no_row_in_the_wrong_copy() {
+    let old = renamed("a <> 1", ["a", "b"]).0;
+    for names in [["b", "a"], ["c", "a"]] {
+        let [_, tried] = cost_of(&old, renamed("a <> 1", names), Revision::CORRECTIONS);
+        assert_eq!(tried, 0);
+    }
+}
+
+/// What is left of N75. Steps cannot be added to an upgrade under the rules of an earlier revision.
+#[test]
+#[should_panic = "the switch read the table"]
+fn before_revision_5_the_switch_to_a_new_rule_reads_no_rows_either() {
+    let (old, new) = (renamed("a <> 1", ["a", "b"]), renamed("b <> 1", ["a", "b"]));
+    let [_, tried] = cost_of(&old.0, new, Revision::BOXES_AND_SUBQUERIES);
+    assert!(tried == 0, "the switch read the table");
 }

@@ -107,6 +107,15 @@ fn small_worlds_fill_their_nodes_by_what_they_take_beside_their_rows() {
 
 /// Publishes a table `note` with so many indexes of its text, and so many more columns before that.
 fn publish_notes(stage: &Stage, indexes: usize, columns: u16) -> Response {
+    publish_notes_as(stage, Visibility::Public, indexes, columns)
+}
+
+fn publish_notes_as(
+    stage: &Stage,
+    visibility: Visibility,
+    indexes: usize,
+    columns: u16,
+) -> Response {
     let index = |name, column, unique| Index {
         name,
         columns: vec![column],
@@ -121,7 +130,7 @@ fn publish_notes(stage: &Stage, indexes: usize, columns: u16) -> Response {
     let table = Table {
         name: "note".into(),
         kind: TableKind::Rows,
-        visibility: Visibility::Public,
+        visibility,
         columns: [id].into_iter().chain(more).chain([text]).collect(),
         indexes: [index("key".into(), 0, true)]
             .into_iter()
@@ -178,4 +187,17 @@ fn an_upgrade_makes_no_second_copy_that_its_nodes_have_no_room_for() {
     assert_says(publish_notes(&stage, 0, 1).body, "nearly full");
 
     assert_eq!(stage.rows("SELECT COUNT(*) AS n FROM note")[0]["n"], 36_000);
+}
+
+/// The world takes 17 MB, and the copies of its indexes would take 13 more.
+#[test]
+#[should_panic = "the rule went live"]
+fn an_upgrade_makes_no_indexes_of_visible_rows_that_its_nodes_have_no_room_for() {
+    let stage = with_notes(4);
+    publish_notes(&stage, 3, 0).success().unwrap();
+
+    let answer = publish_notes_as(&stage, Visibility::Rule("id <> 0".into()), 3, 0);
+
+    assert!(answer.status != 200, "the rule went live");
+    assert_says(answer.body, "nearly full");
 }

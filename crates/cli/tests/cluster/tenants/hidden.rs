@@ -4,7 +4,7 @@ use reprise_types::{Field, Index, Schema, Table, TableKind, Type, Visibility};
 use serde_json::{Value, json};
 
 use super::{guest, module_with};
-use crate::rig::{Stage, assert_says, find};
+use crate::rig::{Stage, assert_says, find, wait_until};
 
 /// A world of one table, which has indexes on `id` and `x`.
 fn sea(rule: &str) -> Stage {
@@ -15,6 +15,10 @@ fn sea(rule: &str) -> Stage {
 }
 
 fn publish(stage: &Stage, rule: &str) {
+    stage.publish("sea", &module(rule)).unwrap();
+}
+
+fn module(rule: &str) -> Vec<u8> {
     let columns = ["id", "x", "aim", "cloak"].map(|it| Field::new(it, Type::U32));
     let index = |place: u16| Index {
         name: format!("by_{place}"),
@@ -33,7 +37,7 @@ fn publish(stage: &Stage, rule: &str) {
         tables: vec![ship],
         reducers: Vec::new(),
     };
-    stage.publish("sea", &module_with(&schema, "")).unwrap();
+    module_with(&schema, "")
 }
 
 fn launch(stage: &Stage, ships: impl Iterator<Item = Value>) {
@@ -44,9 +48,13 @@ fn launch(stage: &Stage, ships: impl Iterator<Item = Value>) {
 
 /// A guest's rows, or the code of the error.
 fn answer(stage: &Stage, sql: &str) -> Value {
+    answer_of(stage, 0, sql)
+}
+
+fn answer_of(stage: &Stage, node: usize, sql: &str) -> Value {
     let token = guest(stage);
     find("an answer that is not throttled", || {
-        let body = stage.post(0, "sql", &token, sql.as_bytes()).body;
+        let body = stage.post(node, "sql", &token, sql.as_bytes()).body;
         let answer = body.get("rows").unwrap_or(&body["error"]["code"]);
         (answer != "throttled").then(|| answer.clone())
     })
@@ -125,4 +133,60 @@ fn a_costly_rule_is_not_tried_for_nothing_on_rows_that_are_looked_up() {
     assert_eq!([look_up(0..3), look_up(400..403)], [json!([]), json!([])]);
     assert_eq!(look_up(0..400), "query_too_costly");
     assert_eq!(look_up(400..800), "query_too_costly");
+}
+
+/// Each ship's cloak is its id modulo 3, plus the number of times that it has been written again.
+#[test]
+fn a_new_rule_hides_just_its_rows_on_every_node_though_they_fail_beside_writes_in_its_steps() {
+    const SHIPS: u32 = 150_000;
+    let mut stage = sea("cloak <> 1");
+    let mut cloaks = Vec::from_iter((0..SHIPS).map(|id| id % 3));
+    let ship = |id, cloak| json!({"id": id, "x": id % 7, "aim": 0, "cloak": cloak, "log": ""});
+    for first in (0..SHIPS).step_by(15_000) {
+        launch(&stage, (first..first + 15_000).map(|id| ship(id, id % 3)));
+    }
+    let mut spread = (0..).map(|it: u64| (it * 7919 % u64::from(SHIPS)) as u32);
+    let mut write = |stage: &Stage| {
+        let rows = String::from_iter((&mut spread).take(100).map(|id| {
+            let cloak = &mut cloaks[id as usize];
+            *cloak = (*cloak + 1) % 3;
+            ship(id, *cloak).to_string()
+        }));
+        let (path, rows) = ("worlds/sea/import/ship", rows.as_bytes());
+        let send = |node| stage.http(node, "POST", path, &stage.token, rows);
+        stage.insist(stage.running(), send).success().unwrap();
+    };
+    let progress = |stage: &Stage| stage.copy(stage.leader(), "sea")["upgrade"]["stage"].take();
+
+    // The first is superseded part way.
+    for rule in ["cloak <> 0", "cloak <> 2"] {
+        let begun = stage.post(0, "publish?until=begun", &stage.token, &module(rule));
+        begun.success().unwrap();
+        wait_until("the first step", || {
+            write(&stage);
+            progress(&stage) != "compiling"
+        });
+    }
+    let primary = stage.leader();
+    eprintln!("AT KILL {}", stage.copy(primary, "sea")["upgrade"]);
+    stage.kill(primary).unwrap();
+    write(&stage);
+    eprintln!("AT KILL2 {}", stage.copy(stage.leader(), "sea")["upgrade"]);
+    stage.restart(primary).unwrap();
+    wait_until("the switch", || {
+        write(&stage);
+        progress(&stage) == "live"
+    });
+    write(&stage);
+    stage.settle();
+
+    for (node, x) in (0..3).flat_map(|node| (0..7).map(move |x| (node, x))) {
+        let shown = (x..SHIPS).step_by(7).filter(|&id| cloaks[id as usize] != 2);
+        let (count, sum) = (shown.clone().count(), shown.map(u64::from).sum::<u64>());
+        let sql = format!("SELECT COUNT(*) AS n, SUM(id) AS ids FROM ship WHERE x = {x}");
+        assert_eq!(
+            answer_of(&stage, node, &sql),
+            json!([{"n": count, "ids": sum}])
+        );
+    }
 }
