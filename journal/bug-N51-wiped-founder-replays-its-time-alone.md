@@ -13,6 +13,6 @@ On real nodes: `time_alone::a_wiped_founder_that_has_only_a_snapshot_of_it_gives
 
 The first fix had a hole. An accepted loss can drop a growth that was logged and never applied. A copy that replayed that change took it in place of the growth that it had put on disk,
 and then the second time alone. It now takes no growth of an earlier era (`a_growth_that_an_accepted_loss_has_dropped_does_not_hide_the_next`).
-The model has `dropped-growth`, which fails with `dropped-growth-taken`. It also found a case that is still open, [N77](bug-N77-one-seat-between-two-accepted-losses.md).
+The model has `dropped-growth`, which fails with `dropped-growth-taken`. It also found another case, [N77](bug-N77-one-seat-between-two-accepted-losses.md).
 
 **Cost.** One more record in such a copy's log. If the others really are gone for good, no loss can be accepted on that part of the directory: wipe the node again.

@@ -1,22 +1,23 @@
-# N77. A wiped founder can go by the one seat between two accepted losses
+# N77. A wiped founder went by the one seat between two accepted losses
 
-**Open.** It is what is left of [N51](bug-N51-wiped-founder-replays-its-time-alone.md).
+It is what was left of [N51](bug-N51-wiped-founder-replays-its-time-alone.md).
 
-**How it showed.** In the model, once that asked whether a copy which replays the log ever goes by one seat: `./x model dropped-growth-twice`. Then in the replication crate, on a log that was cut by hand.
+**How it showed.** In the model, once that asked whether a copy which replays the log ever goes by one seat: `./x model dropped-growth-twice`. Then in the replication crate.
 It has not been shown on real nodes.
 
 **Cause.** A first accepted loss drops a growth, and logs one seat. Before the founder has applied that, a second loss is accepted. The founder goes by the growth, so the forced configuration takes it up again.
-The log then holds a growth of era 0, one seat in era 1, and the same growth in era 2. `rules::supersedes` passes over one seat only up to the growth's era.
-A wiped founder that is cut off within the two or three entries between them takes itself for the one harmed seat. No write is lost unless an operator then accepts a loss while the voters are off.
+The log then holds a growth of era 0, one seat in era 1, and the same growth in era 2. `rules::supersedes` passed over one seat only up to the growth's era.
+A wiped founder that was cut off between them took itself for the one harmed seat, and advised accepting a loss while the voters were off.
 
-**Fixes to try.** Neither has been run.
+**Fix.** A copy that knows of a growth also passes over any configuration of one seat from an era before its own. That configuration is void, and the later era's first primary logs another.
+The era needs no new record: it is that of the copy's epoch, which is on disk before any entry or snapshot. A copy that notes its primary's growth takes that primary's epoch at once, since
+a snapshot may come before Raft has seen a message. Configurations of two seats or three are taken as before, so a copy that has come to one can still stand.
 
-- Give the second forced configuration a growth of its own era. A candidate that has yet to win must not tell of it, or it could be taken for a second history.
-- Have a copy that knows of no seat put its primary's era on disk with the growth, and take no configuration from before that. It may then have the best log and be unable to stand.
+The other fix that was thought of gave the second forced configuration a growth of its own. It would have changed the name by which copies tell histories apart.
 
-**Which to try first.** The second, narrowed so that it passes over only configurations of *one seat* from before that era. This is argued, not run.
-It removes the cause: a copy goes by a seat that its primary has already left behind, however many losses came between. It changes only what a replaying copy believes, so a mistake withholds advice.
-Narrowed, it leaves a copy that has come to two seats able to stand. It needs the era in the stored record. The first fix mends only this order of events, and changes the name by which
-copies tell histories apart, where a mistake stops a sound world or hides a second history.
+**Test.** In `lone_losses`, in the replication crate: `a_growth_that_a_second_accepted_loss_takes_up_again_hides_the_seat_between` and the two after it, which cut the power at each step and at a snapshot.
+The first was the expected failure. Its disk, which is cut by hand, had entries and no epoch, as no real one can. It now has both.
+The model has `dropped-growth-twice`, which fails with `void-seat-taken`. Only its check of a replay calls this rule: its own copies go by the last configuration that they have committed.
 
-**Test.** `known_bugs::a_growth_that_a_second_accepted_loss_takes_up_again_hides_the_seat_between`, in the replication crate, is expected to fail. So is the model's scenario, which is among `limits` until then.
+**Cost.** No format changes. If the first loss dropped a growth and the world was still alone after the second, a copy that replays the era between goes by the dropped growth until it comes to the second.
+If its primary is lost for good just then, accepting that loss takes two copies, where one would have done.

@@ -109,6 +109,8 @@ pub enum Flaw {
     LoneVoterFloorLapses,
     /// A copy that replays the log takes a growth that an accepted loss has dropped.
     DroppedGrowthTaken,
+    /// A copy that knows of a growth takes one seat from an era that has ended.
+    VoidSeatTaken,
 }
 
 impl Flaw {

@@ -98,8 +98,10 @@ impl State {
             ..Configuration::default()
         };
         let takes_any_growth = self.has(Flaw::DroppedGrowthTaken);
+        // No primary that has this log leads an earlier one.
+        let led = epoch(log.epoch() * u8::from(!self.has(Flaw::VoidSeatTaken)));
         for next in Vec::from_iter(log.configurations()).into_iter().rev() {
-            if rules::supersedes(next, &own) || takes_any_growth && next.growth.is_some() {
+            if rules::supersedes(next, &own, led) || takes_any_growth && next.growth.is_some() {
                 own = *next;
             }
             if is_alone(&own) {

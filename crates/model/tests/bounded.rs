@@ -71,7 +71,10 @@ fn the_histories_of_a_founder_that_is_put_back_stay_apart() {
 
 #[test]
 fn what_is_left_of_the_time_alone_misleads_no_copy() {
-    assert_hold(Variant::A, &["lone-floor", "dropped-growth"]);
+    assert_hold(
+        Variant::A,
+        &["lone-floor", "dropped-growth", "dropped-growth-twice"],
+    );
 }
 
 #[test]

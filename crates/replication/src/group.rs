@@ -171,7 +171,8 @@ impl Group {
         let entries = self.log().between(after, self.commit, usize::MAX);
         let configurations = entries.filter_map(|it| Configuration::from_entry(&it.data));
         if let Some(last) = configurations.last()
-            && (last.at == self.configuration.at || rules::supersedes(&last, &self.configuration))
+            && (last.at == self.configuration.at
+                || rules::supersedes(&last, &self.configuration, self.epoch()))
         {
             host.write(RecordBody::Configuration(Box::new(last)));
         }
@@ -222,7 +223,7 @@ impl Group {
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
         let (was_stand_in, followed) = (self.is_stand_in(), self.raft.raft.leader_id);
-        if rules::supersedes(&configuration, &self.configuration) {
+        if rules::supersedes(&configuration, &self.configuration, hard_state.epoch) {
             self.configuration = configuration;
         }
         host.write(RecordBody::HardState(hard_state));

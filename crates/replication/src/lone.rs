@@ -79,7 +79,14 @@ impl Group {
     /// on disk that this time is over. It then knows of no seat until it has come to the second.
     pub(crate) fn note_growth(&mut self, message: &Message, host: &mut impl Host) {
         let knows_nothing = self.configuration == Configuration::default();
-        if knows_nothing && message.growth.is_some() && message.leads().is_some() {
+        if knows_nothing
+            && message.growth.is_some()
+            && let Some(epoch) = message.leads()
+        {
+            // It goes by the era too, and Raft may see no message before a snapshot has come.
+            if epoch > self.epoch() {
+                self.raft.raft.become_follower(epoch.0, INVALID_ID);
+            }
             self.configuration.growth = message.growth;
             host.write(RecordBody::Configuration(Box::new(self.configuration)));
         }

@@ -258,7 +258,7 @@ impl Group {
         let next =
             Configuration::from_entry(&entry.context).expect("that is what gave it its type");
         // A log that was cut short by damage meets again those that it had applied.
-        if !rules::supersedes(&next, &self.configuration) {
+        if !rules::supersedes(&next, &self.configuration, self.epoch()) {
             return;
         }
         let was_stand_in = self.has_another_life_seated();
@@ -305,7 +305,8 @@ pub(crate) fn latest_committed(stored: &WorldLog) -> (Configuration, LogIndex) {
         .iter()
         .rev()
         .find_map(|it| Configuration::from_entry(&it.data));
-    let later = logged.filter(|it| rules::supersedes(it, &stored.configuration));
+    let epoch = stored.hard_state.epoch;
+    let later = logged.filter(|it| rules::supersedes(it, &stored.configuration, epoch));
     (later.unwrap_or(stored.configuration), commit)
 }
 

@@ -87,14 +87,16 @@ pub fn has_grown(configuration: &Configuration) -> bool {
     configuration.voters.len() >= LEAST_SEATS
 }
 
-/// Whether a copy that goes by `own` takes a committed configuration in its place. Once it knows that the world
-/// has grown it takes none from the time alone, in which it might find its node the only voter.
-pub fn supersedes(next: &Configuration, own: &Configuration) -> bool {
+/// Whether a copy in `epoch` that goes by `own` takes a committed configuration in its place. Once it knows that
+/// the world has grown it takes none from the time alone, in which it might find its node the only voter.
+pub fn supersedes(next: &Configuration, own: &Configuration, epoch: Epoch) -> bool {
+    // An accepted loss may have taken the growth up again, after another had left one seat.
+    let is_void_seat = next.nodes().count() == 1 && is_void(next.at, epoch);
     // An accepted loss may have dropped an earlier growth, and another time alone then follows that one.
     let is_outgrown = |growth: Growth| {
         next.growth.is_none_or(|it| it.era < growth.era) && era(next.at.epoch) <= growth.era
     };
-    next.at > own.at && !own.growth.is_some_and(is_outgrown)
+    next.at > own.at && !own.growth.is_some_and(|it| is_outgrown(it) || is_void_seat)
 }
 
 /// Whether a life needs no other to elect it and to commit.

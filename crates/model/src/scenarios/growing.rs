@@ -171,16 +171,12 @@ pub(super) fn time_alone() -> Vec<Scenario> {
             has_pre_votes: true,
             ..new("dropped-growth", &[DROPPED])
         },
+        // A second accepted loss takes up the growth that the first has dropped.
+        Scenario {
+            budget: NONE.elections(1).changes(1).acceptances(1),
+            has_hellos: false,
+            has_pre_votes: true,
+            ..new("dropped-growth-twice", &[DROPPED])
+        },
     ]
-}
-
-/// An open bug, N77: a second accepted loss takes up the growth that the first has dropped.
-pub(super) fn dropped_twice() -> Scenario {
-    let mut all = time_alone().into_iter();
-    let once = all.find(|it| it.name == "dropped-growth");
-    Scenario {
-        name: "dropped-growth-twice",
-        budget: NONE.elections(1).changes(1).acceptances(1),
-        ..once.expect("there is such a scenario")
-    }
 }

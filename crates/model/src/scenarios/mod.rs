@@ -65,7 +65,6 @@ pub fn all() -> Vec<Scenario> {
 }
 
 /// Two harms at once, which no copy can tell from one, and a lone voter's own past. These lose entries, and mark where the promises end.
-/// One more is an open bug, and says so.
 pub fn limits() -> Vec<Scenario> {
     let new = |name, opening, harms| Scenario {
         budget: NONE.elections(2).writes(1).harms(2),
@@ -93,7 +92,6 @@ pub fn limits() -> Vec<Scenario> {
             budget: NONE.elections(1).harms(1),
             ..new("rollback-to-one-seat", &[GROWN], &[Rollback])
         },
-        growing::dropped_twice(),
         new("two-rollbacks", &[CREATED, RUNNING], &[Rollback]),
         Scenario {
             budget: NONE.elections(2).harms(1),
@@ -140,6 +138,7 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         GrowthIgnored => "two-histories",
         LoneVoterFloorLapses => "lone-floor",
         DroppedGrowthTaken => "dropped-growth",
+        VoidSeatTaken => "dropped-growth-twice",
         SeatBeforeCatchingUp | ChangeBeforeOwnCommit | LeaverLeadsOn => return None,
     };
     Some(named(name).expect("there is such a scenario"))

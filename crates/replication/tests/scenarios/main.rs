@@ -11,6 +11,7 @@ mod hostile;
 mod known_bugs;
 mod logs;
 mod lone;
+mod lone_losses;
 mod losses;
 mod machine;
 mod membership;
