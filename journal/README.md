@@ -167,14 +167,15 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N74](bug-N74-headers-over-the-limit.md) | Headers of up to 120 kB were taken, where the limit is 64 KiB |
 | [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilds a table's indexes of visible rows in one go |
 | [N76](bug-N76-a-view-is-refused-for-good-on-its-return.md) | A view that had been taken was refused for good when its client came back |
-| [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder can go by the one seat between two accepted losses |
+| [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder went by the one seat between two accepted losses |
 | [N78](bug-N78-change-stays-uncommitted.md) | A change of seats stayed counted as uncommitted |
 | [N79](bug-N79-pattern-counts-seventeen.md) | A pattern counted as 17 comparisons |
 | [N80](bug-N80-founder-waits-to-be-told.md) | A founder that was put back led alone although the voters had reached it |
-| [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that is put back behind its read copy has no primary, and no advice |
+| [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that was put back behind its read copy had no primary, and no advice |
 | [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | In one fresh seed a repair does not end |
 | [N84](bug-N84-a-seed-panics.md) | In one fresh seed the simulator panics |
+| [N87](bug-N87-forced-on-a-voter-that-went-on.md) | A lone voter that had gone on alone kept its own commits under a forced primary |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

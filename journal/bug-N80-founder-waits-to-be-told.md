@@ -15,4 +15,8 @@ joiner and commits its place. Until its next turn the joiner read Raft's new com
 two histories if the founder had seated another node. A change now counts as committed only below the entries that Raft has yet to hand over (`Group::committed_change`).
 The tests are `growth::a_change_that_is_being_replaced_does_not_have_a_sound_founder_start_again` and `growth::nor_is_it_taken_for_a_second_history`.
 
+**What a third reading found.** Nothing, in random histories of a founder that restarts with its change unflushed, while copies miss turns and say hello between a message and their next turn.
+Without that mend 168 of 500 failed, and none with it. An earlier history with such added hellos had never ended. That was the test's doing: a primary answers a hello with a heartbeat to every voter, and the added hellos fed on that.
+It ends once they are no longer added.
+
 **Cost.** None.

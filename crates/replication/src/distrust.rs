@@ -43,6 +43,7 @@ impl Group {
                 epoch: hello.epoch.min(self.epoch()),
                 last: EntryId::default(),
                 obstacle: None,
+                is_barred: false,
                 declared_lost: Vec::new(),
             }),
             _ => return None,

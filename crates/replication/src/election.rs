@@ -65,7 +65,10 @@ impl Group {
         self.say_hello(host);
         match self.primary() {
             None => self.seek_primary(host),
-            Some(_) => (self.election.campaign_at, self.election.failures) = (None, 0),
+            Some(_) => {
+                (self.election.campaign_at, self.election.failures) = (None, 0);
+                self.recovery.barred_until = Moment::default();
+            }
         }
         if self.is_primary() && !is_willing {
             self.transfer(None, host);
@@ -133,6 +136,7 @@ impl Group {
                 epoch: self.epoch(),
                 last: self.log().last(),
                 obstacle: self.obstacle(host),
+                is_barred: self.is_barred(),
                 declared_lost: host.declared_lost().to_vec(),
             };
             self.send(node, Body::Hello(hello), host);
@@ -151,6 +155,9 @@ impl Group {
             self.disbelieve();
         }
         let is_followed = hello.primary == Some(self.life.node);
+        if hello.is_barred {
+            self.recovery.barred_until = host.now() + self.settings.transfer_timeout;
+        }
         self.learn_from(from, hello, is_lone);
         if self.is_primary() || is_followed {
             self.introduce_to(from.node, host);

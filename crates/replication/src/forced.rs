@@ -124,6 +124,12 @@ impl Group {
         self.recovery.followed_era.max(era(self.log().last().epoch))
     }
 
+    /// Whether this log has all that a node has said is committed. Even the best may not, if the node is a lone
+    /// voter that was put back and went on. It is then told of no seat, and so starts again.
+    pub(crate) fn has_all_of(&self, node: NodeId) -> bool {
+        (self.hello_from(node)).is_none_or(|it| self.log().reaches(it.commit))
+    }
+
     /// Whether a message shows that an era has had a primary which may lack entries that this copy has
     /// committed. A life that has a seat in that era either voted for its first primary or has caught up since.
     pub(crate) fn is_left_behind_by(&mut self, message: &Message) -> bool {

@@ -62,6 +62,8 @@ pub(crate) struct Hello {
     pub last: EntryId,
     /// What stands in the way of a primary, as far as it can see.
     pub obstacle: Option<Obstacle>,
+    /// Whether it is a quorum by itself, and may not lead because its log is too old.
+    pub is_barred: bool,
     /// The nodes that an operator has told this very life are lost.
     pub declared_lost: Vec<NodeId>,
 }

@@ -5,7 +5,7 @@ use reprise_types::NodeId;
 use reprise_types::membership::Life;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Host};
+use crate::{Group, Host, rules};
 
 /// Why a world can have no primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +46,9 @@ impl Group {
         // A node may be up and have no copy, so only those that have spoken are counted.
         let has_spoken = |node| node == self.life.node || self.hello_from(node).is_some();
         let voter = |node| {
-            self.life_of(node)
-                .filter(|_| can_vote(node) && has_spoken(node))
+            self.life_of(node).filter(|_| {
+                can_vote(node) && has_spoken(node) && !self.says_it_is_barred(node, host)
+            })
         };
         let has_quorum = self.is_quorum(host, voter);
         let may_have_primary = |node| match self.hello_from(node) {
@@ -62,6 +63,22 @@ impl Group {
             Some(_) => Some(Obstacle::Unreachable),
             None => self.is_last_hope(host).then_some(Obstacle::Incomplete),
         }
+    }
+
+    /// Whether it is a lone voter that has been put back, and has heard of an entry or an era that it lacks.
+    /// No one else can stand, so only an accepted loss or a word to start again ends that.
+    pub(crate) fn is_barred(&self) -> bool {
+        rules::is_own_quorum(&self.configuration, self.life)
+            && !self.is_forced()
+            && (!self.log().reaches(self.floor())
+                || rules::is_void(self.configuration.at, self.epoch()))
+    }
+
+    /// It must say so itself: a log that was short at its last hello may be that of a sound voter which has since
+    /// led. It says so over and over for as long as it holds.
+    fn says_it_is_barred(&self, node: NodeId, host: &impl Host) -> bool {
+        self.hello_from(node).is_some_and(|it| it.is_barred)
+            && host.now() < self.recovery.barred_until
     }
 
     /// Whether no voter, by this log or by the directory, can have a primary or a better log.

@@ -147,7 +147,7 @@ impl Group {
 
     pub(crate) fn send(&self, node: NodeId, body: Body, host: &mut impl Host) {
         let from = self.life;
-        let is_real = self.is_primary() || !self.is_forced();
+        let is_real = !self.is_forced() || self.is_primary() && self.has_all_of(node);
         let seat = self.configuration.voters.of(node).filter(|_| is_real);
         let seat = seat.map(Life::id);
         let message = Message {

@@ -10,7 +10,7 @@ use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{CAMPAIGN_ELECTION, GetEntriesContext, INVALID_ID, StateRole};
 use reprise_types::membership::{Configuration, EntryId, Growth, Life};
 use reprise_types::probe::reached;
-use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
+use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 
 use crate::message::Hello;
 use crate::rules::{self, era};
@@ -28,6 +28,8 @@ pub(crate) struct Recovery {
     votes: BTreeMap<NodeId, Life>,
     /// The latest from each node, and the life that said it.
     pub hellos: BTreeMap<NodeId, (Life, Hello)>,
+    /// When a lone voter's word that it is barred from leading grows old.
+    pub barred_until: Moment,
     /// The nodes that have said that they have no copy, and nothing since.
     pub without_copy: BTreeSet<NodeId>,
     /// The configuration from the log, while a forced one takes its place.
@@ -49,6 +51,7 @@ impl Recovery {
             ballot: Default::default(),
             votes: BTreeMap::new(),
             hellos: BTreeMap::new(),
+            barred_until: Moment::default(),
             without_copy: BTreeSet::new(),
             displaced: None,
             followed_era: 0,

@@ -26,7 +26,7 @@ pub(crate) fn wait_for_seats(stage: &Stage, seats: usize) {
 }
 
 #[track_caller]
-fn wait_for_notes(node: &Newcomer, notes: &Json) {
+pub(crate) fn wait_for_notes(node: &Newcomer, notes: &Json) {
     wait_until("a newcomer to have the notes", || {
         let answer = node.api.sql(0, WORLD, NOTES).and_then(|it| it.success());
         answer.is_ok_and(|it| it["rows"] == *notes)

@@ -10,7 +10,7 @@ use reprise_types::WorldId;
 use crate::rig::files::files;
 use crate::rig::{Newcomer, Stage, output, wait_until};
 use crate::rivals::PlainFolder;
-use crate::seats::{NO_REPAIRS, NOTES, WORLD, join, wait_for_seats, write};
+use crate::seats::{NO_REPAIRS, NOTES, WORLD, join, wait_for_notes, wait_for_seats, write};
 
 const A: usize = 0;
 
@@ -79,4 +79,58 @@ fn a_wiped_founder_that_has_only_a_snapshot_of_it_gives_up_nothing() {
     others.iter_mut().for_each(Newcomer::restart);
     wait_to_vote(&mut stage);
     assert_eq!(stage.rows(NOTES), notes);
+}
+
+/// If it `strays`, it takes writes before the reader reaches it.
+fn goes_on_from_its_read_copy(strays: bool) {
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
+    let mut reader = Newcomer::join(&stage, "d", &["--reader"]);
+    stage.order(&format!("copy add d --world {WORLD}"));
+    write(&stage, "imaged");
+    stage.kill(A).unwrap();
+    let image = stage.back_up(A).unwrap();
+    stage.restart(A).unwrap();
+    // Each draws a later epoch. The reader's log is then the better even if the voter leads before it is called.
+    for _ in 0..9 {
+        stage.kill(A).unwrap();
+        stage.erase_mark(A).unwrap();
+        stage.restart(A).unwrap();
+        write(&stage, "since");
+    }
+    write(&stage, "last");
+    let notes = stage.rows(NOTES);
+    wait_for_notes(&reader, &notes);
+
+    stage.kill(A).unwrap();
+    stage.restore(A, &image).unwrap();
+    stage.erase_mark(A).unwrap();
+    if strays {
+        reader.kill();
+        stage.restart(A).unwrap();
+        write(&stage, "astray");
+        reader.restart();
+    } else {
+        stage.launch(A, &[]).unwrap();
+    }
+    wait_until("both nodes to say why", || {
+        let logs = [stage.log(A).unwrap(), reader.log()];
+        logs.iter().all(|it| it.contains("--accept-loss"))
+    });
+    wait_until("the world to go on", || {
+        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        let answer = stage.sql(A, WORLD, NOTES).and_then(|it| it.success());
+        answer.is_ok_and(|it| it["rows"] == notes)
+    });
+    write(&stage, "again");
+    wait_for_notes(&reader, &stage.rows(NOTES));
+}
+
+#[test]
+fn a_lone_voter_that_is_put_back_behind_its_read_copy_says_so_and_goes_on_from_it() {
+    goes_on_from_its_read_copy(false);
+}
+
+#[test]
+fn it_does_even_if_it_has_gone_on_alone() {
+    goes_on_from_its_read_copy(true);
 }

@@ -33,19 +33,3 @@ fn an_empty_disk_catches_up_before_it_votes_even_after_a_power_cut() {
     cluster.run_until(|it| it.image('c').hard_state.vote.is_some());
     assert!(cluster.has_committed('c', "ore"), "it has voted first");
 }
-
-/// N81. The founder knows that it lacks a committed entry, and the learner that has it has no seat.
-#[test]
-#[should_panic(expected = "it neither leads nor says why")]
-fn a_lone_voter_that_is_put_back_behind_its_learner_leads_or_says_why_not() {
-    let mut cluster = Cluster::founded_by("a");
-    cluster.wipe('d');
-    cluster.connect("ad");
-    let image = cluster.image('a');
-    cluster.commit("ore");
-    cluster.roll_back('a', image);
-    cluster.run();
-
-    let is_plain = cluster.primary().is_some() || cluster.obstacle('a').is_some();
-    assert!(is_plain, "it neither leads nor says why");
-}

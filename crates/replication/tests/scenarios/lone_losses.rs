@@ -1,7 +1,8 @@
 //! When a world that has, or once had, one seat advises accepting a loss.
 
-use reprise_types::LogIndex;
+use reprise_replication::{Need, Obstacle};
 use reprise_types::membership::Configuration;
+use reprise_types::{Epoch, LogIndex};
 
 use crate::cluster::{Cluster, node};
 use crate::lone::join;
@@ -107,4 +108,136 @@ fn it_does_if_a_snapshot_ends_at_that_seat() {
     cluster.listed.clear();
     cluster.connect("a");
     assert!(!accept_loss(&mut cluster, 'a'), "it gives up the voters");
+}
+
+/// The founder will find that it lacks a committed entry, and the learner that has it has no seat.
+fn behind_its_learner(meanwhile: impl Fn(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::founded_by("a");
+    cluster.wipe('d');
+    cluster.connect("ad");
+    let image = cluster.image('a');
+    cluster.commit("ore");
+    meanwhile(&mut cluster);
+    cluster.roll_back('a', image);
+    cluster
+}
+
+fn is_advised(cluster: &Cluster, name: char) -> bool {
+    cluster.obstacle(name) == Some(Obstacle::Incomplete)
+}
+
+#[test]
+fn a_lone_voter_that_is_put_back_behind_its_learner_says_so_and_goes_on_from_its_log() {
+    for (told, has_rebooted) in [('a', false), ('d', false), ('a', true), ('d', true)] {
+        let mut cluster = behind_its_learner(|it| {
+            if has_rebooted {
+                it.reboot('a');
+                it.run();
+            }
+        });
+        cluster.run();
+        cluster.assert_never(|it| !is_advised(it, 'a') || !is_advised(it, 'd'));
+
+        assert!(accept_loss(&mut cluster, told));
+        cluster.run_until(|it| it.primary() == Some('d'));
+        cluster.assert_never(|it| is_advised(it, 'd'));
+        cluster.assert_seated("a");
+        cluster.commit("gem");
+        assert!(cluster.has_committed('a', "ore") && cluster.has_committed('d', "gem"));
+    }
+}
+
+#[test]
+fn so_does_one_that_is_put_back_to_before_an_accepted_loss() {
+    let mut cluster = behind_its_learner(|_| {});
+    let image = cluster.image('a');
+    cluster.run();
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.run();
+    cluster.roll_back('a', image);
+    cluster.has_liars = true;
+    cluster.run();
+    assert!(is_advised(&cluster, 'a') && is_advised(&cluster, 'd'));
+
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.run();
+    cluster.commit("gem");
+    assert!(cluster.has_committed('a', "ore"));
+}
+
+/// Its last hello is from before it led, and so names a log that lacks the learner's last commit.
+#[test]
+fn a_sound_one_is_not_taken_for_it() {
+    let mut cluster = Cluster::founded_by("a");
+    cluster.wipe('d');
+    cluster.connect("ad");
+    cluster.reboot('a');
+    cluster.run();
+    cluster.commit("ore");
+    cluster.connect("a d");
+    cluster.lossy.insert(('a', 'd'));
+    cluster.split("ad");
+    cluster.assert_never(|it| is_advised(it, 'd'));
+}
+
+fn grow(cluster: &mut Cluster) {
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.change("ab");
+    cluster.change("abc");
+}
+
+#[test]
+fn nor_is_a_loss_advised_while_the_directory_lists_other_voters() {
+    let mut cluster = behind_its_learner(grow);
+    cluster.split("ad");
+    cluster.assert_never(|it| is_advised(it, 'a') || is_advised(it, 'd'));
+}
+
+/// The learner hears nothing of the voters, nor of the copy that has taken the founder's place.
+#[test]
+fn nor_once_the_founder_has_stopped_saying_so() {
+    let mut cluster = behind_its_learner(grow);
+    cluster.listed = "a".to_owned();
+    cluster.connect("ad bc");
+    assert!(is_advised(&cluster, 'd'));
+
+    cluster.lossy.insert(('a', 'd'));
+    cluster.propose(cluster.primary().unwrap(), "gem");
+    cluster.connect("ad abc");
+    assert_eq!(cluster['a'].need, Some(Need::Company));
+    assert!(!is_advised(&cluster, 'd'));
+}
+
+/// It has led before the learner reached it, so each has committed what the other lacks.
+#[test]
+fn a_founder_that_has_gone_on_alone_keeps_none_of_it_under_its_learners_log() {
+    for (ores, strays) in [(0, 0), (0, 9), (9, 0)] {
+        let mut cluster = behind_its_learner(|it| {
+            // Whatever the founder draws later, the learner's log is the better.
+            let mut disk = it.image('a');
+            disk.hard_state.epoch = Epoch(1 << 30);
+            it.roll_back('a', disk);
+            it.run();
+            (0..ores).for_each(|_| _ = it.propose('a', "ore"));
+            it.run();
+        });
+        cluster.has_liars = true;
+        cluster.connect("a");
+        (0..strays).for_each(|_| _ = cluster.propose('a', "astray"));
+        cluster.commit("astray");
+        cluster.connect("ad");
+        // A hello that it lacks the commit of would end the learner's pre-vote.
+        (0..5).for_each(|_| cluster.step());
+
+        assert!(accept_loss(&mut cluster, 'a'));
+        cluster.run();
+        assert_eq!(cluster['a'].need, Some(Need::FreshStart));
+        cluster.wipe('a');
+        cluster.run();
+        assert!(accept_loss(&mut cluster, 'd'));
+        cluster.run();
+        cluster.commit("gem");
+        assert!(cluster.has_committed('a', "ore") && !cluster.has_committed('a', "astray"));
+    }
 }
