@@ -1,10 +1,14 @@
 //! What a founder logged while it was alone is not taken for the present.
 
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
 
 use reprise_disk::{Log, LogOptions, WorldLog};
+use reprise_harness::Servers;
 use reprise_types::WorldId;
 
 use crate::rig::files::files;
@@ -133,4 +137,63 @@ fn a_lone_voter_that_is_put_back_behind_its_read_copy_says_so_and_goes_on_from_i
 #[test]
 fn it_does_even_if_it_has_gone_on_alone() {
     goes_on_from_its_read_copy(true);
+}
+
+/// Passes a caller's bytes on to `far`. What comes back is held up, and lost while `is_linked` says that the
+/// caller has the other within reach.
+fn lose_answers(near: TcpListener, far: String, is_linked: impl Fn() -> bool) {
+    for mut caller in near.incoming().flatten() {
+        let Ok(mut called) = TcpStream::connect(&far) else {
+            continue;
+        };
+        let (mut from, mut to) = (caller.try_clone().unwrap(), called.try_clone().unwrap());
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        let mut buffer = [0; 1 << 16];
+        while let Ok(length @ 1..) = called.read(&mut buffer) {
+            // The caller's log must have time to say so. If it has not, the test only proves less.
+            thread::sleep(Duration::from_millis(100));
+            if is_linked() || caller.write_all(&buffer[..length]).is_err() {
+                break;
+            }
+        }
+        while is_linked() {
+            thread::sleep(Duration::from_millis(100));
+        }
+        _ = caller.shutdown(Shutdown::Both);
+        _ = called.shutdown(Shutdown::Both);
+    }
+}
+
+/// Node b never hears what it says of any world, and so cannot tell it to.
+#[test]
+fn a_founder_that_is_put_back_starts_again_though_its_answers_are_lost() {
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
+    stage.kill(A).unwrap();
+    let image = stage.back_up(A).unwrap();
+    stage.restart(A).unwrap();
+    let mut b = join(&stage, "b");
+    wait_for_seats(&stage, 2);
+    // It has then flushed that the directory's change is committed.
+    stage.order(&format!("quota --world {WORLD} 1000"));
+    b.kill();
+    stage.kill(A).unwrap();
+    stage.restore(A, &image).unwrap();
+    stage.erase_mark(A).unwrap();
+
+    let near = TcpListener::bind(stage.peer_address(A)).unwrap();
+    let far = format!("127.0.0.1:{}", Servers::free_ports(1).unwrap()[0]);
+    stage.restart_with(A, &["--peer-listen", &far]).unwrap();
+    write(&stage, "astray");
+    let (log, earlier) = (b.folder.path().join("log"), b.log().len());
+    let is_linked = move || {
+        let log = fs::read_to_string(&log).unwrap_or_default();
+        let log = log.get(earlier..).unwrap_or_default();
+        log.rfind("is within reach") > log.rfind("is out of reach")
+    };
+    thread::spawn(move || lose_answers(near, far, is_linked));
+    b.restart();
+
+    wait_until("node a to start again", || {
+        (stage.log(A).unwrap()).contains("from when the cluster had one node")
+    });
 }
