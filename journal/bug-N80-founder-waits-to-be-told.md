@@ -8,7 +8,8 @@ and its answer was lost. Half a second later it led alone, and committed entries
 **Fix.** A lone voter that has logged no change starts again as soon as any message names a growth of its era or a later one (`Group::has_forgotten`). The sender would have told it the same.
 A confined reader's word for a growth is not taken. No quorum rule changes.
 
-**Test.** `lone::a_founder_that_is_put_back_starts_again_on_first_hearing_of_the_growth`, in the replication crate. It has not been shown on real nodes.
+**Test.** `lone::a_founder_that_is_put_back_starts_again_on_first_hearing_of_the_growth`, in the replication crate.
+On real nodes: `time_alone::a_founder_that_is_put_back_starts_again_though_its_answers_are_lost`. Without the fix that founder never starts again.
 
 **What a second reading found.** The fix could make a *sound* founder give up its state. It sends a growth ahead of its flush, loses it in a reboot, and goes on alone. One message then replaces that change on the
 joiner and commits its place. Until its next turn the joiner read Raft's new commit index against its old log, and so named a growth that never was. The same misreading, which is older than this fix, stopped a sound world for
