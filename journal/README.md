@@ -167,15 +167,16 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N74](bug-N74-headers-over-the-limit.md) | Headers of up to 120 kB were taken, where the limit is 64 KiB |
 | [N75](bug-N75-switch-rebuilds-visible-indexes.md) | The switch of an upgrade rebuilt a table's indexes of visible rows in one go |
 | [N76](bug-N76-a-view-is-refused-for-good-on-its-return.md) | A view that had been taken was refused for good when its client came back |
-| [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder can go by the one seat between two accepted losses |
+| [N77](bug-N77-one-seat-between-two-accepted-losses.md) | A wiped founder went by the one seat between two accepted losses |
 | [N78](bug-N78-change-stays-uncommitted.md) | A change of seats stayed counted as uncommitted |
 | [N79](bug-N79-pattern-counts-seventeen.md) | A pattern counted as 17 comparisons |
 | [N80](bug-N80-founder-waits-to-be-told.md) | A founder that was put back led alone although the voters had reached it |
-| [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that is put back behind its read copy has no primary, and no advice |
+| [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that was put back behind its read copy had no primary, and no advice |
 | [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | A node whose empty disk stalled never said so, and held up a repair for ever |
 | [N84](bug-N84-a-seed-panics.md) | Rows that a flipped bit had spoiled made the simulator panic, and a PostgreSQL connection |
 | [N86](bug-N86-last-wait-counted-early.md) | The fault test counted a wait from before it began |
+| [N87](bug-N87-forced-on-a-voter-that-went-on.md) | A lone voter that had gone on alone kept its own commits under a forced primary |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
