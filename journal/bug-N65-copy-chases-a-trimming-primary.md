@@ -10,6 +10,9 @@ trimmed at least that often, so it had always trimmed past the snapshot by then.
 As first written, the answer skipped a test that a repeated message would meet. A learner that followed a lone founder which had been put back, and fetched the real world's snapshot,
 went back to that founder and acknowledged the snapshot to it. It now does not.
 
+The answer skips the test for a rival growth too, which does no harm. It names the growth that the snapshot has given the copy, so the primary stops and counts nothing
+(`a_primary_does_not_count_a_snapshot_that_has_given_a_copy_another_history`). That such a snapshot could be fetched at all was [N85](bug-N85-snapshot-of-another-history.md).
+
 **What is left.** A copy must still fetch again if the primary trims while the snapshot is on its way.
 
 **Test.** `a_copy_that_has_fetched_a_snapshot_does_not_wait_to_be_asked_again`, in `replication/tests/scenarios/logs.rs`, the two after it,

@@ -43,5 +43,5 @@ mod validation;
 pub use group::{Group, Need};
 pub use host::{Host, Settings};
 pub use log::Log;
-pub use message::Message;
+pub use message::{History, Message};
 pub use obstacle::Obstacle;

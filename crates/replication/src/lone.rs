@@ -20,7 +20,7 @@ use reprise_types::{LogIndex, seal};
 
 use crate::message::{Body, Lone};
 use crate::rules::{self, era};
-use crate::{Group, Host, Message};
+use crate::{Group, History, Host, Message};
 
 /// A node that has a seat beside this one dials it more often than this.
 const TIME_TO_BE_CALLED: Duration = Duration::from_millis(500);
@@ -83,6 +83,17 @@ impl Group {
             self.configuration.growth = message.growth;
             host.write(RecordBody::Configuration(Box::new(self.configuration)));
         }
+    }
+
+    /// What to say with a snapshot that it offers.
+    pub fn history(&self) -> History {
+        let (lone, growth) = (self.lone(), self.growth());
+        History { lone, growth }
+    }
+
+    /// Whether it may take a snapshot from a copy that says this. It takes none from one whose entries it would refuse.
+    pub fn may_borrow_from(&self, History { lone, growth }: History) -> bool {
+        !Growth::are_rivals(self.growth(), growth) && !lone.is_some_and(|it| self.has_outgrown(it))
     }
 
     /// Whether it has met a copy of another history, or has been told by one that has.

@@ -20,6 +20,13 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+/// What every message says of the history that its sender has, for those that travel some other way.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub(crate) lone: Option<Lone>,
+    pub(crate) growth: Option<Growth>,
+}
+
 /// The sender knows of only one seat.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Lone {

@@ -181,6 +181,7 @@ pub(super) enum SnapshotMessage {
         proof: Proof,
         /// The latest whose history it is known to be part of.
         era: u64,
+        history: reprise_replication::History,
     },
     WantPiece {
         index: LogIndex,

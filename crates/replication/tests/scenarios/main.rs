@@ -1,5 +1,6 @@
 //! Stories of a few copies of one log, each aimed at one rule of the protocol. Those that are random have fixed seeds.
 
+mod borrowing;
 mod cluster;
 mod commits;
 mod elections;

@@ -56,6 +56,8 @@ impl WorldCopy {
                 let news = || ToGateway::Invited(from, invitation, left.clone());
                 (turn.host.process).tell_gateways(turn.world, turn.effects, news);
             }
+            Message::Snapshot(SnapshotMessage::Offer { history, .. })
+                if !self.group.may_borrow_from(history) => {}
             Message::Snapshot(message) => {
                 let sources = Sources::of(&self.group, self.last_primary);
                 self.keeper.on_message(from, message, sources, turn);

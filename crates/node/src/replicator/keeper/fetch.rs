@@ -130,6 +130,7 @@ impl Fetch {
                     manifest,
                     proof,
                     era,
+                    ..
                 },
                 None,
             ) if self.terms.admit(index, proof, era) && self.storing.is_none() => {

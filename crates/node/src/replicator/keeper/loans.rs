@@ -2,6 +2,7 @@
 
 use reprise_actor::{Pending, Report};
 use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
+use reprise_replication::History;
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};
@@ -33,7 +34,7 @@ impl Loans {
         peer: NodeId,
         snapshot: Snapshot,
         proof: Proof,
-        era: u64,
+        (era, history): (u64, History),
         turn: &mut Turn<'_>,
     ) {
         let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
@@ -42,6 +43,7 @@ impl Loans {
             manifest,
             proof,
             era,
+            history,
         };
         if !turn.is_crossing(peer, Cargo::Offer(index)) {
             turn.send_cargo(peer, Cargo::Offer(index), Message::Snapshot(offer));

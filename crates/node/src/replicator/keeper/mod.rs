@@ -33,7 +33,7 @@ use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Report};
 use reprise_disk::snapshot::{Label, Proof, Snapshot, SnapshotError};
 use reprise_replication::rules::era;
-use reprise_replication::{Group, Log};
+use reprise_replication::{Group, History, Log};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
@@ -89,6 +89,7 @@ pub(super) struct Sources<'a> {
     /// The latest that the copy has heard of. A state of an earlier one may have been given up.
     era: u64,
     followed_era: u64,
+    history: History,
     /// The copy has been elected because a loss was accepted, and no other has borne it out yet.
     is_forced: bool,
 }
@@ -101,6 +102,7 @@ impl<'a> Sources<'a> {
             primary,
             era: era(group.epoch()),
             followed_era: group.followed_era(),
+            history: group.history(),
             is_forced: group.is_forced() && group.is_primary(),
         }
     }

@@ -248,7 +248,8 @@ impl Shelf {
             _ => return self.fresh.snapshot().filter(will_do).is_some(),
         };
         let (snapshot, era) = (snapshot.clone(), sources.era_of(snapshot.label()));
-        self.loans.offer(peer, snapshot, proof, era, turn);
+        self.loans
+            .offer(peer, snapshot, proof, (era, sources.history), turn);
         true
     }
 

@@ -1,0 +1,13 @@
+# N85. A copy could take a snapshot from a peer of another history
+
+**How it showed.** By reading, and then in a scenario. A founder was put back to its time alone, and went on there. One of the world's two other voters, which followed the third, took the founder's snapshot.
+Its log then ended in a later epoch than the primary's, so it was elected, and the old primary made ready to give up acknowledged writes for that snapshot.
+On real nodes the copy must need a snapshot while it has a primary, and reach the founder before any other copy has. That has not been tried.
+
+**Cause.** Every message of replication says whether its sender is alone, and names its growth. So a copy takes no entry from another history. An offer of a snapshot travels beside those, and said neither.
+
+**Fix.** An offer says both, and is ignored if the sender's entries would be refused. The copy then asks its primary, as it does when a peer makes no offer.
+
+**Test.** `no_snapshot_is_taken_from_a_founder_that_was_put_back_whether_or_not_it_has_seated_another`, in `replication/tests/scenarios/borrowing.rs`. It tests the rule. No test has a real node make such an offer.
+
+**Cost.** An offer in peer protocol 5 has one more field.
