@@ -172,9 +172,10 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N79](bug-N79-pattern-counts-seventeen.md) | A pattern counted as 17 comparisons |
 | [N80](bug-N80-founder-waits-to-be-told.md) | A founder that was put back led alone although the voters had reached it |
 | [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that is put back behind its read copy has no primary, and no advice |
-| [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
+| [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waited for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | In one fresh seed a repair does not end |
 | [N84](bug-N84-a-seed-panics.md) | In one fresh seed the simulator panics |
+| [N85](bug-N85-snapshot-of-another-history.md) | A copy could take a snapshot from a peer of another history |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -12,4 +12,14 @@ The first fix dropped the oldest imports instead. That broke HTTP.md's promise t
 **Test.** `imports_that_are_left_unfinished_are_bounded_and_yet_keep_their_seven_minutes`, `an_import_too_many_is_refused_until_another_has_ended` and `many_small_imports_can_wait_side_by_side`,
 in the scenarios of `world`.
 
-**Cost.** After four of the largest imports have been killed, or beside four that are running, another must wait up to ten minutes, or use `--piecemeal`. The bound is for each world, so the owner can still leave that much in many.
+**Cost.** After four of the largest imports have been killed, or beside four that are running, another must wait up to ten minutes, or use `--piecemeal`.
+
+## In many worlds
+
+That bound is an eighth of a node's memory for each world, so eight worlds could still fill a node. Ten worlds on nodes of 128 MB took 64 MB of parts, and refused none.
+
+Each node now adds up what waits in its worlds, and its pings say when that is over an eighth of its memory. While a voter of a world says so, gateways log its parts with no room, so that every copy refuses them alike.
+Such an import ends, which makes room for the others. Those that wait keep their time, and can be applied or discarded. The test is `unfinished_imports_in_many_worlds_take_only_a_share_of_a_node`, in `tenants/importing.rs`.
+
+**Cost.** One more field in a ping. Imports that were left in some worlds can have those of others refused for ten minutes, whoever's they are, and `--piecemeal` is the way round.
+An administrator's keyed results of over 256 bytes count as parts. The sum is a moment old, so parts that were already on their way pass it.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use reprise_disk::Folder;
 use reprise_sandbox::Runtime;
 use reprise_types::membership::Life;
-use reprise_types::{BootId, DiskId, WorldId};
+use reprise_types::{BootId, DiskId, NodeId, WorldId};
 use reprise_world::World;
 
 use crate::metrics::Metrics;
@@ -31,6 +31,7 @@ pub struct Process {
     pub addresses: Addresses,
     /// Held by the executor that is writing the parts of an import. A node has the memory for only one.
     pub importing: Mutex<()>,
+    pub crowded: CrowdedNodes,
     pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,
@@ -58,6 +59,22 @@ impl LostDisks {
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
             .clone()
+    }
+}
+
+/// The nodes that have no room for more parts of imports, as the replicator last knew them.
+#[derive(Default)]
+pub struct CrowdedNodes(Mutex<Vec<NodeId>>);
+
+impl CrowdedNodes {
+    /// Replaces them.
+    pub fn set(&self, nodes: Vec<NodeId>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = nodes;
+    }
+
+    /// Whether this is one.
+    pub fn has(&self, node: NodeId) -> bool {
+        (self.0.lock().unwrap_or_else(PoisonError::into_inner)).contains(&node)
     }
 }
 

@@ -31,6 +31,9 @@ pub(crate) const PARCEL_QUEUE_TIME: Duration = Duration::from_millis(250);
 pub(crate) const MAX_PARCEL_WINDOW_BYTES: usize = 16 << 20;
 /// Messages that would have to wait are dropped while this much does.
 pub(crate) const MAX_WAITING_PARCEL_BYTES: usize = 32 << 20;
+/// So no sound peer has more than so many half sent, nor more bytes than those and the largest that a connection takes.
+pub(crate) const MAX_PAUSED_PARCELS: usize = MAX_WAITING_PARCEL_BYTES / PARCEL_BYTES;
+pub(crate) const MAX_ASSEMBLED_BYTES: usize = MAX_WAITING_PARCEL_BYTES + (64 << 20);
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.
@@ -172,6 +175,8 @@ pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
 pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
 /// An upgrade that is short of memory waits for this many `Tuning::peer_timeout`s, and its room is counted again.
 pub(crate) const RECOUNT_TIMEOUTS: u32 = 8;
+/// No import may add a part while those that wait in a voter's worlds take one part in this many of its memory.
+pub(crate) const MEMORY_PER_WAITING_IMPORT_BYTE: u64 = 8;
 /// A node lends receipts no more than one part in this many of what its worlds leave free...
 pub(crate) const FREE_BYTES_PER_RECEIPT_BYTE: u64 = 4;
 /// ...and one world, at a time, one part in this many of what is left of that, unless it is less than the next.

@@ -70,6 +70,11 @@ impl Ledger {
         self.every.all.weight(revision)
     }
 
+    /// What administrators' large ones weigh. The parts of imports are among those.
+    pub(crate) fn administrators_large(&self, revision: Revision) -> u64 {
+        self.large.held_by(Identity::OWNER, revision) + self.large.tokens.weight(revision)
+    }
+
     /// What a caller's receipts weigh, and then only the large ones.
     pub(crate) fn held_by(&self, caller: Identity) -> (u64, u64) {
         let held = |sums: &Sums| sums.held_by(caller, Revision::CORRECTIONS);

@@ -15,7 +15,10 @@ use crate::rig::{NarrowLink, Player, Stage, others, wait_until};
 const FAR: usize = 2;
 const BYTES_PER_SECOND: usize = 200_000;
 
-/// The tags that have crossed its links, either way.
+/// How Raft's question for a read goes on after its addressee: no epoch, index or context, and one entry.
+const READ: &[u8] = &[0, 0, 0, 0, 0, 0, 0, 1, 0];
+
+/// The tags that have crossed its links, either way, and an empty one for each read.
 #[derive(Clone, Default)]
 struct Tags(Arc<Mutex<Vec<String>>>);
 
@@ -32,12 +35,23 @@ impl Tags {
             recent.extend(packet);
             let tags = recent.windows(length).filter(|it| it.starts_with(b"<tag:"));
             (self.0.lock().unwrap()).extend(tags.map(|it| String::from_utf8_lossy(it).into()));
+            let reads = recent.windows(length).filter(|it| it.starts_with(READ));
+            (self.0.lock().unwrap()).extend(reads.map(|_| String::new()));
             recent.drain(..recent.len().saturating_sub(length - 1));
         }
     }
 
     fn has_crossed(&self, tag: &str) -> bool {
         self.0.lock().unwrap().iter().any(|it| it == tag)
+    }
+
+    fn reads(&self) -> usize {
+        self.0
+            .lock()
+            .unwrap()
+            .iter()
+            .filter(|it| it.is_empty())
+            .count()
     }
 
     /// How often it has crossed, once the links have emptied.
@@ -120,17 +134,68 @@ fn an_import_that_crosses_in_parts_does_so_once() {
 }
 
 #[test]
+fn three_imports_at_once_each_cross_a_slow_link_once() {
+    let worlds = ["a", "b", "c", "d", "e", "f"];
+    let (stage, tags) = move_far(Stage::start("mischief", &worlds, &[]));
+
+    wait_until("each to cross only once each way", || {
+        let is_near = |world: &&str| stage.primary(world).unwrap() != FAR;
+        let near = worlds.into_iter().filter(is_near).take(3);
+        let imports = Vec::from_iter(near.map(|world| (world, Tags::text(2))));
+        thread::scope(|scope| {
+            for (world, (tag, text)) in &imports {
+                scope.spawn(|| import(&stage, (FAR, world), tag, text));
+            }
+        });
+        let is_once = |it: &(_, (String, _))| tags.crossings(&stage, &it.1.0) == 2;
+        imports.len() == 3 && imports.iter().all(|it| is_once(it) && is_near(&it.0))
+    });
+}
+
+#[test]
+fn a_read_that_waits_behind_a_large_input_is_not_asked_for_again_and_again() {
+    let (stage, tags) = with_a_far_node();
+
+    wait_until("a read to take only a few rounds", || {
+        if stage.leader() == FAR {
+            stage.post(FAR, "failover", &stage.token, b"");
+            return false;
+        }
+        let (epoch, before) = (stage.epoch("mischief"), tags.reads());
+        let [(first, _), (last, text)] = [0, 3].map(Tags::text);
+        let waited = thread::scope(|scope| {
+            scope.spawn(|| import(&stage, (FAR, "mischief"), &last, &(first.repeat(2) + &text)));
+            wait_until("the input to begin", || tags.has_crossed(&first));
+            let is_early = !tags.has_crossed(&last);
+            let read = |node| stage.sql(node, "mischief", "SELECT id FROM note WHERE id = 0");
+            stage.insist([FAR], read).success().unwrap();
+            is_early && tags.has_crossed(&last)
+        });
+        stage.settle();
+        let rounds = tags.reads() - before;
+        println!("it took {rounds} rounds");
+        waited && (1..=8).contains(&rounds) && stage.epoch("mischief") == epoch
+    });
+}
+
+#[test]
 fn another_worlds_entry_passes_a_very_large_one() {
-    assert_another_worlds_entry_passes(1, 6);
+    assert_another_worlds_entry_passes(1, 6, 0);
 }
 
 #[test]
 fn another_worlds_entry_passes_a_run_of_large_ones() {
-    assert_another_worlds_entry_passes(2, 4);
+    assert_another_worlds_entry_passes(2, 4, 0);
 }
 
-/// It comes before the end of so many imports, each of which takes so long to cross.
-fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
+/// The second of its own has to cross in parts.
+#[test]
+fn a_world_with_large_entries_of_its_own_passes_a_very_large_one() {
+    assert_another_worlds_entry_passes(1, 8, 2);
+}
+
+/// It comes before the end of so many imports, each of which takes so long to cross, though it follows so many of its own world's.
+fn assert_another_worlds_entry_passes(imports: usize, seconds: usize, own_imports: usize) {
     // So many that a near node leads two, however the primaries are evened out.
     let worlds = ["a", "b", "c", "d", "e", "f"];
     let (stage, tags) = move_far(Stage::start("mischief", &worlds, &[]));
@@ -149,6 +214,7 @@ fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
         let [(first, _), (small, _), (last, text)] = [0, 0, seconds].map(Tags::text);
         // A copy that has yet to take an entry is sent only one at a time.
         import(&stage, (primary, busy), &first, "x");
+        import(&stage, (primary, other), &first, "x");
         stage.settle();
         for (key, text) in (1..imports).map(|_| Tags::text(seconds)) {
             import(&stage, (primary, busy), &key, &(first.clone() + &text));
@@ -157,6 +223,9 @@ fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
         import(&stage, (primary, busy), &last, &(first.clone() + &text));
         wait_until("the entry to begin", || tags.has_crossed(&first));
 
+        for (key, text) in (0..own_imports).map(|_| Tags::text(3)) {
+            import(&stage, (primary, other), &key, &text);
+        }
         let arguments = json!({"text": small});
         let call = |node| stage.call(node, other, "shout", &arguments, Some(&small));
         stage.insist([primary], call);
@@ -165,6 +234,10 @@ fn assert_another_worlds_entry_passes(imports: usize, seconds: usize) {
         });
         let was_first = !tags.has_crossed(&last);
         stage.settle();
+        println!(
+            "came first: {was_first}, in epochs {before:?} to {:?}",
+            epochs()
+        );
         // Another primary would have used another link.
         was_first && epochs() == before
     });

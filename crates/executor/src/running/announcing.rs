@@ -85,6 +85,7 @@ impl Running {
             sieved_bytes: self.world.tables().sieved_bytes(),
             receipt_bytes: self.world.receipt_bytes(),
             receipt_loan_bytes: self.world.receipt_loan_bytes(),
+            staged_bytes: self.world.staged_bytes(),
             is_published: self.world.is_published(),
             checks: self.checks.progress(),
             agreed_listing: self.agreed_listing.clone(),

@@ -2,7 +2,7 @@
 
 use reprise_actor::{RequestKind, Ticket};
 use reprise_sandbox::METERING_VERSION;
-use reprise_types::input::{Action, Import, Packing, Restoration};
+use reprise_types::input::{Action, Import, Packing, Restoration, Staging};
 use reprise_types::{ErrorCode, Field, TableKind, Type, WorldId, json};
 use reprise_world::directory::{self, Duty};
 
@@ -55,7 +55,7 @@ impl Gateway {
             } => Packing::Staged {
                 id,
                 step,
-                room_bytes: self.room_for_import(world),
+                room_bytes: self.room_for_import(world, step),
                 import,
             },
             _ => Packing::Import(import),
@@ -64,11 +64,18 @@ impl Gateway {
     }
 
     /// Every copy must hold the whole transaction, so the smallest node that may vote decides.
-    fn room_for_import(&self, world: WorldId) -> u64 {
+    /// One that is crowded takes no more parts, but imports may still end.
+    fn room_for_import(&self, world: WorldId, step: Staging) -> u64 {
         let servers = self.listing.servers(world);
-        let nodes = servers.filter_map(|node| directory::node(self.listing.tables(), node));
-        let voters = nodes.filter(|it| it.duty == Duty::Votes);
-        let known = (voters.map(|it| it.sighting.machine.memory_bytes)).filter(|&it| it > 0);
+        let nodes =
+            servers.filter_map(|id| Some((id, directory::node(self.listing.tables(), id)?)));
+        let voters = Vec::from_iter(nodes.filter(|it| it.1.duty == Duty::Votes));
+        let is_crowded = voters.iter().any(|it| self.process.crowded.has(it.0));
+        if is_crowded && matches!(step, Staging::Part(_)) {
+            return 0;
+        }
+        let known =
+            (voters.iter().map(|it| it.1.sighting.machine.memory_bytes)).filter(|&it| it > 0);
         let least = known
             .min()
             .unwrap_or(self.process.config.machine.memory_bytes);

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::Replicator;
 use super::turn::Turn;
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, WORLD_BYTES_PER_FREE_BYTE,
+    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MEMORY_PER_WAITING_IMPORT_BYTE,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 
 /// A node's part in that.
@@ -32,6 +33,8 @@ pub(super) struct Memory {
     pub free_bytes: u64,
     /// What their receipts may. These are not taken from the first, or guests could stop a world growing.
     pub spare_bytes: u64,
+    /// Whether the parts of imports that wait in its worlds have taken all their room.
+    pub is_crowded: bool,
 }
 
 /// A primary's part.
@@ -66,10 +69,19 @@ impl Replicator {
             let free_bytes = room.saturating_sub(used);
             let receipts = self.copies.values().map(|copy| copy.receipt_bytes()).sum();
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
+            let staged: u64 = self.copies.values().map(|copy| copy.staged_bytes()).sum();
+            let is_crowded = staged > config.machine.memory_bytes / MEMORY_PER_WAITING_IMPORT_BYTE;
+
+            let peers = &self.host.peers;
+            let others =
+                (peers.linked()).filter(|&it| peers.memory(it).is_some_and(|it| it.is_crowded));
+            let crowded = others.chain(is_crowded.then_some(config.node));
+            self.host.process.crowded.set(crowded.collect());
             self.host.fullness = Fullness {
                 memory: Some(Memory {
                     free_bytes,
                     spare_bytes,
+                    is_crowded,
                 }),
                 measure_at: now + config.tuning.peer_retry,
             };

@@ -36,6 +36,11 @@ struct Tally {
 type Place = Option<(u32, u32)>;
 
 impl World {
+    /// What the parts that wait take, with any other large receipt of an administrator's.
+    pub fn staged_bytes(&self) -> u64 {
+        self.keys.ledger().administrators_large(self.revision())
+    }
+
     /// Whether the caller has begun this import, and so must be let to end it.
     pub(super) fn is_staging(&self, caller: Identity, id: u128) -> bool {
         Staged(caller, id).tally(&self.keys).is_some()
@@ -63,6 +68,7 @@ impl World {
             Staging::Part(before) | Staging::Apply(before) if before != tally.parts => {
                 Answer::NeverRuns(incomplete())
             }
+            Staging::Part(_) if room_bytes == 0 => Answer::NeverRuns(crowded()),
             Staging::Part(_) => match self.keep_part(staged, tally, import, most_bytes) {
                 Ok(()) => return ran,
                 Err(error) => Answer::NeverRuns(error),
@@ -216,6 +222,13 @@ fn check_weight(before: u64, part: &Import, most_bytes: u64) -> Result<u64, Erro
              each; {SPLIT}"
         ))
     })
+}
+
+fn crowded() -> Error {
+    ErrorCode::TooLarge.because(
+        "unfinished imports, in this world or others, leave a node no room for this one; try again \
+         when they have ended, or in ten minutes if they were given up, or use `--piecemeal`",
+    )
 }
 
 fn incomplete() -> Error {

@@ -1,11 +1,12 @@
-//! A token that completes large imports in many worlds at once.
+//! A token that completes large imports in many worlds at once, or leaves them unfinished.
 
 use std::thread;
 
 use reprise_types::{Field, Index, Schema, Table, TableKind, Type, Visibility};
+use serde_json::json;
 
 use super::{ask, module_with, peak_megabytes, tenant};
-use crate::rig::{Stage, find};
+use crate::rig::{Stage, assert_says, find, wait_until};
 
 const WORLDS: usize = 10;
 const PARTS: u32 = 8;
@@ -73,4 +74,45 @@ fn imports_in_many_worlds_take_no_more_memory_than_a_few() {
 
     let growth = peak_megabytes(&stage, 0) - before;
     assert!(growth < 600, "the node grew by {growth} MB");
+}
+
+/// Each world's parts are well within its own bound.
+#[test]
+fn unfinished_imports_in_many_worlds_take_only_a_share_of_a_node() {
+    const MEMORY: usize = 128 << 20;
+    const PART: usize = 1 << 20;
+    let worlds = [
+        "w-0", "w-1", "w-2", "w-3", "w-4", "w-5", "w-6", "w-7", "w-8", "w-9",
+    ];
+    let stage = Stage::start("mischief", &worlds, &["--memory-mb=128"]);
+    let studio = tenant(&stage, "studio", &["--worlds=w-*", "--max-worlds=10"]);
+    let row = |id| format!("{}\n", json!({"id": id, "text": "x".repeat(1000)}));
+    let rows = String::from_iter((1..=PART / 1000).map(row));
+    let post = |world: usize, step: &str, body: &str| {
+        let path = format!("worlds/w-{world}/import/note/{step}");
+        let token = [&stage.token, &studio][world % 2];
+        let post = |node| stage.post_as(node, &path, (token, step), body.as_bytes());
+        stage.insist([world % 3], post)
+    };
+    let part = |world, id| post(world, &format!("part?id={id}&after=0"), &rows);
+
+    let kept = (0..MEMORY / PART / 2).find(|&id| part(id % WORLDS, id).status != 200);
+    let kept = kept.expect("they take half of each node");
+    assert!(kept >= MEMORY / PART / 8 - 1, "only {kept} were kept");
+    assert_says(part(kept % WORLDS, kept).body, "leave a node no room");
+
+    // What was kept still is, small imports go on, and room comes back as the others end.
+    part(0, 0).success().unwrap();
+    post(0, "apply?id=0&after=1", "").success().unwrap();
+    let whole = "POST worlds/w-1/import/note";
+    ask(&stage, &studio, whole, rows.as_bytes())
+        .success()
+        .unwrap();
+    for id in 1..kept {
+        post(id % WORLDS, &format!("discard?id={id}"), "")
+            .success()
+            .unwrap();
+    }
+    let mut ids = kept + 1..;
+    wait_until("room", || part(0, ids.next().unwrap()).status == 200);
 }

@@ -69,6 +69,10 @@ impl WorldCopy {
         self.delivery.progress().receipt_bytes
     }
 
+    pub(in crate::replicator) fn staged_bytes(&self) -> u64 {
+        self.delivery.progress().staged_bytes
+    }
+
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
     /// Until then such a founder is the one harm that the world can bear.
     pub(in crate::replicator) fn has_started(&self, peers: &Peers) -> bool {

@@ -7,6 +7,7 @@
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
 //! members of its worlds and whoever follows those worlds, however large the fleet is.
 
+mod assembly;
 mod cargo;
 mod connection;
 mod lag;
@@ -26,11 +27,12 @@ use reprise_types::{
     BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
 };
 
+use self::assembly::Assembly;
+pub(super) use self::assembly::Part;
 pub(super) use self::cargo::Cargo;
 use self::cargo::Cargoes;
 use self::lag::Lag;
-pub(super) use self::parcels::Part;
-use self::parcels::{Assembly, Parcels};
+use self::parcels::Parcels;
 use super::fullness::Memory;
 use super::message::{Body, Envelope, Health, Ping};
 

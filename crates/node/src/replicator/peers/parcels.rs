@@ -2,28 +2,17 @@
 //!
 //! It waits here and crosses in parts, only a few of which are on their way at once. Its own world's later messages
 //! wait behind it. So each world's messages keep their order, and the link still has one order for all that crosses it.
+//! Worlds that have some waiting take turns, which may end within a message.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use reprise_types::{Bytes, Moment, WorldId};
-use serde::{Deserialize, Serialize};
 
-use super::Cargo;
+use super::{Cargo, Part};
 use crate::limits::{
     LEAST_PARCEL_WINDOW_BYTES, MAX_PARCEL_WINDOW_BYTES, MAX_WAITING_PARCEL_BYTES, PARCEL_BYTES,
     PARCEL_QUEUE_TIME, PART_BYTES,
 };
-
-/// Some of an encoded envelope, of which only the body counts.
-#[derive(Debug, Serialize, Deserialize)]
-pub(in crate::replicator) struct Part {
-    /// The sequence that the whole would have had.
-    parcel: u64,
-    offset: usize,
-    is_last: bool,
-    bytes: Bytes,
-}
 
 pub(super) struct Parcel {
     pub number: u64,
@@ -36,6 +25,8 @@ pub(super) struct Parcel {
 struct Lane {
     world: WorldId,
     parcels: VecDeque<Parcel>,
+    /// How much of the first has gone.
+    offset: usize,
     /// Those of the parcels, most of which have none.
     cargoes: VecDeque<Cargo>,
     /// Whether a later message has been dropped. The peer must learn of that after these, which it may have undone.
@@ -54,8 +45,8 @@ pub(super) struct Dispatch {
 pub(super) struct Parcels {
     lanes: VecDeque<Lane>,
     waiting_bytes: usize,
-    /// How much of the first has gone.
-    offset: usize,
+    /// The parcels that had not all gone when their world's turn ended.
+    paused: Vec<u64>,
     /// How much the first lane has been let send after the parcel that began its turn.
     turn_bytes: usize,
     /// The sequence and size of each large message that is on its way uncut.
@@ -103,6 +94,7 @@ impl Parcels {
                 world,
                 cargoes: parcel.cargo.into_iter().collect(),
                 parcels: [parcel].into(),
+                offset: 0,
                 has_gap: false,
             }),
         }
@@ -130,20 +122,22 @@ impl Parcels {
 
         let parcel = &lane.parcels[0];
         let (offset, end) = (
-            self.offset,
-            parcel.bytes.len().min(self.offset + PART_BYTES),
+            lane.offset,
+            parcel.bytes.len().min(lane.offset + PART_BYTES),
         );
         let is_last = end == parcel.bytes.len();
+        self.paused.retain(|&it| it != parcel.number);
         let part = Part {
             parcel: parcel.number,
             offset,
             is_last,
             bytes: parcel.bytes.slice(offset..end),
+            paused: self.paused.clone(),
         };
         let cargo = parcel.cargo.filter(|_| is_last).map(|it| (lane.world, it));
         self.flights.push_back((sequence, end - offset));
         self.flying_bytes += end - offset;
-        self.offset = if is_last { 0 } else { end };
+        lane.offset = if is_last { 0 } else { end };
 
         let mut precedes_gap = false;
         if is_last {
@@ -157,6 +151,9 @@ impl Parcels {
                 Some(bytes) if bytes > PARCEL_BYTES => self.lanes.rotate_left(1),
                 Some(bytes) => self.turn_bytes = bytes,
             }
+        } else if end.is_multiple_of(PARCEL_BYTES) && parcel.bytes.len() > end + PART_BYTES {
+            self.paused.push(parcel.number);
+            self.lanes.rotate_left(1);
         }
         Some(Dispatch {
             part,
@@ -175,39 +172,13 @@ impl Parcels {
     }
 }
 
-/// The one that a link is receiving.
-#[derive(Default)]
-pub(super) struct Assembly {
-    parcel: u64,
-    bytes: Vec<u8>,
-    part_at: Moment,
-}
-
-impl Assembly {
-    /// Returns the whole, if this ends it and no part has been lost.
-    pub(super) fn take(&mut self, part: Part, now: Moment) -> Option<Vec<u8>> {
-        if (self.parcel, self.bytes.len()) != (part.parcel, part.offset) {
-            (self.parcel, self.bytes) = (part.parcel, Vec::new());
-        }
-        if self.bytes.len() != part.offset {
-            return None;
-        }
-        self.bytes.extend_from_slice(&part.bytes);
-        self.part_at = now;
-        part.is_last.then(|| std::mem::take(&mut self.bytes))
-    }
-
-    /// Whether one is half here, and has grown within that time.
-    pub(super) fn is_growing(&self, within: Duration, now: Moment) -> bool {
-        !self.bytes.is_empty() && now.since(self.part_at) < within
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replicator::peers::Assembly;
 
     const LARGE: usize = PARCEL_BYTES + 1;
+    const HUGE: usize = 3 * PARCEL_BYTES;
 
     /// Each is for a world and of a size, and is filled with its number.
     fn waiting(parcels: &[(u64, usize)]) -> Parcels {
@@ -236,12 +207,14 @@ mod tests {
             if !is_lost(sequence)
                 && let Some(whole) = assembly.take(it.part, now)
             {
-                assert!(matches!(whole.len(), 1 | LARGE) && whole.iter().all(|it| *it == whole[0]));
+                assert!(matches!(whole.len(), 1 | LARGE | HUGE));
+                assert!(whole == vec![whole[0]; whole.len()]);
                 arrivals.push(whole[0]);
             }
             arrivals.extend(it.precedes_gap.then_some(0));
         }
-        assert_eq!(parcels.waiting_bytes, 0);
+        assert_eq!((parcels.waiting_bytes, parcels.paused.len()), (0, 0));
+        assert_eq!(assembly.held_bytes(), 0);
         arrivals
     }
 
@@ -272,9 +245,7 @@ mod tests {
         assert_eq!(parcels.waiting_since(WorldId(2)), None);
     }
 
-    /// N82, which is expected to fail.
     #[test]
-    #[should_panic = "it waits for all of the other"]
     fn a_smaller_parcel_passes_another_worlds_very_large_one() {
         let mut parcels = waiting(&[(1, 8 * PARCEL_BYTES), (2, PARCEL_BYTES / 2)]);
         for sequence in 1..=(2 * PARCEL_BYTES / PART_BYTES) as u64 {
@@ -284,6 +255,41 @@ mod tests {
 
         let waiting_since = parcels.waiting_since(WorldId(2));
         assert_eq!(waiting_since, None, "it waits for all of the other");
+    }
+
+    #[test]
+    fn a_turn_that_ends_within_a_parcel_keeps_its_worlds_order() {
+        let mut parcels = waiting(&[(1, HUGE), (2, HUGE), (1, 1), (3, LARGE), (2, 1), (3, 1)]);
+        parcels.on_dropped(WorldId(1));
+
+        assert_eq!(carry(parcels, |_| false), [4, 6, 1, 3, 0, 2, 5]);
+    }
+
+    #[test]
+    fn a_lost_part_spoils_only_its_own_parcel_and_leaves_nothing_held() {
+        let turn = (PARCEL_BYTES / PART_BYTES) as u64;
+        for lost in (0..6).flat_map(|it| [it * turn + 1, (it + 1) * turn]) {
+            let parcels = waiting(&[(1, HUGE), (2, HUGE), (2, 1)]);
+
+            let survivor = 2 - ((lost - 1) / turn % 2) as u8;
+            assert_eq!(carry(parcels, |it| it == lost), [survivor, 3]);
+        }
+    }
+
+    #[test]
+    fn as_many_as_may_wait_can_be_half_sent_at_once() {
+        let size = PARCEL_BYTES + PART_BYTES + 1;
+        let worlds = MAX_WAITING_PARCEL_BYTES.div_ceil(size) as u64;
+        let sizes = (1..=worlds).map(|it| (it, if it == worlds { 64 << 20 } else { size }));
+        let (mut parcels, now) = (waiting(&Vec::from_iter(sizes)), Moment(0));
+
+        let (mut assembly, mut sequence, mut wholes) = (Assembly::default(), 1, 0);
+        while let Some(it) = parcels.next(sequence, now) {
+            parcels.on_received(sequence, now);
+            wholes += u64::from(assembly.take(it.part, now).is_some());
+            sequence += 1;
+        }
+        assert_eq!(wholes, worlds);
     }
 
     #[test]
