@@ -31,6 +31,6 @@ The first cluster test failed now and then, since failovers could go to and fro 
 
 **Cost.** Twice as many frames and receipts, and a burst takes a round trip or two more to gather speed. A publish of 4 MiB took as long as before on loopback, 2.8 s for 2.4 over a round trip of 60 ms, and 4.7 s for 4.3 over 200 ms.
 
-**What is left.** A snapshot's pieces and what a confined reader sends still cross whole, and worlds with large messages take turns. A voter drops any part from a confined reader, which it could not screen.
+**What is left.** A snapshot's pieces and what a confined reader sends still cross whole, and worlds with large messages [take turns](bug-N82-parcels-do-not-interleave.md). A voter drops any part from a confined reader, which it could not screen.
 A hop that lets a burst through and then slows to 8 Mbit/s may still have nodes take each other for dead as a transfer starts. The primary then changes, and the input crosses again:
 the first case carries 38 to 49 MB for 17, as it did without these fixes, while the other world waits for 2.4 s at worst.

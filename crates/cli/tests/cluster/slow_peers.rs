@@ -4,12 +4,16 @@
 //! waits for one undisturbed go. With repeats on a timer there would be none.
 
 use std::sync::{Arc, Mutex};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
+use reprise_types::{Field, Index, Schema, Table, TableKind, Type, Visibility};
 use serde_json::json;
 
+use crate::rig::files::files;
 use crate::rig::{NarrowLink, Player, Stage, others, wait_until};
+use crate::snapshots::{OFTEN, saves};
+use crate::tenants::module_with;
 
 /// The node whose links are slow.
 const FAR: usize = 2;
@@ -18,7 +22,10 @@ const BYTES_PER_SECOND: usize = 200_000;
 /// How Raft's question for a read goes on after its addressee: no epoch, index or context, and one entry.
 const READ: &[u8] = &[0, 0, 0, 0, 0, 0, 0, 1, 0];
 
-/// The tags that have crossed its links, either way, and an empty one for each read.
+/// Names in a schema, each as long as a tag. The head of a frame may fall within one, but not both.
+const NAMES: [&str; 2] = ["the_first_of_two_names", "the_other_of_two_names"];
+
+/// The tags and those names as they have crossed its links, either way, and an empty one for each read.
 #[derive(Clone, Default)]
 struct Tags(Arc<Mutex<Vec<String>>>);
 
@@ -33,7 +40,9 @@ impl Tags {
         let (mut recent, length) = (Vec::new(), Self::text(0).0.len());
         move |packet| {
             recent.extend(packet);
-            let tags = recent.windows(length).filter(|it| it.starts_with(b"<tag:"));
+            let is_tag =
+                |it: &&[u8]| it.starts_with(b"<tag:") || NAMES.map(str::as_bytes).contains(it);
+            let tags = recent.windows(length).filter(is_tag);
             (self.0.lock().unwrap()).extend(tags.map(|it| String::from_utf8_lossy(it).into()));
             let reads = recent.windows(length).filter(|it| it.starts_with(READ));
             (self.0.lock().unwrap()).extend(reads.map(|_| String::new()));
@@ -45,12 +54,12 @@ impl Tags {
         self.0.lock().unwrap().iter().any(|it| it == tag)
     }
 
-    fn reads(&self) -> usize {
+    fn count(&self, tag: &str) -> usize {
         self.0
             .lock()
             .unwrap()
             .iter()
-            .filter(|it| it.is_empty())
+            .filter(|it| *it == tag)
             .count()
     }
 
@@ -58,8 +67,7 @@ impl Tags {
     fn crossings(&self, stage: &Stage, tag: &str) -> usize {
         stage.post(FAR, "call/write", &stage.token, br#"{"text": ""}"#);
         stage.settle();
-        let tags = self.0.lock().unwrap();
-        let count = tags.iter().filter(|it| *it == tag).count();
+        let count = self.count(tag);
         println!("{tag} crossed {count} times");
         count
     }
@@ -161,7 +169,7 @@ fn a_read_that_waits_behind_a_large_input_is_not_asked_for_again_and_again() {
             stage.post(FAR, "failover", &stage.token, b"");
             return false;
         }
-        let (epoch, before) = (stage.epoch("mischief"), tags.reads());
+        let (epoch, before) = (stage.epoch("mischief"), tags.count(""));
         let [(first, _), (last, text)] = [0, 3].map(Tags::text);
         let waited = thread::scope(|scope| {
             scope.spawn(|| import(&stage, (FAR, "mischief"), &last, &(first.repeat(2) + &text)));
@@ -172,7 +180,7 @@ fn a_read_that_waits_behind_a_large_input_is_not_asked_for_again_and_again() {
             is_early && tags.has_crossed(&last)
         });
         stage.settle();
-        let rounds = tags.reads() - before;
+        let rounds = tags.count("") - before;
         println!("it took {rounds} rounds");
         waited && (1..=8).contains(&rounds) && stage.epoch("mischief") == epoch
     });
@@ -264,6 +272,105 @@ fn a_copy_that_comes_back_is_sent_a_large_entry_once() {
         stage.restart(FAR).unwrap();
         stage.wait_to_serve(FAR);
         tags.crossings(&stage, &tag) == 1
+    });
+}
+
+/// Only the far node takes snapshots unasked, so its peers still have what it has trimmed.
+#[test]
+fn a_copy_that_has_lost_its_snapshot_is_sent_the_entries_that_it_recalls_once() {
+    let (mut stage, tags) = with_a_far_node();
+    stage.kill(FAR).unwrap();
+    stage.restart_with(FAR, OFTEN).unwrap();
+
+    wait_until("an entry to cross only once more", || {
+        stage.settle();
+        let (tag, text) = Tags::text(1);
+        stage.attempt("shout", json!({"text": text}));
+        stage.settle();
+        let goal = saves(&stage, FAR) + 4;
+        wait_until("more snapshots", || {
+            stage.attempt("shout", json!({"text": "x".repeat(10_000)}));
+            stage.settle();
+            saves(&stage, FAR) >= goal
+        });
+        let before = tags.crossings(&stage, &tag);
+
+        stage.kill(FAR).unwrap();
+        let snapshots = files(stage.data(FAR), "snapshot-1-");
+        snapshots.iter().for_each(|it| fs::remove_file(it).unwrap());
+        stage.restart_with(FAR, OFTEN).unwrap();
+        tags.crossings(&stage, &tag) == before + 1
+    });
+}
+
+/// Its schema, which is in each offer of a snapshot, takes a second to cross.
+fn wide_module() -> Vec<u8> {
+    let column = |number: usize| Field::new(&format!("c{number:060}"), Type::U32);
+    let table = |(number, columns)| Table {
+        name: format!("t{number}"),
+        kind: TableKind::Rows,
+        visibility: Visibility::Public,
+        columns,
+        indexes: vec![Index {
+            name: "key".into(),
+            columns: vec![0],
+            unique: true,
+        }],
+        auto_increment: None,
+    };
+    let columns = (0..60).map(|_| Vec::from_iter((0..60).map(column)));
+    let columns = columns.chain([NAMES.map(|it| Field::new(it, Type::U32)).into()]);
+    let schema = Schema {
+        tables: columns.enumerate().map(table).collect(),
+        reducers: Vec::new(),
+    };
+    module_with(&schema, "")
+}
+
+#[test]
+fn a_wiped_copy_is_not_offered_a_snapshot_again_and_again() {
+    let (mut stage, tags) = move_far(Stage::start("mischief", &["first"], OFTEN));
+    let post = |stage: &Stage, path: &str, body: &[u8]| {
+        let path = format!("worlds/wide/{path}");
+        let post = |node| stage.http(node, "POST", &path, &stage.token, body);
+        stage.insist(others(FAR), post).success().unwrap();
+    };
+    let wait_to_serve = |stage: &Stage| {
+        let read = |node| stage.sql(node, "wide", "SELECT * FROM t0");
+        stage.insist([FAR], read).success().unwrap();
+        wait_until("its own copy to have a state", || {
+            let status = stage.status(FAR, "wide");
+            status.is_ok_and(|it| it["position"].as_u64() > Some(0))
+        });
+        stage.settle();
+    };
+    post(&stage, "publish", &wide_module());
+    let rows =
+        String::from_iter((0..3000).map(|it| format!("{}\n", json!({NAMES[0]: it, NAMES[1]: 0}))));
+    for node in others(FAR) {
+        wait_until("the log to be trimmed", || {
+            post(&stage, "import/t60", rows.as_bytes());
+            wait_to_serve(&stage);
+            stage
+                .log(node)
+                .unwrap()
+                .matches("world 2: snapshot at")
+                .count()
+                >= 4
+        });
+    }
+
+    wait_until("the schema to cross at most once for each peer", || {
+        wait_to_serve(&stage);
+        stage.kill(FAR).unwrap();
+        stage.wipe(FAR).unwrap();
+        let before = NAMES.map(|it| tags.count(it));
+        stage.restart(FAR).unwrap();
+        wait_to_serve(&stage);
+        let [first, other] = [0, 1].map(|it| tags.count(NAMES[it]) - before[it]);
+        let count = first.max(other);
+        println!("it crossed {count} times");
+        (1..=2).contains(&count)
     });
 }
 

@@ -9,11 +9,11 @@ use serde_json::json;
 use crate::rig::files::{files, flip_a_bit};
 use crate::rig::{Crowd, NODES, NarrowLink, Stage, assert_says, others, output, wait_until};
 
-const OFTEN: &[&str] = &["--snapshot-replay-ms=5", "--snapshot-log-bytes=20000"];
+pub(crate) const OFTEN: &[&str] = &["--snapshot-replay-ms=5", "--snapshot-log-bytes=20000"];
 /// What a node says of a snapshot of the first world, once it may trim its log to it.
 const SAVED: &str = "world 1: snapshot at position";
 
-fn saves(stage: &Stage, node: usize) -> usize {
+pub(crate) fn saves(stage: &Stage, node: usize) -> usize {
     stage.log(node).unwrap().matches(SAVED).count()
 }
 

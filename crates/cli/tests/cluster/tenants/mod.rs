@@ -68,7 +68,7 @@ fn spinning_schema(budget_us: u32) -> Schema {
 }
 
 /// A module that declares anything, and loops in every reducer.
-fn module_with(schema: &Schema, functions: &str) -> Vec<u8> {
+pub(crate) fn module_with(schema: &Schema, functions: &str) -> Vec<u8> {
     let spin = "(loop (f64.store (i32.const 4096) (f64.sqrt (f64.load (i32.const 4096)))) (br 0))";
     assemble(schema, &[], spin, functions)
 }
