@@ -172,9 +172,10 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N79](bug-N79-pattern-counts-seventeen.md) | A pattern counted as 17 comparisons |
 | [N80](bug-N80-founder-waits-to-be-told.md) | A founder that was put back led alone although the voters had reached it |
 | [N81](bug-N81-lone-voter-behind-its-learner.md) | A lone voter that was put back behind its read copy had no primary, and no advice |
-| [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
+| [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waited for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | A node whose empty disk stalled never said so, and held up a repair for ever |
 | [N84](bug-N84-a-seed-panics.md) | Rows that a flipped bit had spoiled made the simulator panic, and a PostgreSQL connection |
+| [N85](bug-N85-snapshot-of-another-history.md) | A copy could take a snapshot from a peer of another history |
 | [N86](bug-N86-last-wait-counted-early.md) | The fault test counted a wait from before it began |
 | [N87](bug-N87-forced-on-a-voter-that-went-on.md) | A lone voter that had gone on alone kept its own commits under a forced primary |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
