@@ -11,6 +11,9 @@ use crate::api::path_step;
 use crate::output::{Output, rows_table};
 use crate::past::{lives, show};
 
+const UNOPENED: &str = "it has had no publish, and no restore that was finished";
+const SPARE: &str = "it was never opened, which is no loss if a rewind made it";
+
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   reprise backups --archive s3://studio/reprise")]
@@ -28,6 +31,7 @@ impl Backups {
         let bucket = reprise_server::open_bucket(&self.archive)?;
         let worlds = (self.world).map_or_else(|| Archive::worlds(&*bucket), |it| Ok(vec![it]))?;
         let (mut rows, mut problems, mut unreadable) = (Vec::new(), Vec::new(), 0);
+        let mut spares = Vec::new();
         for world in &worlds {
             for archive in Archive::lives(&bucket, world)? {
                 let problem = match list(world, &archive, &mut rows) {
@@ -39,13 +43,20 @@ impl Backups {
                     }
                 };
                 let life = archive.life().to_string();
-                problems.push(json!({"world": world, "life": life, "problem": problem}));
+                // A rewind that could not fill one of its own worlds has deleted nothing. But anyone may take such a name.
+                match problem == UNOPENED && is_temporary(world) {
+                    true => spares.push(json!({"world": world, "life": life, "note": SPARE})),
+                    false => {
+                        problems.push(json!({"world": world, "life": life, "problem": problem}))
+                    }
+                }
             }
         }
-        output.show(&json!({"backups": rows, "problems": problems}), || {
+        let json = json!({"backups": rows, "problems": problems, "unopened_spares": spares});
+        output.show(&json, || {
             let nothing = || "the archive has nothing to restore".to_owned();
-            let problems = rows_table(&problems).map_or_else(String::new, |it| format!("\n\n{it}"));
-            rows_table(&rows).unwrap_or_else(nothing) + &problems
+            let more = |rows| rows_table(rows).map_or_else(String::new, |it| format!("\n\n{it}"));
+            rows_table(&rows).unwrap_or_else(nothing) + &more(&problems) + &more(&spares)
         })?;
         ensure!(unreadable == 0, "{unreadable} of the lives cannot be read");
         Ok(())
@@ -55,9 +66,7 @@ impl Backups {
 /// Adds a row for each part of a life that can be restored. Returns what it lacks, if anything.
 fn list(world: &str, archive: &Archive, rows: &mut Vec<Json>) -> Result<Option<&'static str>> {
     if lives::is_unopened(archive)? {
-        // A rewind that could not fill one of its own worlds has deleted nothing.
-        let problem = "it has had no publish, and no restore that was finished";
-        return Ok((!is_temporary(world)).then_some(problem));
+        return Ok(Some(UNOPENED));
     }
     for (place, reach) in Reach::of(archive)?.into_iter().enumerate() {
         let is_whole = reach.from.index == LogIndex(0);

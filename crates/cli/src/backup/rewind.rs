@@ -97,8 +97,11 @@ impl Rewind {
         };
         let saved = match rewind {
             Some(rewind) => {
-                let (saved, used_bytes) =
+                let (saved, used_bytes, hash) =
                     output.during("replaying", || self.replay(data, &rewind, read_copies))?;
+                for name in [&saved.spare, &saved.trial()] {
+                    check_dispensable(&self.named(name), &hash)?;
+                }
                 let prepared = self.prepare(&saved, used_bytes, output);
                 // If the old world has gone, another run needs the spare.
                 if prepared.is_err() && self.target.listed().is_ok() {
@@ -165,13 +168,13 @@ impl Rewind {
         status.map_or(Word::Silent, |it| Word::in_status(&it))
     }
 
-    /// Also says how large the state is.
+    /// Also says how large the state is, and gives its hash.
     fn replay(
         &self,
         data: &Path,
         rewind: &reprise_past::Rewind,
         read_copies: Vec<String>,
-    ) -> Result<(Saved, u64)> {
+    ) -> Result<(Saved, u64, String)> {
         let kept = reprise_server::read_kept_log(data, &self.target.world, self.target.nonce)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
         let world = rewind
@@ -189,15 +192,15 @@ impl Rewind {
             read_copies,
             steps: steps.collect(),
         };
-        Ok((saved, world.room().used_bytes))
+        let hash = world.hashes().state.to_string();
+        Ok((saved, world.room().used_bytes, hash))
     }
 
     fn named(&self, name: &str) -> Target {
         Target::named(name.to_owned(), self.target.cluster.clone())
     }
 
-    /// Does all that can be refused for want of room. A spare that an earlier run opened will do, since its name
-    /// says which state it has.
+    /// Does all that can be refused for want of room. A spare that an earlier run opened will do.
     fn prepare(&self, saved: &Saved, used_bytes: u64, output: Output) -> Result<()> {
         let (spare, trial) = (self.named(&saved.spare), self.named(&saved.trial()));
         let context = |it: &Target| format!("cannot restore as {}", it.world);
@@ -309,6 +312,22 @@ fn take_up(name: &Target, file: &Path) -> Result<Saved> {
         file.display()
     );
     Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
+}
+
+/// Anyone may have taken the name of a spare or a trial. Such a world must be neither relied on nor deleted.
+fn check_dispensable(world: &Target, hash: &str) -> Result<()> {
+    // The copy that answers may be behind.
+    let deadline = Instant::now() + BRIEF_PATIENCE;
+    while is_live(world)? && world.send(Request::get("status"))?["hash"] != hash {
+        ensure!(
+            Instant::now() < deadline,
+            "nothing has been deleted: the rewind needs the name {}, and the world that has it does \
+             not show the state to go back to. Fork that world if you want it, and delete it",
+            world.world
+        );
+        thread::sleep(POLL);
+    }
+    Ok(())
 }
 
 /// The rewind goes the same way whether or not this succeeds.

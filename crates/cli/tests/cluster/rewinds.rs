@@ -250,3 +250,46 @@ fn a_trial_that_was_refused_is_no_problem_in_the_archive() {
     assert!(!problems.contains("-trial"), "{problems}");
     assert_says(problems, "rewind-of-mine");
 }
+
+#[test]
+fn a_rewind_spares_a_world_that_has_the_name_of_its_spare_or_its_trial() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    let stopped_at = stage.copy(0, WORLD)["stopped_at"].as_u64().unwrap();
+    let spare = format!("rewind-{}-{}", stage.listed(WORLD)["id"], stopped_at - 1);
+
+    for name in [format!("{spare}-trial"), spare] {
+        stage.order(&format!("world create {name}"));
+        let module = reprise_builder::bundled_module("mischief").unwrap();
+        stage.publish(&name, &module).unwrap();
+        let write = |node| stage.call(node, &name, "write", &json!({"text": "mine"}), Some("k"));
+        stage.insist(NODES, write).success().unwrap();
+
+        let rewound = poisoning.rewind(0, &[]);
+
+        let worlds = stage.listed_worlds();
+        assert!(worlds.iter().any(|it| it["name"] == name), "{name} is gone");
+        let notes = stage.rows_from(NODES, &name, "SELECT text FROM note");
+        assert_eq!(notes, json!([{"text": "mine"}]));
+        assert_says(rewound.unwrap_err(), &format!("needs the name {name},"));
+        stage.order(&format!("world delete {name} --yes"));
+    }
+    poisoning.rewind(0, &[]).unwrap();
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn backups_lists_an_unopened_world_that_is_named_like_a_spare() {
+    let archive = tempfile::TempDir::new().unwrap();
+    let flag = format!("--archive={}", archive.path().display());
+    let stage = Stage::start("mischief", &[], &[&flag]);
+
+    stage.order("world create rewind-2027-1");
+
+    wait_until("it to be listed", || {
+        let listed = output(stage.command().args(["backups", &flag]));
+        listed.is_ok_and(|it| it.contains("rewind-2027-1"))
+    });
+    let listed = stage.order(&format!("backups {flag}"));
+    assert_eq!(listed["unopened_spares"][0]["world"], "rewind-2027-1");
+}
