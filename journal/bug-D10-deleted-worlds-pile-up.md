@@ -37,3 +37,4 @@ It allows 1 KB for each on every node, and after a restart, and a slope of 460 b
 
 Two runs bear out that the script was wrong. Its measure finds 60 MB, and so the bug, when no world is deleted at all and one is asked for 32,000 times. And it finds 2.5 KB a world, and so no bug, in the run of 85,000 above.
 It did see memory that the count does not, such as stacks and the memories of modules. So the test also allows only 2 KB a world outside the heap. That was 3.3 to 3.6 MB after 1,000 worlds and after 24,000.
+With one page leaked for each deleted world it was 40 MB, and the test failed at that bound.

@@ -21,10 +21,10 @@ Three faults were found in that (`keeper/giving_way.rs`). It trusted an unproven
 while an attempt hung, even once the third node was declared lost: now that, or a commit, ends the attempt. And it forgot its tries with each reload, so it never got past a damaged snapshot in the archive.
 
 Two more were in the reading. The archive's history was confirmed only as an attempt began, so a copy went on with the entries of another one if the files were replaced meanwhile. Now it is confirmed after each reading.
-And entries that came after a peer's had been put back were reported as those of another history, and cost a try. Now they are asked for again. No test forces that order.
+And entries that came after a peer's had been put back were reported as those of another history, and cost a try. Now they are asked for again.
 
 **Tests.** Those in `cluster/archive_loans.rs`. The third offers an archive of another history, as does one in `archive/src/lending.rs`. The later ones have more log than the nodes could hold, and add a kill, those three faults, and a replay that goes wrong.
-Those in `archive_loans/upsets.rs` depose the primary in the middle, and replace the archive.
+Those in `archive_loans/upsets.rs` depose the primary in the middle, replace the archive, have a peer's entries come first, and give a log that shows no majority.
 
 **Cost.** Up to `--archive-backlog-bytes` of log is held in memory and on disk until the next snapshot. Peers get the first two to five seconds. A longer log takes as long as it takes to run, and the state is
 written and loaded once more. That has not been timed at full size. One more segment is read with each, to confirm the history. A restart begins it again. An old input that aborts a new binary takes the process down twice before it is quarantined.

@@ -270,3 +270,36 @@ fn a_copy_that_is_behind_gets_many_small_entries_in_one_message() {
     cluster.connect("abcd");
     assert!(cluster.has_committed('d', "ore") && cluster.messages_sent - before < 50);
 }
+
+#[test]
+fn a_change_of_seats_among_uncommitted_entries_gives_no_room_and_keeps_none() {
+    const ROOM: usize = 1 << 20;
+    for waiting in [100, ROOM / 2, ROOM - 1, ROOM, 2 * ROOM] {
+        for is_deposed in [false, true] {
+            let mut cluster = Cluster::founded_by("abc");
+            cluster.wipe('d');
+            cluster.connect("abcd");
+            assert!(
+                cluster['a']
+                    .group
+                    .propose(vec![0xff; waiting - seal::BYTES])
+            );
+
+            assert_eq!(cluster.begin_change("abd"), waiting <= ROOM / 2);
+            assert!(
+                !cluster['a']
+                    .group
+                    .has_room_for(ROOM.saturating_sub(waiting) + 1)
+            );
+            if is_deposed {
+                cluster.step();
+                cluster.restart('a');
+            }
+            cluster.run();
+
+            cluster.commit("ore");
+            let primary = cluster.primary().unwrap();
+            assert!(cluster[primary].group.has_room_for(2 * ROOM), "{waiting}");
+        }
+    }
+}
