@@ -175,6 +175,9 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | In one fresh seed a repair does not end |
 | [N84](bug-N84-a-seed-panics.md) | In one fresh seed the simulator panics |
+| [N89](bug-N89-last-steps-unchecked.md) | `history`, `bisect` and `replay` did not check their last steps |
+| [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
+| [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::api::{Request, Target};
 use crate::output::{Output, list, plain, rows_table, table};
 use crate::past::live::state_at;
-use crate::past::{Namesakes, Source, point, show};
+use crate::past::{Namesakes, Source, only_with_at, point, show};
 use reprise_past::Point;
 
 const HELP: &str = "Type a SELECT on one line, or:
@@ -31,6 +31,7 @@ const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY
   reprise sql 'SELECT * FROM player' --at '15m ago' --archive backups
   reprise sql --json < queries.sql")]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
+#[command(mut_args(only_with_at))]
 pub(crate) struct Sql {
     /// A SELECT. Without one, this is a shell
     query: Option<String>,
@@ -107,9 +108,7 @@ impl Sql {
     fn select(&self, query: &str, output: Output) -> Result<()> {
         let answer = if let Some(point) = self.at {
             let past = (self.source).open(&self.target.world, Namesakes::TakeLatest)?;
-            reprise_types::json::from_rows(
-                &state_at(&self.source, &past, point, &self.target)?.query(query)?,
-            )?
+            reprise_types::json::from_rows(&state_at(&past, point, &self.target)?.query(query)?)?
         } else {
             let freshness = if self.local { "local" } else { "latest" };
             let request = Request::post(format!("sql?freshness={freshness}"), query);

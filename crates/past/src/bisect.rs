@@ -85,7 +85,7 @@ impl Past {
                 search.follow(&mut playhead, span)?
             }
         };
-        playhead.finish()?;
+        self.conclude(playhead, span.to)?;
         search.check_sense()?;
         Ok(Bisection {
             from,

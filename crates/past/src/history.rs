@@ -133,11 +133,11 @@ impl Past {
                 let is_early = before.is_some_and(|it| it.admits(deed.position, deed.time));
                 let is_within = !is_early && span.to.admits(deed.position, deed.time);
                 if sieve.passes(&deed) && is_within && visit(deed)?.is_break() {
-                    return Ok(());
+                    return self.conclude(playhead, span.to);
                 }
             }
         }
-        playhead.finish().map(drop)
+        self.conclude(playhead, span.to)
     }
 }
 

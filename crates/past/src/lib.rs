@@ -43,6 +43,8 @@ pub struct Past {
     pub runtime: Arc<Runtime>,
     /// How many threads load a snapshot.
     pub threads: usize,
+    /// Whether a replay goes past its end to the next comparison of hashes. An input there may abort this program.
+    pub may_run_on: bool,
 }
 
 /// A moment in a world's past.

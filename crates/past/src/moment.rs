@@ -52,15 +52,6 @@ impl Past {
     /// The world at a point, from the last snapshot before it and the log in between. The replay goes on to
     /// the next comparison of hashes, if the recording has one, so that all of it is checked.
     pub fn state_at(&self, point: Point) -> Result<State> {
-        self.replay_to(point, true)
-    }
-
-    /// The same, but it runs nothing beyond the point, where an input may abort this program.
-    pub fn unchecked_state_at(&self, point: Point) -> Result<State> {
-        self.replay_to(point, false)
-    }
-
-    fn replay_to(&self, point: Point, may_run_on: bool) -> Result<State> {
         let origin = self.origin_before(point)?;
         // What follows the point may be poison, even within its own tick.
         let halted = || {
@@ -78,7 +69,8 @@ impl Past {
         }
 
         // A snapshot was borne out when it was taken.
-        let outlook = (may_run_on && reached != origin.position).then(|| playhead.look_ahead());
+        let outlook =
+            (self.may_run_on && reached != origin.position).then(|| playhead.look_ahead());
         let unchecked =
             |mut playhead: Playhead<'_>| anyhow::Ok((playhead.finish()?, playhead.world));
         let (borne_out, world) = match outlook {
@@ -103,6 +95,22 @@ impl Past {
             from: origin.position,
             borne_out: borne_out.map(|it| it.min(position)),
         })
+    }
+
+    /// Ends a replay that was to go no further than `to`. The hashes that bear on its last steps come after them.
+    pub(crate) fn conclude(&self, mut playhead: Playhead<'_>, to: Point) -> Result<()> {
+        if !self.may_run_on {
+            return playhead.finish().map(drop);
+        }
+        let outlook = playhead.look_ahead();
+        if outlook.has_verdict() && playhead.may_be_within_tick(to) {
+            playhead.finish()?;
+            drop(playhead);
+            return self.state_at(to).map(drop);
+        }
+        // What follows may be poison to this binary, which says nothing against what came before.
+        let confirmed = catch_unwind(AssertUnwindSafe(|| playhead.confirm(outlook, |_| Ok(()))));
+        confirmed.unwrap_or_else(|_| playhead.finish()).map(drop)
     }
 
     /// Runs on to the verdict. Also gives the world as it was at the point, unless that takes another replay.

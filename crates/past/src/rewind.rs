@@ -115,6 +115,7 @@ impl Rewind {
             recording,
             runtime,
             threads,
+            may_run_on: true,
         };
         past.state_at(Point::Position(self.position()))
     }

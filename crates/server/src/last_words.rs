@@ -23,7 +23,7 @@ extern "C" fn on_abort(signal: libc::c_int) {
         _ = writeln!(
             text,
             "error: the input at position {position} aborts this program; \
-             `--at {before} --unchecked`, or `--to {before}`, gives the world before it"
+             `--at {before} --unchecked`, or `--to {before} --unchecked`, gives the world before it"
         );
     }
     let length = text.position() as usize;

@@ -50,9 +50,7 @@ impl Restore {
         let name = self.name.unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
-        let state = output.during("replaying", || {
-            state_at(&self.source, &past, self.at, &self.target)
-        })?;
+        let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
         deliver(&world, &state, new, output)
     }
 }
@@ -107,18 +105,14 @@ impl Fork {
         let (position, hash) = goal.take().or(fresh).ok_or(NotYet::Lagging)?;
 
         let past = self.source.open(&self.target.world, Namesakes::Refuse)?;
-        let state = output.during("replaying", || {
-            self.source.state_at(&past, Point::Position(position))
-        });
+        let state = output.during("replaying", || past.state_at(Point::Position(position)));
         match state.as_ref().err().and_then(|it| it.downcast_ref()) {
             Some(Unrecorded::Later(_) | Unrecorded::Unconfirmed(..)) => {
                 *goal = Some((position, hash.clone()));
             }
             // A busy node may always have moved on by the time that it is read, and later will do.
             Some(&Unrecorded::Earlier(first)) if self.source.is_in_use()? => {
-                return output.during("replaying", || {
-                    self.source.state_at(&past, Point::Position(first))
-                });
+                return output.during("replaying", || past.state_at(Point::Position(first)));
             }
             _ => {}
         }

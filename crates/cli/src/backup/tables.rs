@@ -13,7 +13,7 @@ use serde_json::{Value as Json, json};
 use crate::api::{Refusal, Request, Target, path_step};
 use crate::output::{Output, list};
 use crate::past::live::state_at;
-use crate::past::{Namesakes, Source, point, show};
+use crate::past::{Namesakes, Source, only_with_at, point, show};
 
 /// A larger file is sent in parts, which wait out of sight until all have come.
 const PART_BYTES: usize = 1 << 20;
@@ -21,6 +21,7 @@ const NOTHING: &str = "nothing was imported";
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
+#[command(mut_args(only_with_at))]
 #[command(after_help = "Example:
   reprise export recipe --world meadow > recipes.jsonl")]
 pub(crate) struct Export {
@@ -44,7 +45,7 @@ impl Export {
             let past = self
                 .source
                 .open(&self.target.world, Namesakes::TakeLatest)?;
-            let state = state_at(&self.source, &past, point, &self.target)?;
+            let state = state_at(&past, point, &self.target)?;
             let tables = state.world.tables();
             let id = (tables.schema().table_id(name))
                 .with_context(|| format!("there is no table `{name}`"))?;

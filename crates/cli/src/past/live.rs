@@ -6,17 +6,16 @@ use anyhow::{Context, Result, bail};
 use reprise_past::{Past, Point, State, Unrecorded};
 use reprise_types::{LogIndex, Position, WorldId, whereabouts};
 
-use super::Source;
 use crate::api::{Request, Target};
 use crate::output::{list, plain};
 
 /// A recording that ends before the time asked for will do if the world has been idle ever since.
-pub(crate) fn state_at(source: &Source, past: &Past, point: Point, live: &Target) -> Result<State> {
-    guarded("--at", || source.state_at(past, point)).or_else(|error| {
+pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State> {
+    guarded("--at", || past.state_at(point)).or_else(|error| {
         if let Some(&Unrecorded::LaterTime(end)) = error.downcast_ref()
             && let Some(hash) = hash_if_at(end, live)
         {
-            let state = source.state_at(past, Point::Position(end))?;
+            let state = past.state_at(Point::Position(end))?;
             if state.world.hashes().state.to_string() == hash {
                 return Ok(state);
             }

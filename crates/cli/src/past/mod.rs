@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use reprise_archive::{Archive, Life};
-use reprise_past::{KeptLog, Past, Point, Recording, Span, State};
+use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, Timestamp, WorldNonce};
 
@@ -49,6 +49,14 @@ pub(crate) struct Source {
     /// The live world's, if no other of its name will do.
     #[arg(skip)]
     pub(crate) nonce: Option<WorldNonce>,
+}
+
+/// For a command that asks the live world unless it has `--at`, and must not when the past was meant.
+pub(crate) fn only_with_at(flag: clap::Arg) -> clap::Arg {
+    match flag.get_id().as_str() {
+        "life" | "data" | "unchecked" => flag.requires("at"),
+        _ => flag,
+    }
 }
 
 /// What to do if several worlds have had the name, and the command line does not say which.
@@ -97,14 +105,10 @@ impl Source {
             }
             (None, None) => bail!("say where the past is, with --archive or --data"),
         };
-        past_of(recording)
-    }
-
-    pub(crate) fn state_at(&self, past: &Past, point: Point) -> Result<State> {
-        match self.unchecked {
-            true => past.unchecked_state_at(point),
-            false => past.state_at(point),
-        }
+        Ok(Past {
+            may_run_on: !self.unchecked,
+            ..past_of(recording)?
+        })
     }
 
     /// Whether it is the folder of a node that is running.
@@ -138,6 +142,7 @@ fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
         recording,
         runtime: Runtime::new(Compilation::Parallel)?,
         threads: thread::available_parallelism().map_or(1, usize::from),
+        may_run_on: true,
     })
 }
 

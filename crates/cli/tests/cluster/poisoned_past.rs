@@ -102,6 +102,16 @@ fn every_command_names_an_input_that_only_its_own_binary_cannot_run_and_gives_wh
         let refusal = read(&stage, &folder, "panic", words).unwrap_err();
         assert_says(refusal, &format!("`--to {before}` gives"));
     }
+    let search = ["bisect", "--until", "SELECT * FROM ring"];
+    for words in [&["history"][..], &search, &replay] {
+        read(
+            &stage,
+            &folder,
+            "panic",
+            &[words, &["--to", before]].concat(),
+        )
+        .unwrap();
+    }
 }
 
 #[test]
@@ -124,6 +134,22 @@ fn the_state_just_before_an_input_that_aborts_this_binary_can_be_had() {
     assert_says(rung.unwrap(), r#""rows":[{"alarm":1}]"#);
     advised(&["export", "ring"]).unwrap();
     advised(&["restore", "--as", "mended"]).unwrap();
+
+    let scratch = TempDir::new().unwrap();
+    let search = ["bisect", "--until", "SELECT * FROM ring"];
+    let replay = ["replay", "--module", &module(&scratch)];
+    for words in [&["history"][..], &search, &replay] {
+        let words = [words, &["--to", advice[1]]].concat();
+        let refusal = read(&stage, &folder, "abort", &words).unwrap_err();
+        assert_says(refusal, &format!("`--to {} --unchecked`", advice[1]));
+        read(
+            &stage,
+            &folder,
+            "abort",
+            &[&words[..], &["--unchecked"]].concat(),
+        )
+        .unwrap();
+    }
 }
 
 #[test]
@@ -145,6 +171,8 @@ fn a_page_of_history_that_never_comes_is_given_up_with_its_client_or_its_node() 
         ])
         .status();
     assert!(find.unwrap().success());
+    stage.order("world create other");
+    (stage.publish("other", &bundled_module("mischief").unwrap())).unwrap();
     let ask = |stage: &Stage| {
         let (mut stream, token) = (connect_from(1, &stage.urls[0]), &stage.token);
         let head = format!("Host: node\r\nAuthorization: Bearer {token}\r\n\r\n");
@@ -180,6 +208,15 @@ fn a_page_of_history_that_never_comes_is_given_up_with_its_client_or_its_node() 
     drop(patient_client(&stage));
     wait_until("it to end with its client", || !is_at_work());
 
+    // A client that waits for ever keeps no one else from a page.
+    let clients = patient_client(&stage);
+    wait_until("another world's page", || {
+        let page = stage.http(0, "GET", "worlds/other/history", &stage.token, b"");
+        page.is_ok_and(|it| it.status == 200)
+    });
+    drop(clients);
+    wait_until("it to end", || !is_at_work());
+
     let _client = patient_client(&stage);
     stage.kill_together(&[0]);
     wait_until("it to end with its node", || !is_at_work());
@@ -206,4 +243,45 @@ fn a_worlds_own_module_replays_the_same_to_the_middle_of_a_tick_and_through_a_pa
         replay(&poisoning.stage, "latest"),
         "Replayed 1 transaction,",
     );
+}
+
+#[test]
+fn a_replay_that_goes_wrong_in_its_very_last_step_is_refuted_by_every_command() {
+    let (folder, stage) = archived("");
+    let written = stage.attempt("write", json!({"text": "{split:a}"}));
+    let last = &written.success().unwrap()["position"].to_string();
+    wait_until("the copies' hashes", || {
+        stage.run("write", json!({"text": "later"}));
+        let drill = read(&stage, &folder, "", &["restore", "--dry-run", "--at", last]);
+        drill.is_ok_and(|it| it.contains(&format!("hashes through {last}")))
+    });
+
+    let scratch = TempDir::new().unwrap();
+    let never_written = "SELECT * FROM note WHERE text = 'asplit:a}'";
+    let commands = [
+        &["history", "--to", last][..],
+        &["history", "--from", last, "-n", "1"],
+        &["bisect", "--until", never_written],
+        &["replay", "--module", &module(&scratch), "--to", last],
+    ];
+    let answers = commands.map(|words| read(&stage, &folder, "split:a", words));
+    assert!(answers.iter().all(Result::is_err), "{answers:#?}");
+    for answer in answers {
+        assert_says(answer.unwrap_err(), "does not have the hashes");
+    }
+}
+
+#[test]
+fn the_live_world_does_not_answer_when_its_past_was_meant() {
+    let (_folder, stage) = archived("");
+    let life = &stage.copy(0, WORLD)["archive"]["life"];
+    let life = format!("--life={}", life.as_str().unwrap_or("2d34e5c27e880513"));
+    let data = format!("--data={}", stage.data(0).display());
+
+    for words in [["sql", "SELECT * FROM note"], ["export", "note"]] {
+        for flag in [&life, &data, "--unchecked"] {
+            let answer = output(stage.command().args(words).args(["--world", WORLD, flag]));
+            assert_says(answer.unwrap_err(), "--at <POINT>");
+        }
+    }
 }

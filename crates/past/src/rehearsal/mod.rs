@@ -59,13 +59,14 @@ impl Past {
                     .extend(is_start.then_some(playhead.world.position()));
             }
         }
-        playhead.finish()?;
 
         let understudy = understudy.map_err(|problem| anyhow!(problem))?;
         let tables = (playhead.world.tables(), understudy.world.tables());
         (report.uncompared).extend(understudy.pairing.unpaired.iter().cloned());
         report.tables = understudy.pairing.compare_tables(tables);
         report.through = playhead.world.position();
+        drop(understudy);
+        self.conclude(playhead, span.to)?;
         Ok(report)
     }
 

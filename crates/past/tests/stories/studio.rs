@@ -54,6 +54,7 @@ impl Studio {
             recording: Box::new(self.archive()),
             runtime: RUNTIME.clone(),
             threads: 1,
+            may_run_on: true,
         }
     }
 

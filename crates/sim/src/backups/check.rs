@@ -146,6 +146,7 @@ impl Simulation {
             recording: Box::new(archive),
             runtime: self.runtime.clone(),
             threads: 1,
+            may_run_on: true,
         }
     }
 

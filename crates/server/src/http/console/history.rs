@@ -2,13 +2,14 @@
 //!
 //! It is made from the archive, so the world never hears of it. But the node does, so there is one at
 //! a time, and only of a world that is small. A child process that yields to every other makes it, since the
-//! archive may hold an input that takes this binary down. The child ends when its client or its node does.
+//! archive may hold an input that takes this binary down. The child ends when its client or its node does,
+//! or when it has had its time and someone else asks.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Output, Stdio};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
@@ -18,13 +19,15 @@ use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, wire};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
 
 use crate::compiler::{die_with_parent, lower, own_program, read_unless};
 use crate::http::routes::parameter;
 use crate::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
 use crate::limits::{
-    HISTORY_PAGE_TRANSACTIONS, HISTORY_TRANSACTION_BYTES, MAX_HISTORY_PAGE_BYTES, STACK_BYTES,
+    HISTORY_PAGE_TRANSACTIONS, HISTORY_TRANSACTION_BYTES, HISTORY_TURN, MAX_HISTORY_PAGE_BYTES,
+    STACK_BYTES,
 };
 use crate::visitors::Visit;
 
@@ -32,6 +35,7 @@ use crate::visitors::Visit;
 pub const HISTORIAN_ARGUMENT: &str = "history-for-parent";
 /// The child's exit code when it has written why there is no such page.
 const REFUSED: i32 = 65;
+const OUSTED: &str = "this page took too long, and someone else wants one; use `reprise history`";
 const LOWEST_PRIORITY: i32 = 19;
 
 /// What the child reads from its standard input.
@@ -48,15 +52,39 @@ struct Order {
 }
 
 /// Leave to make a page.
-pub(in crate::http) struct Historian(Arc<Semaphore>);
+pub(in crate::http) struct Historian {
+    turn: Arc<Semaphore>,
+    /// When the latest turn began, and how to end it.
+    latest: Mutex<Option<(Instant, Arc<AtomicBool>)>>,
+}
 
 impl Default for Historian {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(1)))
+        Self {
+            turn: Arc::new(Semaphore::new(1)),
+            latest: Mutex::default(),
+        }
     }
 }
 
 impl Historian {
+    /// Also gives a flag that is raised when the turn must go to another.
+    async fn take_turn(&self) -> Result<(OwnedSemaphorePermit, Arc<AtomicBool>), Error> {
+        let latest = || self.latest.lock().expect("no one panics with it");
+        let overdue = latest().take_if(|(start, _)| start.elapsed() > HISTORY_TURN);
+        let turn = match overdue {
+            Some((_, is_ousted)) => {
+                is_ousted.store(true, Ordering::Relaxed);
+                self.turn.clone().acquire_owned().await.ok()
+            }
+            None => self.turn.clone().try_acquire_owned().ok(),
+        };
+        let busy = || ErrorCode::Overloaded.because("this node is replaying for someone else");
+        let (turn, is_ousted) = (turn.ok_or_else(busy)?, Arc::new(AtomicBool::new(false)));
+        *latest() = Some((Instant::now(), is_ousted.clone()));
+        Ok((turn, is_ousted))
+    }
+
     /// The world whose history is asked for, if one's is.
     pub(in crate::http) fn subject(request: &HttpRequest) -> Option<String> {
         let world = request
@@ -96,14 +124,21 @@ impl Front {
             has_failed: parameter(request, "failed")?.unwrap_or(false),
         };
 
-        let busy = |_| ErrorCode::Overloaded.because("this node is replaying for someone else");
-        let turn = self.historian.0.clone().try_acquire_owned().map_err(busy)?;
+        let (turn, is_ousted) = self.historian.take_turn().await?;
         let (sender, page) = oneshot::channel();
         let builder = std::thread::Builder::new().name("history".to_owned());
         let failed = |it: &dyn ToString| ErrorCode::Unavailable.because(it.to_string());
         builder
             .spawn(move || {
-                let page = run_child(&order, || sender.is_closed());
+                let is_ousted = || is_ousted.load(Ordering::Relaxed);
+                let page = run_child(&order, || sender.is_closed() || is_ousted());
+                let page = page.map_err(|it| {
+                    if is_ousted() {
+                        io::Error::other(OUSTED)
+                    } else {
+                        it
+                    }
+                });
                 drop(turn);
                 _ = sender.send(page);
             })
@@ -185,6 +220,7 @@ fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
         recording: Box::new(archive.sequels()?.pop().unwrap_or(archive)),
         runtime: crate::compiler::runtime()?,
         threads: 1,
+        may_run_on: false,
     };
     let room = HISTORY_TRANSACTION_BYTES;
     let (deeds, earlier) = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS, room)?;
