@@ -178,6 +178,9 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N85](bug-N85-snapshot-of-another-history.md) | A copy could take a snapshot from a peer of another history |
 | [N86](bug-N86-last-wait-counted-early.md) | The fault test counted a wait from before it began |
 | [N87](bug-N87-forced-on-a-voter-that-went-on.md) | A lone voter that had gone on alone kept its own commits under a forced primary |
+| [N89](bug-N89-last-steps-unchecked.md) | `history`, `bisect` and `replay` did not check their last steps |
+| [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
+| [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
