@@ -6,9 +6,15 @@ The three also took `--unchecked`, and ignored it.
 **Cause.** The hashes that bear on a step are logged after it. Only `--at` read on to them. These stopped at `--to`, at `-n` or at the culprit, so about their last quarter of a second was never compared.
 
 **Fix.** All of them run on to the next comparison, as `--at` does, unless they are given `--unchecked`. A panic on the way is ignored, since it says nothing against what came before.
-A node's page of history, which no one can give that flag, still ends at its point ([N72](bug-N72-history-page-takes-a-node-down.md)).
 
 **Tests.** `poisoned_past::a_replay_that_goes_wrong_in_its_very_last_step_is_refuted_by_every_command`, and for the flag `the_state_just_before_an_input_that_aborts_this_binary_can_be_had`.
 
 **Cost.** About a quarter of a second more of the log is run, and a `--to` in the middle of a tick takes a second replay from the last snapshot. Neither was timed.
 Just before an input that aborts, these commands now need `--unchecked` too, and say so. `history --from` prints as it goes, so it may fail after printing what was wrong.
+
+**Second reading.** A node's page of history still ended at its point, and showed the row that was never written. It now runs on too. No one can give it the flag, so if its child crashes a second one
+makes the page without running on ([N72](bug-N72-history-page-takes-a-node-down.md)). And a replay that ended within a tick, or panicked as it ran on, never heard the hashes of earlier rounds that were logged after its point. Those are now judged first.
+The tests are `poisoned_past::a_page_of_history_that_goes_wrong_in_its_very_last_step_is_refuted`, the one after it, and `a_history_that_ends_within_a_tick_is_judged_by_hashes_that_are_logged_after_it` in `past/tests/stories`.
+
+A page is now refused if its 128 MiB run out before the hashes that check it are found. So is one of a world with a single copy that has that much log after it. No test is of that size.
+As with `--at`, a point less than a round before a wrong step is refused too, and `reprise history --unchecked` gives it.

@@ -10,3 +10,9 @@
 **Tests.** `rewinds::a_rewind_spares_a_world_that_has_the_name_of_its_spare_or_its_trial` and `backups_lists_an_unopened_world_that_is_named_like_a_spare`.
 
 **Cost.** Two more requests, and five seconds before such a refusal.
+
+**Second reading.** The check was made once, and not at all by a run that took up an earlier one. So a spare that had been published to and written to meanwhile was deleted with those writes, and so was a world newly made under the trial's name.
+Now each deletion checks that very world just before, as of its last acknowledged write, and otherwise leaves it with a note. That costs four requests each.
+The tests are `rewinds::a_rewind_that_is_taken_up_spares_what_has_been_written_under_its_names_since` and the one after it.
+
+The check and the deletion are still two requests, so a write between them would be lost with the world. And a world of that name with just the state to go back to is taken for the spare; its rows live on in the rewound world.

@@ -54,6 +54,9 @@ struct Words(BTreeSet<String>);
 
 impl Sql {
     pub(crate) fn run(self, output: Output) -> Result<()> {
+        if self.at.is_none() {
+            self.source.check_unmeant()?;
+        }
         match &self.query {
             Some(query) => self.select(query, output),
             None if io::stdin().is_terminal() => self.converse(output),

@@ -99,18 +99,19 @@ impl Past {
 
     /// Ends a replay that was to go no further than `to`. The hashes that bear on its last steps come after them.
     pub(crate) fn conclude(&self, mut playhead: Playhead<'_>, to: Point) -> Result<()> {
-        if !self.may_run_on {
+        // A snapshot was borne out when it was taken.
+        if !self.may_run_on || !playhead.has_run() {
             return playhead.finish().map(drop);
         }
         let outlook = playhead.look_ahead();
-        if outlook.has_verdict() && playhead.may_be_within_tick(to) {
-            playhead.finish()?;
-            drop(playhead);
-            return self.state_at(to).map(drop);
-        }
+        // Rounds that are already behind it are judged now, in case it cannot go on.
+        playhead.judge_by(&outlook.testimony)?;
+        let confirm = || match outlook.has_verdict() && playhead.may_be_within_tick(to) {
+            true => (self.confirm(playhead, outlook, &self.origin_before(to)?, to)).map(drop),
+            false => playhead.confirm(outlook, |_| Ok(())).map(drop),
+        };
         // What follows may be poison to this binary, which says nothing against what came before.
-        let confirmed = catch_unwind(AssertUnwindSafe(|| playhead.confirm(outlook, |_| Ok(()))));
-        confirmed.unwrap_or_else(|_| playhead.finish()).map(drop)
+        catch_unwind(AssertUnwindSafe(confirm)).unwrap_or(Ok(()))
     }
 
     /// Runs on to the verdict. Also gives the world as it was at the point, unless that takes another replay.

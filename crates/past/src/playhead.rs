@@ -28,6 +28,7 @@ pub(crate) struct Playhead<'a> {
     input_start: Position,
     /// Whether that was a tick.
     has_ticked: bool,
+    has_run: bool,
     has_ended: bool,
 }
 
@@ -35,7 +36,7 @@ pub(crate) struct Playhead<'a> {
 pub(crate) struct Outlook {
     /// The first round that covers it, and on which two agree.
     round: Option<LogIndex>,
-    testimony: Vec<Attestation>,
+    pub(crate) testimony: Vec<Attestation>,
 }
 
 impl Outlook {
@@ -69,6 +70,7 @@ impl<'a> Playhead<'a> {
             witness: Witness::default(),
             input_start: Position(0),
             has_ticked: false,
+            has_run: false,
             has_ended: false,
         }
     }
@@ -120,6 +122,11 @@ impl<'a> Playhead<'a> {
         self.has_ended
     }
 
+    /// Whether it has taken any input.
+    pub(crate) fn has_run(&self) -> bool {
+        self.has_run
+    }
+
     pub(crate) fn input_start(&self) -> Position {
         self.input_start
     }
@@ -155,7 +162,12 @@ impl<'a> Playhead<'a> {
                 }
             }
         }
-        for attestation in testimony {
+        self.judge_by(&testimony)
+    }
+
+    /// Like [`finish`](Self::finish), but first hears what was logged later.
+    pub(crate) fn judge_by(&mut self, testimony: &[Attestation]) -> Result<Option<Position>> {
+        for attestation in testimony.iter().cloned() {
             (self.witness).hear(Check::Attest(attestation), self.index, &self.world)?;
         }
         self.finish()
@@ -208,7 +220,7 @@ impl<'a> Playhead<'a> {
             .inputs
             .pop_front_if(|_| is_wanted(time.max(self.world.time())));
         if let Some(input) = &input {
-            self.input_start = self.world.position();
+            (self.input_start, self.has_run) = (self.world.position(), true);
             self.has_ticked = matches!(
                 input,
                 Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick

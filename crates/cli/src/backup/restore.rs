@@ -74,6 +74,14 @@ impl Fork {
         self.target = self.target.pinned()?;
         let nonce = self.target.nonce;
         self.source.nonce = Some(nonce.context("the node does not say which world it serves")?);
+        if let Some(meant) = self.source.life {
+            let life = &self.target.send(Request::get("status"))?["archive"]["life"];
+            ensure!(
+                life.is_null() || *life == meant.to_string(),
+                "a fork is of the live world, whose life is {}; use `reprise restore --life` for another",
+                plain(life)
+            );
+        }
         let acknowledged = latest_position(&self.target)?;
         let new = vacant(self.name.clone(), self.target.cluster.clone())?;
 

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
@@ -28,6 +28,7 @@ use serde_json::{Value as Json, json};
 use super::restore::{STEP_BYTES, send};
 use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
+use crate::past::live::latest_position;
 
 const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
 /// How long a fence may take to go up or come down.
@@ -97,15 +98,16 @@ impl Rewind {
         };
         let saved = match rewind {
             Some(rewind) => {
-                let (saved, used_bytes, hash) =
+                let (saved, used_bytes) =
                     output.during("replaying", || self.replay(data, &rewind, read_copies))?;
                 for name in [&saved.spare, &saved.trial()] {
-                    check_dispensable(&self.named(name), &hash)?;
+                    (saved.check_dispensable(&self.named(name)))
+                        .context("nothing has been deleted")?;
                 }
                 let prepared = self.prepare(&saved, used_bytes, output);
                 // If the old world has gone, another run needs the spare.
                 if prepared.is_err() && self.target.listed().is_ok() {
-                    discard(&self.named(&saved.spare));
+                    saved.discard(&self.named(&saved.spare));
                 }
                 prepared.context("nothing has been deleted")?;
                 saved
@@ -122,8 +124,8 @@ impl Rewind {
         let opened = saved.restore(&name, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
-        discard(&self.named(&saved.spare));
-        discard(&self.named(&saved.trial()));
+        saved.discard(&self.named(&saved.spare));
+        saved.discard(&self.named(&saved.trial()));
 
         let json = json!({"world": world, "position": position, "opened_at": opened});
         output.show(&json, || {
@@ -168,13 +170,13 @@ impl Rewind {
         status.map_or(Word::Silent, |it| Word::in_status(&it))
     }
 
-    /// Also says how large the state is, and gives its hash.
+    /// Also says how large the state is.
     fn replay(
         &self,
         data: &Path,
         rewind: &reprise_past::Rewind,
         read_copies: Vec<String>,
-    ) -> Result<(Saved, u64, String)> {
+    ) -> Result<(Saved, u64)> {
         let kept = reprise_server::read_kept_log(data, &self.target.world, self.target.nonce)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
         let world = rewind
@@ -192,8 +194,7 @@ impl Rewind {
             read_copies,
             steps: steps.collect(),
         };
-        let hash = world.hashes().state.to_string();
-        Ok((saved, world.room().used_bytes, hash))
+        Ok((saved, world.room().used_bytes))
     }
 
     fn named(&self, name: &str) -> Target {
@@ -221,10 +222,10 @@ impl Rewind {
                 saved.open(&trial, output)
             };
             if is_live(&trial)? {
-                discard(&trial);
+                saved.discard(&trial);
             }
             let filled = fill().with_context(|| context(&trial));
-            discard(&trial);
+            saved.discard(&trial);
             filled.context("a rewind needs room to hold the world twice")?;
         }
         Ok(())
@@ -314,35 +315,6 @@ fn take_up(name: &Target, file: &Path) -> Result<Saved> {
     Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
-/// Anyone may have taken the name of a spare or a trial. Such a world must be neither relied on nor deleted.
-fn check_dispensable(world: &Target, hash: &str) -> Result<()> {
-    // The copy that answers may be behind.
-    let deadline = Instant::now() + BRIEF_PATIENCE;
-    while is_live(world)? && world.send(Request::get("status"))?["hash"] != hash {
-        ensure!(
-            Instant::now() < deadline,
-            "nothing has been deleted: the rewind needs the name {}, and the world that has it does \
-             not show the state to go back to. Fork that world if you want it, and delete it",
-            world.world
-        );
-        thread::sleep(POLL);
-    }
-    Ok(())
-}
-
-/// The rewind goes the same way whether or not this succeeds.
-fn discard(world: &Target) {
-    let discarded = world.listed().and_then(|world| {
-        // A quota goes by name, and would outlive the world.
-        drop(set_quota(&world, None));
-        world.delete(true)
-    });
-    if let Some(refusal) = discarded.err().filter(|it| !it.is_not_found()) {
-        let name = &world.world;
-        eprintln!("note: delete the world {name}, which is no longer needed: {refusal}");
-    }
-}
-
 fn is_live(world: &Target) -> Result<bool, Refusal> {
     match world.send(Request::get("schema")) {
         Err(refusal) if refusal.is_not_found() => Ok(false),
@@ -366,6 +338,52 @@ impl Saved {
     /// The name of the world that shows that there is room for a second.
     fn trial(&self) -> String {
         format!("{}-trial", self.spare)
+    }
+
+    /// Anyone may take the name of a spare or a trial, or write to one. It must then be neither relied on nor deleted.
+    fn check_dispensable(&self, world: &Target) -> Result<()> {
+        let Some(Restoration::OpenPaused { state, .. }) = self.steps.last() else {
+            bail!("the saved state has no end");
+        };
+        // The copy that answers may be behind. A module with no tables has no rows to lose.
+        let deadline = Instant::now() + BRIEF_PATIENCE;
+        while is_live(world)? {
+            let has_tables = !list(&world.send(Request::get("schema"))?["tables"]).is_empty();
+            let acknowledged = has_tables.then(|| latest_position(world)).transpose()?;
+            let status = world.send(Request::get("status"))?;
+            if status["hash"] == state.to_string()
+                && status["position"].as_u64().map(Position) >= acknowledged
+            {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the rewind needs the name {}, and the world that has it does not show the state to \
+                 go back to. Fork that world if you want it, and delete it",
+                world.world
+            );
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// The rewind goes the same way whether or not this succeeds.
+    fn discard(&self, world: &Target) {
+        let discarded = match world.listed() {
+            Err(refusal) if refusal.is_not_found() => return,
+            listed => listed.map_err(Into::into).and_then(|world| {
+                self.check_dispensable(&world)?;
+                // A quota goes by name, and would outlive the world.
+                drop(set_quota(&world, None));
+                anyhow::Ok(world.delete(true)?)
+            }),
+        };
+        if let Err(error) = discarded {
+            eprintln!(
+                "note: the world {} has not been deleted: {error}",
+                world.world
+            );
+        }
     }
 
     /// Makes the new world, which nothing refuses for want of room. Every step may be repeated.

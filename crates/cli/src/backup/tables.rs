@@ -40,6 +40,9 @@ pub(crate) struct Export {
 
 impl Export {
     pub(crate) fn run(self) -> Result<()> {
+        if self.at.is_none() {
+            self.source.check_unmeant()?;
+        }
         let (mut out, name) = (BufWriter::new(io::stdout().lock()), &self.table);
         if let Some(point) = self.at {
             let past = self

@@ -9,10 +9,10 @@ mod replay;
 pub(crate) mod show;
 
 use std::path::{Path, PathBuf};
-use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::{env, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use reprise_archive::{Archive, Life};
 use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
@@ -109,6 +109,15 @@ impl Source {
             may_run_on: !self.unchecked,
             ..past_of(recording)?
         })
+    }
+
+    /// For a command that is about to ask the live world. An archive in the environment is meant for others.
+    pub(crate) fn check_unmeant(&self) -> Result<()> {
+        ensure!(
+            self.archive.is_none() || self.archive == env::var("REPRISE_ARCHIVE").ok(),
+            "--archive needs --at, as in `--at latest`; without both, the live world is asked"
+        );
+        Ok(())
     }
 
     /// Whether it is the folder of a node that is running.

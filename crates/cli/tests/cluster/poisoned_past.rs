@@ -1,7 +1,8 @@
 //! Looking into the past of a world that has met a poison input.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
@@ -10,7 +11,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::poison::{Poisoning, WORLD};
-use crate::rig::{NODES, Stage, assert_says, connect_from, output, wait_until};
+use crate::rig::{NODES, Stage, assert_says, connect_from, find, output, wait_until};
 
 fn archived(fault: &str) -> (TempDir, Stage) {
     let folder = TempDir::new().unwrap();
@@ -284,4 +285,78 @@ fn the_live_world_does_not_answer_when_its_past_was_meant() {
             assert_says(answer.unwrap_err(), "--at <POINT>");
         }
     }
+}
+
+/// Only then is there a verdict to run on to.
+fn wait_for_hashes_through(stage: &Stage, folder: &TempDir, position: u64) {
+    let drill = ["restore", "--dry-run", "--at", &position.to_string()];
+    wait_until("the copies' hashes", || {
+        stage.run("write", json!({"text": "later"}));
+        let drill = read(stage, folder, "", &drill);
+        drill.is_ok_and(|it| it.contains(&format!("hashes through {position}")))
+    });
+}
+
+/// The page or its refusal. It waits however long that takes, since the child yields to every other process.
+fn page_to(stage: &Stage, to: u64) -> String {
+    find("the node to be ready", || {
+        let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).ok()?;
+        let line = format!("GET /v1/worlds/{WORLD}/history?to={to} HTTP/1.1\r\nHost: node");
+        let head = format!("Authorization: Bearer {}\r\nConnection: close", stage.token);
+        write!(stream, "{line}\r\n{head}\r\n\r\n").ok()?;
+        let answer = io::read_to_string(stream).ok()?;
+        let ends = ["HTTP/1.1 200", "HTTP/1.1 400", "the replay failed"];
+        ends.iter().any(|it| answer.contains(it)).then_some(answer)
+    })
+}
+
+#[test]
+fn a_page_of_history_that_goes_wrong_in_its_very_last_step_is_refuted() {
+    let (folder, mut stage) = archived("");
+    let written = stage.attempt("write", json!({"text": "{split:a}"}));
+    let last = written.success().unwrap()["position"].as_u64().unwrap();
+    wait_for_hashes_through(&stage, &folder, last);
+    stage.kill_together(&[0]);
+    stage.set_variable(0, "REPRISE_SABOTAGE", "split:a");
+    stage.launch(0, &[]).unwrap();
+
+    assert_says(page_to(&stage, last), "does not have the hashes");
+}
+
+#[test]
+fn a_page_of_history_just_before_an_abort_that_the_copies_got_past_is_given() {
+    let (folder, mut stage) = archived("");
+    let first = ring_twice(&stage, u64::from_be_bytes(*b"\0{abort}"));
+    wait_for_hashes_through(&stage, &folder, first);
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.set_variable(node, "REPRISE_SABOTAGE", "abort");
+        stage.launch(node, &[]).unwrap();
+    }
+    let stage = Poisoning::of(stage, "abort").stage;
+
+    assert_says(page_to(&stage, first), &format!(r#""position":{first},"#));
+}
+
+#[test]
+fn the_live_world_does_not_stand_in_for_an_archive_or_another_life() {
+    let (folder, stage) = archived("");
+    stage.wait_for_archive();
+    let life = stage.copy(0, WORLD)["archive"]["life"].take();
+    let life = life.as_str().unwrap();
+    let other = format!("{}{}", u8::from(life.starts_with('0')), &life[1..]);
+    let fork = |life| read(&stage, &folder, "", &["fork", "--as=twin", "--life", life]);
+
+    let queries = [["sql", "SELECT * FROM note"], ["export", "note"]];
+    let answers = queries.map(|words| read(&stage, &folder, "", &words));
+    let answers = [&answers[..], &[fork(&other)]].concat();
+
+    assert!(answers.iter().all(Result::is_err), "{answers:#?}");
+    for (answer, advice) in answers.into_iter().zip(["--at", "--at", "restore --life"]) {
+        assert_says(answer.unwrap_err(), advice);
+    }
+    fork(life).unwrap();
+    let mut command = stage.command();
+    command.env("REPRISE_ARCHIVE", folder.path());
+    output(command.args(queries[0]).args(["--world", WORLD])).unwrap();
 }

@@ -293,3 +293,57 @@ fn backups_lists_an_unopened_world_that_is_named_like_a_spare() {
     let listed = stage.order(&format!("backups {flag}"));
     assert_eq!(listed["unopened_spares"][0]["world"], "rewind-2027-1");
 }
+
+#[test]
+fn a_rewind_that_is_taken_up_spares_what_has_been_written_under_its_names_since() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    let stopped_at = stage.copy(0, WORLD)["stopped_at"].as_u64().unwrap();
+    let spare = format!("rewind-{}-{}", stage.listed(WORLD)["id"], stopped_at - 1);
+    let trial = format!("{spare}-trial");
+    cut_short_before_the_deletion(&poisoning);
+    stage.order("world delete poisoned --yes");
+    stage.order(&format!("world create {trial}"));
+    for name in [&spare, &trial] {
+        let module = reprise_builder::bundled_module("mischief").unwrap();
+        stage.publish(name, &module).unwrap();
+        let write = |node| stage.call(node, name, "write", &json!({"text": "mine"}), Some("k"));
+        stage.insist(NODES, write).success().unwrap();
+    }
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    for name in [&spare, &trial] {
+        assert!(names(stage).contains(&json!(name)), "{name} is gone");
+        let notes = stage.rows_from(NODES, name, "SELECT text FROM note");
+        assert_says(notes, "mine");
+    }
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_rewind_that_is_cut_short_at_each_step_finishes_and_leaves_no_other_world() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    (0..16).for_each(|it| stage.add_scores(it * 500..(it + 1) * 500));
+    let poisoning = Poisoning::of(stage, "panic");
+    let steps = [
+        "PUT /v1/worlds/rewind-",
+        "/restore",
+        "-trial/quota",
+        "-trial/restore",
+        "-trial/?force=true",
+        "DELETE /v1/worlds/poisoned/ ",
+        "PUT /v1/worlds/poisoned/?",
+        "poisoned/restore",
+        "DELETE /v1/worlds/poisoned/quota",
+    ];
+    for step in steps {
+        let url = &poisoning.stage.urls[0];
+        held_request(&mut poisoning.rewind_command(0), url, step);
+    }
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    assert_eq!(names(&poisoning.stage).len(), 2);
+    poisoning.assert_paused_with(&["before"]);
+}

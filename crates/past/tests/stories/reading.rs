@@ -234,3 +234,36 @@ fn history_is_filtered_by_row_outcome_and_time_and_a_misspelling_is_an_error() {
         "there is no column `di`; try one of: id, balance"
     );
 }
+
+#[test]
+fn a_history_that_ends_within_a_tick_is_judged_by_hashes_that_are_logged_after_it() {
+    let other_trace =
+        0xdead_beef_0bad_cafe_u128.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+    // What the copies have beyond the true hash, before the tick and after it.
+    for (early, late) in [(0, 0), (0, other_trace), (other_trace, other_trace)] {
+        let mut studio = Studio::with("lanternfall");
+        for player in 2..5 {
+            studio.call_as(Identity(player), "enter", ("a".to_owned(), 1u32, 1u32));
+        }
+        let before = studio.log(|it| it.checks.push(Check::Round));
+        let (round, hashes) = (studio.last, studio.world.hashes());
+        studio.now = studio.now + Duration::from_millis(600);
+        studio.log(|it| it.inputs.push(Input::Tick));
+        let attestations = [1, 2].map(|node| {
+            Check::Attest(Attestation {
+                node: NodeId(node),
+                round,
+                state: hashes.state,
+                receipts: Digest(hashes.receipts.0.wrapping_add(early)),
+                tables: Vec::new(),
+            })
+        });
+        studio.log(|it| it.checks.extend(attestations));
+        attest_other_receipts(&mut studio, late);
+
+        let to = Point::Position(Position(before.0 + 1));
+        let history = (studio.past()).latest(Span { from: None, to }, &Filter::default(), 1);
+
+        assert_eq!(history.is_ok(), late == 0, "{early:x} {late:x}");
+    }
+}

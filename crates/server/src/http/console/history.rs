@@ -5,13 +5,14 @@
 //! archive may hold an input that takes this binary down. The child ends when its client or its node does,
 //! or when it has had its time and someone else asks.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use reprise_archive::{Archive, Bucket};
 use reprise_node::Need;
 use reprise_past::{Filter, Past, Point, RowPattern};
@@ -36,6 +37,7 @@ pub const HISTORIAN_ARGUMENT: &str = "history-for-parent";
 /// The child's exit code when it has written why there is no such page.
 const REFUSED: i32 = 65;
 const OUSTED: &str = "this page took too long, and someone else wants one; use `reprise history`";
+const TOO_LARGE: &str = "this world is too large to replay on a node; use `reprise history`";
 const LOWEST_PRIORITY: i32 = 19;
 
 /// What the child reads from its standard input.
@@ -49,6 +51,7 @@ struct Order {
     reducer: Option<String>,
     row: Option<String>,
     has_failed: bool,
+    may_run_on: bool,
 }
 
 /// Leave to make a page.
@@ -113,7 +116,7 @@ impl Front {
                 .because("history is read from the archive, and this node has none")
         })?;
         parameter::<RowPattern>(request, "row")?;
-        let order = Order {
+        let mut order = Order {
             location: location.to_owned(),
             world: world.to_owned(),
             life: life.to_string(),
@@ -122,6 +125,7 @@ impl Front {
             reducer: parameter(request, "reducer")?,
             row: parameter(request, "row")?,
             has_failed: parameter(request, "failed")?.unwrap_or(false),
+            may_run_on: true,
         };
 
         let (turn, is_ousted) = self.historian.take_turn().await?;
@@ -131,7 +135,13 @@ impl Front {
         builder
             .spawn(move || {
                 let is_ousted = || is_ousted.load(Ordering::Relaxed);
-                let page = run_child(&order, || sender.is_closed() || is_ousted());
+                let is_unwanted = || sender.is_closed() || is_ousted();
+                let mut page = run_child(&order, is_unwanted);
+                // The input that took it down may lie beyond the page, and says nothing against what came before.
+                if order.to.is_some() && page.as_ref().is_ok_and(has_crashed) {
+                    order.may_run_on = false;
+                    page = run_child(&order, is_unwanted);
+                }
                 let page = page.map_err(|it| {
                     if is_ousted() {
                         io::Error::other(OUSTED)
@@ -164,6 +174,11 @@ fn caller(request: &HttpRequest) -> Result<Option<Identity>, Error> {
     let stranger = || ErrorCode::Malformed.because("a caller is 32 hexadecimal digits");
     let caller = parameter::<String>(request, "caller")?;
     (caller.map(|it| Identity::parse(&it).ok_or_else(stranger))).transpose()
+}
+
+/// A kill, as for lack of memory, is no input's doing.
+fn has_crashed(child: &Output) -> bool {
+    (child.status.signal()).is_some_and(|it| it != libc::SIGKILL)
 }
 
 fn run_child(order: &Order, is_unwanted: impl Fn() -> bool) -> io::Result<Output> {
@@ -203,9 +218,14 @@ pub fn make_page_for_parent() -> anyhow::Result<()> {
 }
 
 fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
-    let bucket = Rationed(crate::open_bucket(&order.location)?, AtomicU64::new(0));
+    let bucket = Arc::new(Rationed {
+        bucket: crate::open_bucket(&order.location)?,
+        paths: Mutex::default(),
+        bytes: AtomicU64::new(0),
+        has_refused: AtomicBool::new(false),
+    });
     let life = order.life.parse().ok().context("that is no life")?;
-    let archive = Archive::new(Arc::new(bucket), &order.world, life);
+    let archive = Archive::new(bucket.clone(), &order.world, life);
     let to = order.to.map_or(Point::End, Point::Position);
     let filter = &Filter {
         caller: order.caller,
@@ -220,10 +240,12 @@ fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
         recording: Box::new(archive.sequels()?.pop().unwrap_or(archive)),
         runtime: crate::compiler::runtime()?,
         threads: 1,
-        may_run_on: false,
+        may_run_on: order.may_run_on,
     };
     let room = HISTORY_TRANSACTION_BYTES;
     let (deeds, earlier) = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS, room)?;
+    // The search for the hashes that check the page passes over what it cannot read.
+    ensure!(!bucket.has_refused.load(Ordering::Relaxed), TOO_LARGE);
 
     // A tree of JSON is many times its text, so there is one of a single transaction at a time.
     let mut text = Vec::from(br#"{"transactions":["#);
@@ -236,24 +258,34 @@ fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
 }
 
 /// A bucket that gives out only so much, which bounds both the memory and the time of a replay.
-struct Rationed(Arc<dyn Bucket>, AtomicU64);
+struct Rationed {
+    bucket: Arc<dyn Bucket>,
+    /// A file counts once, since a page that ends within a tick is replayed twice.
+    paths: Mutex<BTreeSet<String>>,
+    bytes: AtomicU64,
+    has_refused: AtomicBool,
+}
 
 impl Bucket for Rationed {
     fn get(&self, path: &str) -> io::Result<Bytes> {
-        let bytes = self.0.get(path)?;
-        let advice = "this world is too large to replay on a node; use `reprise history`";
-        match self.1.fetch_add(bytes.len() as u64, Ordering::Relaxed) < MAX_HISTORY_PAGE_BYTES {
-            true => Ok(bytes),
-            false => Err(io::Error::other(advice)),
+        let bytes = self.bucket.get(path)?;
+        let mut paths = self.paths.lock().expect("no one panics with it");
+        if !paths.contains(path)
+            && self.bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed) >= MAX_HISTORY_PAGE_BYTES
+        {
+            self.has_refused.store(true, Ordering::Relaxed);
+            return Err(io::Error::other(TOO_LARGE));
         }
+        paths.insert(path.to_owned());
+        Ok(bytes)
     }
 
     fn files(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        self.0.files(folder, after)
+        self.bucket.files(folder, after)
     }
 
     fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.0.folders(folder)
+        self.bucket.folders(folder)
     }
 
     fn put(&self, _: &str, _: Bytes) -> io::Result<()> {
