@@ -8,6 +8,6 @@ The seed's room was very small. With the 32 MiB that ships, the largest module s
 
 **Fix.** A change of seats is not counted at all.
 
-**Test.** `a_change_of_seats_takes_no_room_once_it_is_committed`, in `replication/tests/scenarios/logs.rs`, and the seed. The test after it has entries waiting, and restarts the primary.
+**Test.** `a_change_of_seats_takes_no_room_once_it_is_committed`, in `replication/tests/scenarios/logs.rs`, and the seed. The test after it has entries waiting, and restarts the primary. Both fail without the fix.
 
 **Cost.** None.
