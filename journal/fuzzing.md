@@ -41,6 +41,21 @@ corpus. For `log` and `snapshot`, only the run after the last fix.
 
 Most were still reaching new edges when they stopped. `module` has had the least.
 
+Every target ran again at `a8dd1ed`, after most of the corrections, from its seeds alone. The machine was shared, at a load of 60 to 300. **None failed.**
+
+| Target | Seconds | Inputs | Edges reached | Peak MB |
+|---|---|---|---|---|
+| `client_frames` | 962 | 27,276 | 26,596 | 131 |
+| `server_frames` | 241 | 467,366 | 4,614 | 46 |
+| `websocket` | 241 | 1,294,000 | 190 | 31 |
+| `peer_messages` | 962 | 138,151 | 9,454 | 82 |
+| `inputs` | 962 | 83,022 | 5,585 | 95 |
+| `sql` | 241 | 332,411 | 11,201 | 100 |
+| `log` | 241 | 680,253 | 3,466 | 43 |
+| `snapshot` | 241 | 349,413 | 33,145 | 97 |
+| `schema` | 241 | 1,579,940 | 6,409 | 50 |
+| `module` | 963 | 16,543 | 36,634 | 130 |
+
 ## Findings
 
 Each is now an ordinary test. The fuzzer found four, all of which need checksums that are right over

@@ -1,0 +1,18 @@
+"""Runs a scenario of the benchmark against $REPRISE. The benchmark is built first, unless it is beside that binary."""
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+
+def run(*arguments):
+    """Returns its figures. The script's own arguments are passed on."""
+    binary = os.environ["REPRISE"]
+    bench = Path(binary).with_name("reprise-bench")
+    command = [bench] if bench.exists() else ["cargo", "run", "--locked", "--release", "--bin", "reprise-bench", "--"]
+    command += [*arguments, "--json", "--binary", binary, *sys.argv[1:]]
+    result = subprocess.run(command, cwd=os.environ["PROJECT"], stdout=subprocess.PIPE, text=True)
+    print(result.stdout)
+    result.check_returncode()
+    return json.loads(result.stdout.splitlines()[-1])
