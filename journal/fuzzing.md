@@ -56,6 +56,8 @@ Every target ran again at `a8dd1ed`, after most of the corrections, from its see
 | `schema` | 241 | 1,579,940 | 6,409 | 50 |
 | `module` | 963 | 16,543 | 36,634 | 130 |
 
+One input of `module` took 12 s at that load, and 3.4 s when it was run again. We did not look into why.
+
 ## Findings
 
 Each is now an ordinary test. The fuzzer found four, all of which need checksums that are right over
