@@ -5,7 +5,7 @@ stopped at the switch, for about 0.7 s for each 2 million rows. The fix for [N26
 
 **The cause.** A draft kept the sieve's copies of the indexes only if the table's definition was the same. Otherwise the executor had them made again from every row, on the world's thread.
 
-**The fix.** If the rule, the columns and the key stay, so do the copies of the indexes that stay. The draft makes the others as it converts and follows rows (`store/src/draft.rs`), with a sieve that the executor
+**The fix.** If the rule, the columns' types and the key stay, so do the copies of the indexes that stay. The draft makes the others as it converts and follows rows (`store/src/draft.rs`), with a sieve that the executor
 gives it after the first step, or when the copy starts. From revision 5 each such copy counts as a tree in a step's work, and a table has a draft even if that is all there is to do.
 
 The step at which an upgrade goes live is an outcome, so that work is counted from the two schemas alone: whether the table has a rule, and not whether the planner finds a sieve in it, or a copy was given one.
@@ -18,8 +18,16 @@ On three real nodes, in a debug build on a busy machine, the rule of a table of 
 
 **What it cost.**
 
-- An upgrade of a table with a rule takes up to twice the steps, or more if it adds one index and also changes the rule. One that changes only a rule, or a column's name, had taken one step and now passes over the rows,
-  even under a rule such as `owner = :caller`, which has no sieve. The upgrade above took 26 to 30 s, where it had taken about one.
+- An upgrade of a table with a rule takes up to twice the steps, or more if it adds one index and also changes the rule. One that changes only a rule had taken one step and now passes over the rows,
+  even under a rule such as `owner = :caller`, which has no sieve. The upgrade above took 26 to 30 s, where it had taken about one. Steps are paced, so a release build too needs at least 12 s, by calculation.
+  The old rule holds meanwhile. A publish over HTTP that outlasts its minute is told to follow the status, as for any long upgrade, and `reprise publish` has no limit.
 - Until the switch the old copies and the new are both in memory. The new are counted in the node's memory as they grow, so they can leave too little for an upgrade's other drafts. As before they are in no quota,
-  weigh no more than the table's keys and indexes, and alone never fail an upgrade.
-- The copies are still made at the switch in a world that has yet to reach revision 5, where steps cannot be added, if the upgrade converts nothing else in that table. So they are if the rule is unchanged but had been too costly to plan.
+  weigh no more than the table's keys and indexes, and alone never fail an upgrade, which is a bug, [N94](bug-N94-visible-indexes-pass-the-room.md). They share no leaves with the whole indexes, as those made at a start do.
+- The copies are still made at the switch in a world that has yet to reach revision 5, where steps cannot be added, if the upgrade converts nothing else in that table. That is [N93](bug-N93-switch-before-revision-5.md).
+
+**On a second reading,** no row was wrongly shown or missed, and no copy switched at another step.
+
+- A new name for a column made the copies again, though a rename is promised to cost nothing. They are now kept, under every revision (`a_new_name_for_a_column_that_the_rule_does_not_test_costs_nothing`).
+- Nothing tested that the executor gives an upgrade its sieves. The node crate's `sieving.rs` does, after the first step and after a start.
+- `tenants/hidden.rs` now changes a rule on three real nodes beside writes, supersedes that, and kills and restarts the primary in the steps.
+- A rule that stays cannot start or stop being too costly to plan, since that cost follows from its text alone.

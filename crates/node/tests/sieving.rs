@@ -5,12 +5,15 @@ mod rig;
 
 use std::sync::Arc;
 
-use reprise_actor::{Actor, ExecutorEvent, Incarnation, Now, Process, State, Tuning};
+use reprise_actor::{
+    Actor, Effect, ExecutorEvent, Incarnation, Now, Process, ReplicatorEvent, State, ToReplicator,
+    Tuning,
+};
 use reprise_disk::Entry;
 use reprise_executor::Executor;
 use reprise_sandbox::METERING_VERSION;
 use reprise_store::Audit;
-use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin, Pledge};
+use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::*;
 use reprise_world::World;
@@ -122,7 +125,15 @@ impl Rig {
             entries: vec![Entry { epoch, data }],
             at: NOW.steady,
         };
-        self.executor.handle(event, NOW, &mut Vec::new());
+        let mut effects = Vec::new();
+        self.executor.handle(event, NOW, &mut effects);
+        for effect in effects {
+            if let Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Faulted(_, fault))) =
+                effect
+            {
+                panic!("{}", fault.reason);
+            }
+        }
     }
 
     fn ask(&mut self, action: Action) {

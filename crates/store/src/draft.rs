@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use reprise_types::upgrade::Descent;
-use reprise_types::{Field, IndexId, Table, TableId, Visibility};
+use reprise_types::{IndexId, Table, TableId, Visibility};
 
 use crate::sieve::Sieved;
 use crate::table::{Scratch, StoredTable, Totals};
@@ -194,21 +194,11 @@ impl Draft {
     }
 }
 
-/// Whether the same rows pass the sieves of both tables. A sieve follows from a rule, the types of the columns, and
-/// the names of those that it mentions.
+/// Whether the same rows pass the sieves of both tables. Names do not count: one that both tables have, as each
+/// in their rule must be, is in the same place if the rows are kept.
 fn has_same_sieve(old: &Table, new: &Table, descent: &Descent) -> bool {
-    let rule = match &new.visibility {
-        Visibility::Rule(text) => text,
-        _ => "",
-    };
-    let is_mentioned = |column: &Field| {
-        let mut words = rule.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-        words.any(|it| it.eq_ignore_ascii_case(&column.name))
-    };
-    let is_alike = |(old, new): (&Field, &Field)| {
-        old == new || (old.ty == new.ty && !is_mentioned(old) && !is_mentioned(new))
-    };
+    let mut columns = old.columns.iter().zip(&new.columns);
     descent.keeps_rows
         && old.visibility == new.visibility
-        && old.columns.iter().zip(&new.columns).all(is_alike)
+        && columns.all(|(old, new)| old.ty == new.ty)
 }

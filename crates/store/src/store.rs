@@ -132,7 +132,7 @@ impl Store {
     }
 
     /// From now on keeps [copies of a table's indexes](Tables::sieved_entries) for the rows that pass. That
-    /// reads every row, unless the table has them: they last as long as its rule and columns, and a
+    /// reads every row, unless the table has them: they last as long as its rule and its types, and a
     /// [migration](Migration::sieve) can make them. The new test must then pass the same rows.
     pub fn sieve(&mut self, table: TableId, sieve: Sieve) {
         let stored = &mut self.tables.tables[usize::from(table.0)];

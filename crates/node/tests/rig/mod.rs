@@ -8,11 +8,11 @@ use reprise_disk::{File, Folder};
 use reprise_node::Node;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::whereabouts::Place;
-use reprise_types::{ClusterId, NodeId, WorldId};
+use reprise_types::{ClusterId, NodeId, Revision, WorldId};
 
 /// Starts a node, for what it gives to its first executor.
 pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
-    let config = Config {
+    let mut config = Config {
         cluster: ClusterId(1),
         node: NodeId(1),
         name: "a".into(),
@@ -29,6 +29,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
         archiving: None,
         tuning,
     };
+    config.machine.revision = Revision::NEWEST;
     let runtime = Runtime::new(Compilation::Serial).unwrap();
     let (log, disk) = (Default::default(), Arc::new(Diskless::default()));
     let mut node = Node::start(config, log, runtime, disk.clone(), disk, [0; 32], now);

@@ -253,7 +253,7 @@ fn names_that_change_places_under_one_rule_leave_no_row_in_the_wrong_copy() {
     }
 }
 
-/// What is left of N75. Steps cannot be added to an upgrade under the rules of an earlier revision.
+/// N93, which is what is left of N75. Steps cannot be added to an upgrade under the rules of an earlier revision.
 #[test]
 #[should_panic = "the switch read the table"]
 fn before_revision_5_the_switch_to_a_new_rule_reads_no_rows_either() {

@@ -189,7 +189,7 @@ fn an_upgrade_makes_no_second_copy_that_its_nodes_have_no_room_for() {
     assert_eq!(stage.rows("SELECT COUNT(*) AS n FROM note")[0]["n"], 36_000);
 }
 
-/// The world takes 17 MB, and the copies of its indexes would take 13 more.
+/// N94. The world takes 17 MB, and the copies of its indexes would take 13 more.
 #[test]
 #[should_panic = "the rule went live"]
 fn an_upgrade_makes_no_indexes_of_visible_rows_that_its_nodes_have_no_room_for() {

@@ -168,10 +168,8 @@ fn a_new_rule_hides_just_its_rows_on_every_node_though_they_fail_beside_writes_i
         });
     }
     let primary = stage.leader();
-    eprintln!("AT KILL {}", stage.copy(primary, "sea")["upgrade"]);
     stage.kill(primary).unwrap();
     write(&stage);
-    eprintln!("AT KILL2 {}", stage.copy(stage.leader(), "sea")["upgrade"]);
     stage.restart(primary).unwrap();
     wait_until("the switch", || {
         write(&stage);
