@@ -50,7 +50,7 @@ pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use listing::{Listing, UnauditedListing, unknown_world};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
-pub use process::{CrowdedNodes, LostDisks, Process, empty_world};
+pub use process::{Crowding, LostDisks, Process, empty_world};
 pub use proposal::{Checksum, Payer, Proposal};
 pub use pulse::Pulse;
 pub use quotas::{Permit, Quotas};

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use reprise_disk::Folder;
 use reprise_sandbox::Runtime;
 use reprise_types::membership::Life;
-use reprise_types::{BootId, DiskId, NodeId, WorldId};
+use reprise_types::{BootId, DiskId, Identity, NodeId, WorldId};
 use reprise_world::World;
 
 use crate::metrics::Metrics;
@@ -31,7 +31,7 @@ pub struct Process {
     pub addresses: Addresses,
     /// Held by the executor that is writing the parts of an import. A node has the memory for only one.
     pub importing: Mutex<()>,
-    pub crowded: CrowdedNodes,
+    pub crowding: Crowding,
     pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,
@@ -62,19 +62,19 @@ impl LostDisks {
     }
 }
 
-/// The nodes that have no room for more parts of imports, as the replicator last knew them.
+/// The callers whose waiting imports have taken their share of a node, as the replicator last knew them.
 #[derive(Default)]
-pub struct CrowdedNodes(Mutex<Vec<NodeId>>);
+pub struct Crowding(Mutex<Vec<(NodeId, Identity)>>);
 
-impl CrowdedNodes {
+impl Crowding {
     /// Replaces them.
-    pub fn set(&self, nodes: Vec<NodeId>) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = nodes;
+    pub fn set(&self, callers: Vec<(NodeId, Identity)>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = callers;
     }
 
     /// Whether this is one.
-    pub fn has(&self, node: NodeId) -> bool {
-        (self.0.lock().unwrap_or_else(PoisonError::into_inner)).contains(&node)
+    pub fn has(&self, node: NodeId, caller: Identity) -> bool {
+        (self.0.lock().unwrap_or_else(PoisonError::into_inner)).contains(&(node, caller))
     }
 }
 

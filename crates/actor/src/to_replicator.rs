@@ -134,8 +134,8 @@ pub struct Progress {
     /// What its keyed receipts weigh, and what they may come to.
     pub receipt_bytes: u64,
     pub receipt_loan_bytes: u64,
-    /// About how much of them is the parts of imports.
-    pub staged_bytes: u64,
+    /// About how much of them is the parts of each administrator's imports.
+    pub staged_bytes: Vec<(reprise_types::Identity, u64)>,
     /// Whether it has rules, and so is neither empty nor half restored.
     pub is_published: bool,
     pub checks: CheckProgress,

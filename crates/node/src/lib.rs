@@ -74,7 +74,7 @@ impl Node {
             unsent: Room::for_unsent(config.machine.memory_bytes),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
-            crowded: Default::default(),
+            crowding: Default::default(),
             pulse: reprise_actor::Pulse::default(),
             calendar: reprise_actor::AgreedCalendar::default(),
             changes: reprise_actor::Tally::default(),

@@ -175,8 +175,10 @@ pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
 pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
 /// An upgrade that is short of memory waits for this many `Tuning::peer_timeout`s, and its room is counted again.
 pub(crate) const RECOUNT_TIMEOUTS: u32 = 8;
-/// No import may add a part while those that wait in a voter's worlds take one part in this many of its memory.
-pub(crate) const MEMORY_PER_WAITING_IMPORT_BYTE: u64 = 8;
+/// The imports that wait in a node's worlds have one part in this many of its memory.
+pub(crate) const MEMORY_PER_WAITING_IMPORT_BYTE: u64 = 4;
+/// A ping names so many of the callers who have taken their share of that.
+pub(crate) const MAX_CROWDING_CALLERS: usize = 256;
 /// A node lends receipts no more than one part in this many of what its worlds leave free...
 pub(crate) const FREE_BYTES_PER_RECEIPT_BYTE: u64 = 4;
 /// ...and one world, at a time, one part in this many of what is left of that, unless it is less than the next.

@@ -354,7 +354,7 @@ pub enum Packing {
         id: u128,
         /// Which step.
         step: Staging,
-        /// What the world's nodes have the memory for its parts to weigh. It is 0 while others have taken it all.
+        /// What the world's nodes have the memory for its parts to weigh. It is 0 while the caller's others have taken their share.
         room_bytes: u64,
         /// The table, and the rows of this step.
         import: Import,

@@ -70,9 +70,12 @@ impl Ledger {
         self.every.all.weight(revision)
     }
 
-    /// What administrators' large ones weigh. The parts of imports are among those.
-    pub(crate) fn administrators_large(&self, revision: Revision) -> u64 {
-        self.large.held_by(Identity::OWNER, revision) + self.large.tokens.weight(revision)
+    /// What each administrator's large ones weigh. The parts of imports are among those.
+    pub(crate) fn administrators_large(&self, revision: Revision) -> Vec<(Identity, u64)> {
+        let tokens = Identity::administrator(0)..=Identity::administrator(u64::MAX);
+        let owner = self.large.by_caller.get_key_value(&Identity::OWNER);
+        let held = owner.into_iter().chain(self.large.by_caller.range(tokens));
+        Vec::from_iter(held.map(|(&caller, held)| (caller, held.weight(revision))))
     }
 
     /// What a caller's receipts weigh, and then only the large ones.

@@ -3,7 +3,7 @@
 use reprise_actor::{RequestKind, Ticket};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Import, Packing, Restoration, Staging};
-use reprise_types::{ErrorCode, Field, TableKind, Type, WorldId, json};
+use reprise_types::{ErrorCode, Field, Identity, TableKind, Type, WorldId, json};
 use reprise_world::directory::{self, Duty};
 
 use super::Errand;
@@ -55,7 +55,7 @@ impl Gateway {
             } => Packing::Staged {
                 id,
                 step,
-                room_bytes: self.room_for_import(world, step),
+                room_bytes: self.room_for_import(world, errand.caller, step),
                 import,
             },
             _ => Packing::Import(import),
@@ -64,13 +64,15 @@ impl Gateway {
     }
 
     /// Every copy must hold the whole transaction, so the smallest node that may vote decides.
-    /// One that is crowded takes no more parts, but imports may still end.
-    fn room_for_import(&self, world: WorldId, step: Staging) -> u64 {
+    /// A caller who has taken their share of one may add no part, but their imports may still end.
+    fn room_for_import(&self, world: WorldId, caller: Identity, step: Staging) -> u64 {
         let servers = self.listing.servers(world);
         let nodes =
             servers.filter_map(|id| Some((id, directory::node(self.listing.tables(), id)?)));
         let voters = Vec::from_iter(nodes.filter(|it| it.1.duty == Duty::Votes));
-        let is_crowded = voters.iter().any(|it| self.process.crowded.has(it.0));
+        let is_crowded = voters
+            .iter()
+            .any(|it| self.process.crowding.has(it.0, caller));
         if is_crowded && matches!(step, Staging::Part(_)) {
             return 0;
         }

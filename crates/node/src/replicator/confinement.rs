@@ -116,6 +116,7 @@ impl Reach {
         match body {
             Body::Ping(mut ping) if ping.life.node == reader => {
                 ping.lost.clear();
+                ping.crowding.clear();
                 ping.health.votes_in_directory = false;
                 (ping.health.growth, ping.health.has_rival) = (None, false);
                 Some(Body::Ping(ping))
@@ -233,6 +234,7 @@ mod tests {
             echo: 0,
             clock: Default::default(),
             health,
+            crowding: Vec::new(),
             is_wanted: true,
             life: Life::unknown(READER),
             lost_digest: 0,

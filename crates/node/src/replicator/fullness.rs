@@ -4,19 +4,22 @@
 //! logs a *cap*, and lifts it when there is room again. The largest worlds are capped first. An upgrade can
 //! grow a small world faster than that, so each of its steps says how much room there is.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use reprise_actor::Progress;
 use reprise_types::input::Input;
 use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::probe::planted;
-use reprise_types::{Moment, Revision, WorldId};
+use reprise_types::{Identity, Moment, Revision, WorldId};
 use reprise_world::directory::{self, Duty, WORLDS_MEMORY_PERCENT};
 use serde::{Deserialize, Serialize};
 
 use super::Replicator;
 use super::turn::Turn;
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MEMORY_PER_WAITING_IMPORT_BYTE,
-    WORLD_BYTES_PER_FREE_BYTE,
+    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
+    MEMORY_PER_WAITING_IMPORT_BYTE, WORLD_BYTES_PER_FREE_BYTE,
 };
 
 /// A node's part in that.
@@ -33,8 +36,6 @@ pub(super) struct Memory {
     pub free_bytes: u64,
     /// What their receipts may. These are not taken from the first, or guests could stop a world growing.
     pub spare_bytes: u64,
-    /// Whether the parts of imports that wait in its worlds have taken all their room.
-    pub is_crowded: bool,
 }
 
 /// A primary's part.
@@ -69,24 +70,31 @@ impl Replicator {
             let free_bytes = room.saturating_sub(used);
             let receipts = self.copies.values().map(|copy| copy.receipt_bytes()).sum();
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
-            let staged: u64 = self.copies.values().map(|copy| copy.staged_bytes()).sum();
-            let is_crowded = staged > config.machine.memory_bytes / MEMORY_PER_WAITING_IMPORT_BYTE;
-
-            let peers = &self.host.peers;
-            let others =
-                (peers.linked()).filter(|&it| peers.memory(it).is_some_and(|it| it.is_crowded));
-            let crowded = others.chain(is_crowded.then_some(config.node));
-            self.host.process.crowded.set(crowded.collect());
+            let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
+            let crowding = crowding(staged.copied(), config.machine.memory_bytes);
+            self.host.peers.set_crowding(crowding);
             self.host.fullness = Fullness {
                 memory: Some(Memory {
                     free_bytes,
                     spare_bytes,
-                    is_crowded,
                 }),
                 measure_at: now + config.tuning.peer_retry,
             };
         }
     }
+}
+
+/// Those whose waiting imports take more than is left of the room for all. So each leaves half for the next.
+fn crowding(staged: impl Iterator<Item = (Identity, u64)>, memory_bytes: u64) -> Vec<Identity> {
+    let mut held = BTreeMap::<Identity, u64>::new();
+    staged.for_each(|(caller, bytes)| *held.entry(caller).or_default() += bytes);
+    let room = memory_bytes / MEMORY_PER_WAITING_IMPORT_BYTE;
+    // Parts that were on their way can take one caller past half, which must cost the others nothing.
+    let left = room.saturating_sub(held.values().map(|&it| it.min(room / 2)).sum());
+
+    let mut over = Vec::from_iter(held.into_iter().filter(|it| it.1 > left));
+    over.sort_by_key(|it| Reverse(it.1));
+    Vec::from_iter(over.into_iter().take(MAX_CROWDING_CALLERS).map(|it| it.0))
 }
 
 impl Capper {

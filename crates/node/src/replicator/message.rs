@@ -73,6 +73,8 @@ pub(super) struct Ping {
     pub lost: Vec<DiskId>,
     /// The sequence of the last message that the sender has had. None before it is still on its way.
     pub received: u64,
+    /// The callers whose waiting imports have taken their share of the sender's memory.
+    pub crowding: Vec<reprise_types::Identity>,
 }
 
 /// Whether a node is fit to take on more.

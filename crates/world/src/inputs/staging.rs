@@ -36,8 +36,8 @@ struct Tally {
 type Place = Option<(u32, u32)>;
 
 impl World {
-    /// What the parts that wait take, with any other large receipt of an administrator's.
-    pub fn staged_bytes(&self) -> u64 {
+    /// What each administrator's parts that wait take, with any other large receipt of theirs.
+    pub fn staged_bytes(&self) -> Vec<(Identity, u64)> {
         self.keys.ledger().administrators_large(self.revision())
     }
 
@@ -226,8 +226,9 @@ fn check_weight(before: u64, part: &Import, most_bytes: u64) -> Result<u64, Erro
 
 fn crowded() -> Error {
     ErrorCode::TooLarge.because(
-        "unfinished imports, in this world or others, leave a node no room for this one; try again \
-         when they have ended, or in ten minutes if they were given up, or use `--piecemeal`",
+        "this token's unfinished imports, in this world or others, leave a node no room for this \
+         one; try again when they have ended, or in ten minutes if they were given up, or use \
+         `--piecemeal`",
     )
 }
 

@@ -85,34 +85,54 @@ fn unfinished_imports_in_many_worlds_take_only_a_share_of_a_node() {
         "w-0", "w-1", "w-2", "w-3", "w-4", "w-5", "w-6", "w-7", "w-8", "w-9",
     ];
     let stage = Stage::start("mischief", &worlds, &["--memory-mb=128"]);
-    let studio = tenant(&stage, "studio", &["--worlds=w-*", "--max-worlds=10"]);
+    let [studio, neighbour] =
+        ["studio", "neighbour"].map(|it| tenant(&stage, it, &["--worlds=w-*", "--max-worlds=10"]));
     let row = |id| format!("{}\n", json!({"id": id, "text": "x".repeat(1000)}));
     let rows = String::from_iter((1..=PART / 1000).map(row));
-    let post = |world: usize, step: &str, body: &str| {
+    let post = |token: &String, world: usize, step: &str, body: &str| {
         let path = format!("worlds/w-{world}/import/note/{step}");
-        let token = [&stage.token, &studio][world % 2];
         let post = |node| stage.post_as(node, &path, (token, step), body.as_bytes());
         stage.insist([world % 3], post)
     };
-    let part = |world, id| post(world, &format!("part?id={id}&after=0"), &rows);
+    let part = |token, world, id| post(token, world, &format!("part?id={id}&after=0"), &rows);
+    let fill = |token| {
+        let refusal = (0..MEMORY / PART / 2)
+            .map(|id| (id, part(token, id % WORLDS, id)))
+            .find(|it| it.1.status != 200);
+        let (kept, refusal) = refusal.expect("they take half of each node");
+        assert_says(refusal.body, "leave a node no room");
+        println!("{kept} were kept");
+        kept
+    };
 
-    let kept = (0..MEMORY / PART / 2).find(|&id| part(id % WORLDS, id).status != 200);
-    let kept = kept.expect("they take half of each node");
+    let kept = fill(&studio);
     assert!(kept >= MEMORY / PART / 8 - 1, "only {kept} were kept");
-    assert_says(part(kept % WORLDS, kept).body, "leave a node no room");
+
+    // Another token can still make an import as large as any may be, and the owner has a share too.
+    for after in 0..3 {
+        let step = format!("part?id=1000&after={after}");
+        let rows = String::from_iter((1..=PART / 1000).map(|it| row(after * PART + it)));
+        post(&neighbour, 2, &step, &rows).success().unwrap();
+    }
+    (post(&neighbour, 2, "apply?id=1000&after=3", "").success()).unwrap();
+    let owners = fill(&stage.token);
+    assert!(owners >= MEMORY / PART / 32, "only {owners} were kept");
+    assert!(kept + owners < MEMORY / PART / 2);
 
     // What was kept still is, small imports go on, and room comes back as the others end.
-    part(0, 0).success().unwrap();
-    post(0, "apply?id=0&after=1", "").success().unwrap();
+    part(&studio, 0, 0).success().unwrap();
+    (post(&studio, 0, "apply?id=0&after=1", "").success()).unwrap();
     let whole = "POST worlds/w-1/import/note";
     ask(&stage, &studio, whole, rows.as_bytes())
         .success()
         .unwrap();
     for id in 1..kept {
-        post(id % WORLDS, &format!("discard?id={id}"), "")
+        post(&studio, id % WORLDS, &format!("discard?id={id}"), "")
             .success()
             .unwrap();
     }
     let mut ids = kept + 1..;
-    wait_until("room", || part(0, ids.next().unwrap()).status == 200);
+    wait_until("room", || {
+        part(&studio, 0, ids.next().unwrap()).status == 200
+    });
 }

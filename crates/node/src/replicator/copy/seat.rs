@@ -69,8 +69,8 @@ impl WorldCopy {
         self.delivery.progress().receipt_bytes
     }
 
-    pub(in crate::replicator) fn staged_bytes(&self) -> u64 {
-        self.delivery.progress().staged_bytes
+    pub(in crate::replicator) fn staged_bytes(&self) -> &[(reprise_types::Identity, u64)] {
+        &self.delivery.progress().staged_bytes
     }
 
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.

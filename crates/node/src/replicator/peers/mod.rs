@@ -24,7 +24,7 @@ use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
 use reprise_types::{
-    BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
+    BootId, DiskId, FoundingId, Identity, Moment, NodeId, Position, Revision, Timestamp, wire,
 };
 
 use self::assembly::Assembly;
@@ -44,6 +44,8 @@ pub(super) struct Peers {
     /// The disks that have been declared lost, which every ping helps to spread.
     lost: Vec<DiskId>,
     sent: u64,
+    /// The callers who crowd this node, which every ping names.
+    crowding: Vec<Identity>,
     next_ping: Moment,
     started_at: Moment,
     last_awake: Moment,
@@ -81,6 +83,7 @@ struct Link {
     owes_ping: bool,
     clock: Option<(Timestamp, Moment)>,
     health: Health,
+    crowding: Vec<Identity>,
     /// Since when each of its pings has said that its disk is failing.
     failing_since: Option<Moment>,
 }
@@ -109,6 +112,7 @@ impl Peers {
             links: BTreeMap::new(),
             lost,
             sent: 0,
+            crowding: Vec::new(),
             next_ping: now,
             started_at: now,
             last_awake: now,
@@ -192,6 +196,7 @@ impl Peers {
                 (link.echo, link.life) = (ping.challenge, Some(ping.life));
                 link.clock = Some((ping.clock, now));
                 link.health = ping.health;
+                link.crowding.clone_from(&ping.crowding);
                 let grace = self.process.config.tuning.input_retry;
                 link.cargoes.on_received(ping.received, grace, now);
                 link.lag.on_received(ping.received);
@@ -296,6 +301,16 @@ impl Peers {
         idle.map(|(peer, _)| peer).collect()
     }
 
+    /// Tells the gateways who crowds this node, and who crowds each peer that is up.
+    pub(super) fn set_crowding(&mut self, own: Vec<Identity>) {
+        let up = self.links.iter().filter(|it| self.is_up(*it.0));
+        let nodes = (up.map(|(&peer, link)| (peer, &link.crowding)))
+            .chain([(self.process.config.node, &own)]);
+        let callers = nodes.flat_map(|(node, callers)| callers.iter().map(move |&it| (node, it)));
+        self.process.crowding.set(callers.collect());
+        self.crowding = own;
+    }
+
     pub(super) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
         let is_due = now.steady >= self.next_ping;
         if is_due {
@@ -315,6 +330,7 @@ impl Peers {
                     lost_digest,
                     lost: lost.unwrap_or_default(),
                     received: link.received,
+                    crowding: self.crowding.clone(),
                 });
                 self.sent += 1;
                 (link.lag).on_ping(self.sent, link.down_since.is_none(), now.steady);
