@@ -8,6 +8,9 @@ On real nodes the copy must need a snapshot while it has a primary, and reach th
 
 **Fix.** An offer says both, and is ignored if the sender's entries would be refused. The copy then asks its primary, as it does when a peer makes no offer.
 
-**Test.** `no_snapshot_is_taken_from_a_founder_that_was_put_back_whether_or_not_it_has_seated_another`, in `replication/tests/scenarios/borrowing.rs`. It tests the rule. No test has a real node make such an offer.
+As first written, that let a joiner take the snapshot of a learner that had followed such a founder. It knew of no seat to judge the learner by, and afterwards looked like any sound copy.
+It now takes none from a copy that has yet to come to the growth. One that is only behind can lend once it has caught up, and the primary's offer is always taken.
+
+**Test.** `no_snapshot_is_taken_from_a_founder_that_was_put_back_whether_or_not_it_has_seated_another`, in `replication/tests/scenarios/borrowing.rs`, and `a_joiner_takes_none_from_a_learner_that_has_followed_that_founder`. They test the rule. No test has a real node make such an offer.
 
 **Cost.** An offer in peer protocol 5 has one more field.

@@ -100,7 +100,14 @@ impl Group {
 
     /// Whether it may take a snapshot from a copy that says this. It takes none from one whose entries it would refuse.
     pub fn may_borrow_from(&self, History { lone, growth }: History) -> bool {
-        !Growth::are_rivals(self.growth(), growth) && !lone.is_some_and(|it| self.has_outgrown(it))
+        let is_suspect = |lone| match (lone, self.growth()) {
+            // With no seats to go by it cannot tell a learner that is astray from one that is behind, which will catch up.
+            (Lone::Learner(commit, _), Some(own)) if self.configuration.voters.is_empty() => {
+                era(commit.epoch) <= own.era
+            }
+            _ => self.has_outgrown(lone),
+        };
+        !Growth::are_rivals(self.growth(), growth) && !lone.is_some_and(is_suspect)
     }
 
     /// Whether it has met a copy of another history, or has been told by one that has.

@@ -4,6 +4,7 @@ use reprise_replication::Need;
 use reprise_types::membership::{Configuration, Growth};
 
 use crate::cluster::Cluster;
+use crate::lone::join;
 
 /// B leads c, and has entries that c has not had. A has been put back to its time alone, and has gone on.
 fn parted() -> Cluster {
@@ -93,4 +94,46 @@ fn a_primary_does_not_count_a_snapshot_that_has_given_a_copy_another_history() {
 
     cluster.assert_never(|it| it.has_committed('a', "gem"));
     assert_eq!(cluster['a'].need, Some(Need::Choice));
+}
+
+/// It knows of the growth and of no seat, so nothing that it said afterwards would give the snapshot away.
+#[test]
+fn a_joiner_takes_none_from_a_learner_that_has_followed_that_founder() {
+    assert_keeps_no_snapshot_of_a_stray_learner(join);
+}
+
+#[test]
+fn a_wiped_copy_that_knows_the_founders_seat_starts_again_if_it_does() {
+    assert_keeps_no_snapshot_of_a_stray_learner(Cluster::wipe);
+}
+
+fn assert_keeps_no_snapshot_of_a_stray_learner(start: fn(&mut Cluster, char)) {
+    let mut cluster = parted();
+    cluster.connect("ad");
+    let d = &cluster['d'].group;
+    let (history, base, configuration) = (d.history(), d.log().last(), *d.configuration());
+    cluster.connect("bc");
+    cluster.commit("together");
+    let primary = cluster.primary().unwrap();
+    let copy = &mut cluster[primary];
+    assert!(copy.group.trim(copy.group.commit(), &mut copy.node));
+    start(&mut cluster, 'e');
+    cluster.connect("bce");
+    assert!(matches!(cluster['e'].need, Some(Need::Snapshot(it)) if it <= base.index));
+
+    let sound = ['b', 'c'].map(|it| cluster[it].group.history());
+    let copy = &mut cluster['e'];
+    assert!(sound.iter().all(|&it| copy.group.may_borrow_from(it)));
+    if copy.group.may_borrow_from(history) {
+        (copy.group).install_snapshot(base, configuration, &mut copy.node);
+    }
+    cluster.run();
+
+    let is_astray = cluster['e'].group.log().contains(base);
+    let starts_again = cluster['e'].need == Some(Need::Company);
+    assert!(
+        !is_astray || starts_again,
+        "it keeps a state that never was"
+    );
+    assert_eq!(cluster.primary(), Some(primary));
 }
