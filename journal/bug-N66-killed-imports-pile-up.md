@@ -18,8 +18,13 @@ in the scenarios of `world`.
 
 That bound is an eighth of a node's memory for each world, so eight worlds could still fill a node. Ten worlds on nodes of 128 MB took 64 MB of parts, and refused none.
 
-Each node now adds up what waits in its worlds, and its pings say when that is over an eighth of its memory. While a voter of a world says so, gateways log its parts with no room, so that every copy refuses them alike.
-Such an import ends, which makes room for the others. Those that wait keep their time, and can be applied or discarded. The test is `unfinished_imports_in_many_worlds_take_only_a_share_of_a_node`, in `tenants/importing.rs`.
+Each node now adds up what each caller has waiting in its worlds. They have a quarter of its memory in all, and its pings name those who hold more than is left of that. So the first may take an eighth, and the next a sixteenth.
+While a voter of a world names a caller, gateways log that caller's parts with no room, so that every copy refuses them alike.
+Such an import ends, which makes room for the others. Those that wait keep their time, and can be applied or discarded.
 
-**Cost.** One more field in a ping. Imports that were left in some worlds can have those of others refused for ten minutes, whoever's they are, and `--piecemeal` is the way round.
-An administrator's keyed results of over 256 bytes count as parts. The sum is a moment old, so parts that were already on their way pass it.
+The first form of this had one sum for all callers, so one token's abandoned imports had every other's refused for ten minutes.
+
+The test of both is `unfinished_imports_in_many_worlds_take_only_a_share_of_a_node`, in `tenants/importing.rs`.
+
+**Cost.** One more field in a ping. Once three callers have each taken all that they may of a node, a fourth has room only for an import of half the largest size, and `--piecemeal` is the way round.
+An administrator's keyed results of over 256 bytes count as parts. The sum is a moment old, so parts that were already on their way pass it. What takes a caller past an eighth costs the others nothing.
