@@ -29,7 +29,8 @@ With all four, on a machine at load 220, each broke one check once. Their archiv
 - In 8215 a publish got "the live module was published again", which was true. The operator had given up on a publish of the live module, at a node that was replaying. That node logged it 1.4 s after the operator's next,
   which it cancelled. The checker knew of this race only as `superseded`. It now allows this answer too, once for each attempt that a node may have had and did not answer, if its edition is another and may be live. [UPGRADES.md](../docs/UPGRADES.md) says that such a publish cancels.
 
-**Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. Hellos and campaigns have a scenario beside it, and `peers/cargo.rs` tests how long a message is remembered. In `slow_peers.rs` a read behind a large input takes 3 rounds, where it took 160 without its wait. Recalled entries cross once, and the schema in an offer once or twice, where they did 3 to 6 times without the waits for a congested link and for what is crossing.
+**Test.** `cluster/slow_peers.rs`, and `heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss`. Hellos and campaigns have a scenario beside it, and `peers/cargo.rs` tests how long a message is remembered. In `slow_peers.rs` a read behind a large input takes 3 rounds, where it took 160 without its wait. Recalled entries and an offer cross once, where they did 3 to 6 times without the waits for a congested link and for what is crossing.
+The offer's test at first counted two now and then. It looked for the names of columns, which were also in any import's entry that followed the snapshot. It now imports into another table.
 
 **Cost.** Peer protocol 5 has two more messages, and a number in each ping. A keyed request of over 64 KiB takes one more small entry and its commit, and is hashed twice.
 Where a round trip is over 40 ms, a lost message or a split vote is made up for two round trips later. A read that comes during a round waits for its end. None of this was measured.

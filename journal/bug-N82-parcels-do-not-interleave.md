@@ -10,7 +10,7 @@ Each part lists the others that its sender has begun, and the receiver drops any
 
 What a link assembles had no bound. It is now 96 MiB in 33 messages, which a sound peer cannot pass.
 
-**Test.** `a_world_with_large_entries_of_its_own_passes_a_very_large_one` in `cluster/slow_peers.rs`. `a_smaller_parcel_passes_another_worlds_very_large_one` and the three after it in `peers/parcels.rs`, and the one in `assembly.rs`.
+**Test.** `a_world_with_large_entries_of_its_own_passes_a_very_large_one` in `cluster/slow_peers.rs`. `a_smaller_parcel_passes_another_worlds_very_large_one` and the four after it in `peers/parcels.rs`, and the one in `assembly.rs`.
 
 **Cost.** A part has one more field. Very large messages of several worlds now share a link, so the first of them ends later than it did, and the last no later.
 While they do, the receiver holds up to 32 MiB more of a sound peer's. These are calculated.

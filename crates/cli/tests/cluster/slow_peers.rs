@@ -319,7 +319,11 @@ fn wide_module() -> Vec<u8> {
         auto_increment: None,
     };
     let columns = (0..60).map(|_| Vec::from_iter((0..60).map(column)));
-    let columns = columns.chain([NAMES.map(|it| Field::new(it, Type::U32)).into()]);
+    // An import's entry names its columns too, so the rows go in the last table, and none in the one with the names.
+    let columns = columns.chain([
+        NAMES.map(|it| Field::new(it, Type::U32)).into(),
+        ["x", "y"].map(|it| Field::new(it, Type::U32)).into(),
+    ]);
     let schema = Schema {
         tables: columns.enumerate().map(table).collect(),
         reducers: Vec::new(),
@@ -345,11 +349,10 @@ fn a_wiped_copy_is_not_offered_a_snapshot_again_and_again() {
         stage.settle();
     };
     post(&stage, "publish", &wide_module());
-    let rows =
-        String::from_iter((0..3000).map(|it| format!("{}\n", json!({NAMES[0]: it, NAMES[1]: 0}))));
+    let rows = String::from_iter((0..3000).map(|it| format!("{}\n", json!({"x": it, "y": 0}))));
     for node in others(FAR) {
         wait_until("the log to be trimmed", || {
-            post(&stage, "import/t60", rows.as_bytes());
+            post(&stage, "import/t61", rows.as_bytes());
             wait_to_serve(&stage);
             stage
                 .log(node)
@@ -360,7 +363,7 @@ fn a_wiped_copy_is_not_offered_a_snapshot_again_and_again() {
         });
     }
 
-    wait_until("the schema to cross at most once for each peer", || {
+    wait_until("the schema to cross only once", || {
         wait_to_serve(&stage);
         stage.kill(FAR).unwrap();
         stage.wipe(FAR).unwrap();
@@ -370,7 +373,7 @@ fn a_wiped_copy_is_not_offered_a_snapshot_again_and_again() {
         let [first, other] = [0, 1].map(|it| tags.count(NAMES[it]) - before[it]);
         let count = first.max(other);
         println!("it crossed {count} times");
-        (1..=2).contains(&count)
+        count == 1
     });
 }
 

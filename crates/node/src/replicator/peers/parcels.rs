@@ -174,6 +174,9 @@ impl Parcels {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha12Rng;
+
     use super::*;
     use crate::replicator::peers::Assembly;
 
@@ -290,6 +293,46 @@ mod tests {
             sequence += 1;
         }
         assert_eq!(wholes, worlds);
+    }
+
+    /// Worlds add all that they may, and now and then the link fails at one end or the other.
+    #[test]
+    fn a_busy_link_loses_only_what_was_on_it_when_it_failed() {
+        let (mut rng, now) = (ChaCha12Rng::seed_from_u64(1), Moment(0));
+        let filler = Bytes::from(vec![0; 64 << 20]);
+        let (mut parcels, mut assembly) = (Parcels::default(), Assembly::default());
+        let (mut expected, mut spoiled) = (VecDeque::new(), 0);
+        for sequence in 1..40_000 {
+            let most = [100, HUGE, HUGE, HUGE, filler.len()][rng.random_range(..5usize)];
+            let (world, size) = (rng.random_range(..60u64), rng.random_range(1..=most));
+            let parcel = Parcel {
+                number: sequence,
+                bytes: filler.slice(..size),
+                cargo: None,
+                since: now,
+            };
+            if parcels.add(WorldId(world), parcel) {
+                expected.push_back((world, sequence, size));
+            }
+            match rng.random_range(..8000u32) {
+                0 => (_, expected) = (parcels.abandon(), VecDeque::new()),
+                1 => (assembly, spoiled) = (Assembly::default(), sequence),
+                _ => {}
+            }
+
+            let Some(Dispatch { part, .. }) = parcels.next(sequence, now) else {
+                continue;
+            };
+            parcels.on_received(sequence, now);
+            let (number, is_last) = (part.parcel, part.is_last);
+            let whole = assembly.take(part, now).map(|it| it.len());
+            if is_last {
+                let place = expected.iter().position(|it| it.1 == number).unwrap();
+                let (world, _, size) = expected.remove(place).unwrap();
+                assert!(expected.range(..place).all(|it| it.0 != world));
+                assert!(whole == Some(size) || whole.is_none() && number < spoiled);
+            }
+        }
     }
 
     #[test]
