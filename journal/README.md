@@ -175,6 +175,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N82](bug-N82-parcels-do-not-interleave.md) | A world with large inputs of its own waits for all of another's very large one |
 | [N83](bug-N83-a-repair-does-not-end.md) | In one fresh seed a repair does not end |
 | [N84](bug-N84-a-seed-panics.md) | In one fresh seed the simulator panics |
+| [N88](bug-N88-spoilt-queries-on-a-slow-link.md) | Hundreds of spoilt queries on a slow link take over half a minute to come back |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |
