@@ -16,10 +16,23 @@ Guests who come straight back can still slow a world: the player's longest wait 
 **On a second reading.** A move within a range counted twice, for the row before and after. So a crowd with 4 million updates a second was closed whole by one late batch. It now counts once:
 `a_move_within_a_players_range_counts_as_one_update`.
 
-**Still open.** The original case, run again, had no guest closed for its updates in any of the three runs that looked. A view actor that is behind holds up the executor, so a second never has more updates than the
-actor can make, and on that machine this was under 8 million. Most likely the ration was last reached while a move counted twice. With most of a processor for each view actor, the player's longest wait was 1.1 to 1.9 s,
-but it made only 70 to 183 calls in the minute. With a quarter of one, copies stopped serving as lagging, and it waited 7.5 s; dce1050 beside it, 50 s. The expected failure is
-`guests_who_keep_a_slow_view_actor_behind_are_given_up_on`.
+**On a slow machine.** The original case, run again, had no guest closed for its updates. A view actor that is behind holds up the executor, so a second never has more updates than the
+actor can make, and on that machine this was under 8 million. So a late batch now also asks how many of a party's queries each change of this second has reached, which is the same on any machine (`blame_the_greedy`).
+Over 1,024, or four for each connection, and its costliest are closed. No one else's query is, nor one that another shares. This never closes a party that has no more queries than that, or an administrator.
 
-**A fix to try.** Do not forgive updates after a second in which the actor was never on time, if one player, or the guests of one address, had most of them. Without that last condition a slow machine would close
-an honest crowd. It needs a new bound in SQL.md, and guests who come straight back cost the actor their views again, so it must be measured with the original case. It has not been tried.
+The tests are `guests_who_keep_a_slow_view_actor_behind_are_given_up_on`, and those in `stories/greed.rs`. There, seven honest crowds lose no one though no batch is on time, among them 5,000 players behind one proxy.
+
+In the original case, on a busy machine, where each view actor had between a third and two thirds of a processor:
+
+| | The player's calls in a minute | Its longest wait |
+|---|---|---|
+| Before, in three runs | 62 to 78 | 3.6, 5.7 and 11.1 s |
+| After, in two | 277 and 291 | 0.9 and 0.7 s |
+
+A first try waited for a whole second in which no batch was on time. By then the copy had mostly stopped serving as lagging: 155 calls, and a wait of 5.6 s.
+
+It costs a pass over the feeds, in a late batch, each time that the second's updates have doubled. That was not measured. Guests who come straight back still keep the view actor busy, and a copy still lags now and then.
+
+**Still open.** Guests who are spread over many addresses, or are behind a trusted proxy, can each stay within that bound. So can those of one address, with a few joins each whose rows one change replaces by the thousand.
+An honest crowd can send just the same messages, so whatever closed those on a slow machine would close it too. Only guests behind a proxy with hundreds of queries each could be told from one, and no lower bound for them was tried.
+The expected failure is `guests_who_keep_a_slow_view_actor_behind_with_a_join_each_are_given_up_on`.

@@ -116,6 +116,12 @@ pub(crate) const MAX_KINSHIP_BYTES: usize = 2 << 10;
 pub const MAX_BATCH_UPDATES: usize = 16_000_000;
 /// ...and that a second may, while changes wait too long to be followed.
 pub const MAX_UPDATES_WHEN_BEHIND: usize = 8 << 20;
+/// While they wait, each change may on average reach this many queries of one player or address...
+pub(crate) const MODEST_REACH: usize = 1024;
+/// ...or this many for each of its connections...
+pub(crate) const MODEST_REACH_PER_CONNECTION: usize = 4;
+/// ...or a second's changes this many between them.
+pub const LEAST_GREEDY_UPDATES: usize = 256 << 10;
 /// Finding an update counts as one more for each this many comparisons.
 pub(crate) const COMPARISONS_PER_UPDATE: usize = 8;
 /// When a ration runs out, the costliest are given up on until that saves one part in this many...

@@ -9,8 +9,9 @@ use super::open::{Feed, OpenFeeds};
 use super::watchers::Scope;
 use crate::limits::{
     BLAMED_ONE_IN, BLAMINGS_BEFORE_THE_HEAVY, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS,
-    BLAMINGS_OF_THE_NEWER, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, MAX_BATCH_UPDATES,
-    MAX_UPDATES_WHEN_BEHIND, PICKS_PER_BLAMING,
+    BLAMINGS_OF_THE_NEWER, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, LEAST_GREEDY_UPDATES,
+    MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND, MODEST_REACH, MODEST_REACH_PER_CONNECTION,
+    PICKS_PER_BLAMING,
 };
 
 #[derive(Default)]
@@ -20,6 +21,12 @@ pub(super) struct Rations {
     window_changes: usize,
     /// Updates, and the work of finding them, since the feeds were last forgiven.
     updates: Counts,
+    /// The changes that those came from.
+    updated_changes: usize,
+    /// How many there were when no one was last found greedy. That is asked again once they have doubled.
+    cleared_updates: usize,
+    /// The updates and changes that were last forgiven, until the next batch, since one may take a second.
+    forgiven: Option<(Vec<usize>, usize)>,
     pub(super) is_behind: bool,
     batch: Batch,
 }
@@ -37,6 +44,12 @@ struct Batch {
     /// How often feeds have been blamed.
     blamings: usize,
     is_purge_due: bool,
+}
+
+/// What one player or address may have for this many changes, while changes wait.
+fn most_modest_updates(changes: usize, connections: usize) -> usize {
+    let for_each = MODEST_REACH.max(connections * MODEST_REACH_PER_CONNECTION);
+    LEAST_GREEDY_UPDATES.max(changes * for_each)
 }
 
 impl Counts {
@@ -69,12 +82,24 @@ impl Rations {
     pub(super) fn forget(&mut self, id: FeedId) {
         self.idle.take(id, usize::MAX);
         self.updates.take(id, usize::MAX);
+        if let Some((updates, _)) = &mut self.forgiven {
+            (updates.get_mut(id.place()).into_iter()).for_each(|it| *it = 0);
+        }
     }
 
     pub(super) fn forgive(&mut self) {
+        self.cleared_updates = 0;
+        self.forgiven = self.suspect_updates();
+        self.updated_changes = 0;
         self.idle.clear();
         self.updates.clear();
         self.window_changes = 0;
+    }
+
+    /// The updates by feed, and their changes, if there are enough for someone to have been greedy.
+    fn suspect_updates(&self) -> Option<(Vec<usize>, usize)> {
+        let least = most_modest_updates(self.updated_changes, 1).max(2 * self.cleared_updates);
+        (self.updates.total > least).then(|| (self.updates.by_feed.clone(), self.updated_changes))
     }
 
     pub(super) fn begin_batch(&mut self, changes: usize) {
@@ -159,6 +184,27 @@ impl OpenFeeds {
         if is_the_cause || rations.batch.updates > MAX_BATCH_UPDATES {
             self.blame(&self.rations.updates.by_feed.clone());
             (self.rations.is_behind, self.rations.batch.updates) = (false, 0);
+        }
+    }
+
+    /// Begins a batch. A slow machine never makes a ration of updates in a second, however far behind it is
+    /// kept. So this goes by how many of a party's queries each change reaches, which is the same on any machine.
+    pub(super) fn blame_the_greedy(&mut self) {
+        let rations = &mut self.rations;
+        let forgiven = rations.forgiven.take();
+        let suspect = (rations.is_behind).then(|| forgiven.or_else(|| rations.suspect_updates()));
+        rations.updated_changes += rations.batch.changes;
+        let Some((mut costs, changes)) = suspect.flatten() else {
+            return;
+        };
+        // One change may bring an honest player thousands of a join's rows.
+        costs.iter_mut().for_each(|it| *it = changes.min(*it));
+        costs.resize(self.id_count(), 0);
+        let enough = |connections| most_modest_updates(changes, connections);
+        let costs = self.watchers.of_those_over(enough, &self.feeds, &costs);
+        match costs.iter().any(|&it| it > 0) {
+            true => self.blame(&costs),
+            false => self.rations.cleared_updates = self.rations.updates.total,
         }
     }
 

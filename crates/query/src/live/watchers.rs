@@ -187,6 +187,33 @@ impl Watchers {
         totals[1] > totals[0]
     }
 
+    /// The costs of the feeds that are watched only by addresses and players who have each cost over
+    /// what is `enough` for their number of connections. An administrator is never one of those.
+    pub(super) fn of_those_over(
+        &self,
+        enough: impl Fn(usize) -> usize,
+        feeds: &[Option<Feed>],
+        costs: &[usize],
+    ) -> Vec<usize> {
+        let costly = || followed(feeds).filter(|id| costs[id.place()] > 0);
+        let parties = |id| self.payers(feeds, id).map(|it| it.accounts[0]);
+        let mut totals = FxHashMap::<Account, usize>::default();
+        for id in costly() {
+            let share = costs[id.place()].div_ceil(parties(id).count());
+            parties(id).for_each(|it| *totals.entry(it).or_default() += share);
+        }
+        let mut connections = FxHashMap::<Account, usize>::default();
+        for (watcher, ..) in self.all.values().filter(|it| !it.0.identity.is_owner()) {
+            *connections.entry(watcher.accounts()[0]).or_default() += 1;
+        }
+        let is_over = |it| (connections.get(&it)).is_some_and(|&count| totals[&it] > enough(count));
+        let mut theirs = vec![0; costs.len()];
+        for id in costly().filter(|&id| parties(id).all(is_over)) {
+            theirs[id.place()] = costs[id.place()];
+        }
+        theirs
+    }
+
     /// Those of the best standing, for as long as their feeds come to no more than half of the cost. A
     /// feed counts in full here, since one watcher who is spared keeps it. At the second `level`, the same is
     /// done among the guests of the addresses that are suspected.

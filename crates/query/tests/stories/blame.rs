@@ -13,7 +13,7 @@ use crate::game::{Game, schema, table, told};
 
 pub(crate) const LEADERBOARD: &str = "SELECT * FROM monster ORDER BY x DESC LIMIT 10";
 
-fn guest(number: u32, address: u8) -> Watcher {
+pub(crate) fn guest(number: u32, address: u8) -> Watcher {
     Watcher {
         connection: number.into(),
         identity: Identity::guest(number.into()),
@@ -150,7 +150,6 @@ fn updates_are_rationed_only_while_changes_are_waiting() {
 }
 
 #[test]
-#[should_panic = "S15"]
 fn guests_who_keep_a_slow_view_actor_behind_are_given_up_on() {
     let mut game = Game::new();
     let greedy = crowd(&mut game, 10, 1000, |n| {
@@ -167,7 +166,7 @@ fn guests_who_keep_a_slow_view_actor_behind_are_given_up_on() {
         tick(&mut game, turn).overrun() == greedy
     });
 
-    assert!(is_given_up, "S15: they were never closed");
+    assert!(is_given_up, "they were never closed");
 }
 
 /// Ten megabytes, for everyone.

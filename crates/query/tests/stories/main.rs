@@ -8,6 +8,7 @@ mod exceptions;
 mod feeds;
 mod fog;
 mod game;
+mod greed;
 mod guessing;
 mod many_to_one;
 mod prying;
