@@ -1,6 +1,6 @@
 # N30. Much is not defended against, with no argument that it cannot be
 
-**Five items of LIMITS.md are still open, three of them in part.** The others each have a fix or an argument.
+**Five items of LIMITS.md are still open, four of them in part.** The others each have a fix or an argument.
 
 **How it showed.** By reading the lists of that name in [LIMITS.md](../docs/LIMITS.md#what-is-not-defended-against) and [SECURITY.md](../docs/SECURITY.md#what-is-not-defended-against).
 
@@ -22,6 +22,12 @@
 - *A guest was new again on each connection.* The primary now remembers for 100 s who has passed probation (`scheduler/guests.rs`). The tests are `a_guest_who_has_passed_probation_is_not_new_on_the_next_connection`, and `a_guest_who_has_passed_probation_is_let_in_at_another_node_while_their_address_is_throttled` on real nodes.
   At first that could move a guest to another account while their calls waited, so that later inputs overtook them. It now waits until none does (`a_guests_inputs_keep_their_order_as_they_pass_probation_elsewhere_or_that_is_forgotten`).
   The cost: by calculation, one connection can keep about four identities in good standing, where it kept one.
+- *A change waited while one view was planned.* A view that is more than a lap's work now has its feeds held early, a slice in each lap, as if someone else watched them. It is then opened in one step, which is cheap, so its client sees one swap.
+  It is closed in slices too (`views/src/watches/slices.rs`). And the planner no longer sorts a long list again for each condition beside it (`plan/values.rs`).
+  The tests are `one_large_change_of_view_does_not_keep_the_worlds_changes_waiting`, and those in `node/tests/views/slices.rs`.
+  In a debug build, opening took 45 ms of processor time for 110 long lists, and up to 350 ms for queries with both lists and 62 conditions. The longest turn in eight such views is now 12 ms.
+  The cost: a large view takes a lap for each slice, with the world's changes between them. One whose indexes are slow to choose is always loaded by a job.
+  If more than a slice of its feeds are given up on while it is being opened, it is `throttled`, and the first is named as spoilt.
 
 **Other bugs.** The memory of views is [N33](bug-N33-many-addresses-fill-the-rooms-of-views.md), which is partly fixed.
 
@@ -37,10 +43,9 @@
   behind one address or a proxy (`a_crowd_behind_a_proxy_can_all_come_back_at_once_however_long_disconnect_takes`).
 - *A guest who loses both their node and the primary is new again* (`a_guest_who_has_passed_probation_is_not_new_after_losing_their_node_and_the_primary`). That is what is left of the fix above. Only those two knew, and the log holds neither addresses nor time played.
   To let everyone pass who resumes a session would give an account to each session that one guest had left behind. A fix needs a new field in the world's sessions, or a new kind of token.
-- *A change waits while a view is planned* (`one_large_change_of_view_does_not_keep_the_worlds_changes_waiting`, in `node/tests/views.rs`). The parts were timed, in a debug build on a busy machine, and no fix was built.
-  Slices of whole queries would not do: one query of 11 kB took 58 ms to open and 58 ms to load, and *closing* a view of long lists took about as long as opening it, 0.1 s.
-  A job cannot do it either, since it is the view actor's own indexes that change. A fix must choose a query's anchors in a job, and then enter and remove them in slices, with the feed half entered while changes pass.
-  That is no proof. A plain list of 1,024 values takes 0.3 ms to open and as long to close, so slices of whole queries would do for all but a query with both long lists and dozens of conditions, whose cost is their product.
+- *A change waits while many views are closed* (`changes_pass_while_many_views_that_end_together_are_closed`). That is what is left of the last fix above. Each view's first slice is closed as its mail comes, in 1 to 3 ms, so by calculation
+  200 large ones that end together take half a second. To close them all in laps would leave a crowd that has been shed costing its updates for longer, and was not tried.
+  And in a quiet world, the next change still begins all the queries with a subquery, a limit or chosen columns that *smaller* views have opened since the last one.
 
 **No fix, or no promise broken.**
 

@@ -2,24 +2,26 @@
 //! panicked. A client would have to act within a very short window to notice, so no seed does.
 
 mod rig;
+#[path = "views/slices.rs"]
+mod slices;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Awaited, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId, Incarnation,
-    Now, Party, Pending, Process, Purpose, ReplicatorEvent, Room, State, Ticket, ToExecutor,
-    ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    Actor, Advance, Awaited, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
+    Incarnation, Now, Party, Pending, Process, Purpose, ReplicatorEvent, Room, State, Ticket,
+    ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_disk::Entry;
 use reprise_executor::Executor;
-use reprise_query::Catalog;
+use reprise_query::{Catalog, FeedId};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::{
-    Data, Epoch, ErrorCode, Identity, LogIndex, Moment, Position, SessionId, Timestamp, WorldId,
-    wire,
+    Bytes, Data, Epoch, ErrorCode, Identity, LogIndex, Moment, Position, SessionId, Timestamp,
+    WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
@@ -107,12 +109,10 @@ fn a_flood_of_changes_of_view_does_not_keep_the_worlds_changes_waiting() {
     let heard = rig.catch_up();
 
     assert_eq!(heard.len(), 101);
-    assert_eq!(heard.iter().position(|it| *it == changes), Some(1));
+    assert_eq!(heard.iter().position(|it| *it == changes), Some(0));
 }
 
-/// Part of what is left of N30.
 #[test]
-#[should_panic = "the change waits"]
 fn one_large_change_of_view_does_not_keep_the_worlds_changes_waiting() {
     let mut rig = Rig::watching(10_000);
     rig.ask_to_watch(EVERY_WORLD, 1000, None);
@@ -222,6 +222,7 @@ enum Heard {
     Watching,
     Resumed,
     Throttled,
+    Spoilt(usize),
     ChangesAndReply(Position),
     Reply(Position),
     Rows(Position),
@@ -236,6 +237,9 @@ struct Rig {
     inbox: VecDeque<ViewEvent>,
     /// By the gateway.
     heard: Vec<Heard>,
+    /// The last view that it was given, and the last changes.
+    view: Vec<(FeedId, Bytes)>,
+    advance: Option<Arc<Advance>>,
     catalog: Option<(Edition, Arc<Catalog>)>,
     incarnation: Incarnation,
     entries: u64,
@@ -282,6 +286,8 @@ impl Rig {
             process,
             inbox: VecDeque::new(),
             heard: Vec::new(),
+            view: Vec::new(),
+            advance: None,
             catalog: None,
             incarnation: Incarnation::default(),
             entries: 0,
@@ -326,7 +332,12 @@ impl Rig {
     }
 
     fn ask_to_watch(&mut self, query: &str, times: usize, resume_from: Option<Position>) {
+        self.ask_for_view(&vec![query.to_owned(); times], resume_from);
+    }
+
+    fn ask_for_view(&mut self, queries: &[String], resume_from: Option<Position>) {
         let (edition, catalog) = self.catalog.clone().unwrap();
+        let plan = |sql: &String| catalog.live(sql, self.viewer).unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
             ticket: ticket(),
             edition,
@@ -334,7 +345,7 @@ impl Rig {
             party: Party::One(self.viewer),
             session: SessionId(1),
             recipient: AWAITED.recipient(),
-            queries: vec![catalog.live(query, self.viewer).unwrap(); times].into(),
+            queries: queries.iter().map(plan).collect(),
             resume_from,
             needs_rows: false,
             may_be_lost: false,
@@ -355,7 +366,6 @@ impl Rig {
 
     /// As one entry.
     fn log(&mut self, actions: impl IntoIterator<Item = Action>) {
-        self.entries += 1;
         let input = |(place, action): (u128, _)| {
             Input::Keyed(Box::new(Keyed {
                 origin: Origin {
@@ -364,11 +374,15 @@ impl Rig {
                     ticket: ticket().0,
                 },
                 caller: Identity::OWNER,
-                key: place << 64 | u128::from(self.entries),
+                key: place << 64 | u128::from(self.entries + 1),
                 action,
             }))
         };
-        let inputs = (0..).zip(actions).map(input).collect();
+        self.log_inputs((0..).zip(actions).map(input).collect());
+    }
+
+    fn log_inputs(&mut self, inputs: Vec<Input>) {
+        self.entries += 1;
         let data = wire::encode(&Batch::new(self.now.wall, [0; 16], inputs)).into();
         let epoch = Epoch(1);
         self.execute(ExecutorEvent::Committed {
@@ -404,13 +418,20 @@ impl Rig {
 
     /// Runs the view actor until it is idle, and returns what the gateway has heard.
     fn catch_up(&mut self) -> Vec<Heard> {
-        while let Some(event) = self.inbox.pop_front() {
-            let mut effects = Vec::new();
-            self.view_actor.handle(event, self.now, &mut effects);
-            self.view_actor.poll(self.now, &mut effects);
-            self.deliver(effects);
-        }
+        while self.take_turn() {}
         std::mem::take(&mut self.heard)
+    }
+
+    /// Says whether the view actor had any mail.
+    fn take_turn(&mut self) -> bool {
+        let Some(event) = self.inbox.pop_front() else {
+            return false;
+        };
+        let mut effects = Vec::new();
+        self.view_actor.handle(event, self.now, &mut effects);
+        self.view_actor.poll(self.now, &mut effects);
+        self.deliver(effects);
+        true
     }
 
     fn deliver(&mut self, mut effects: Vec<Effect>) {
@@ -434,19 +455,29 @@ impl Rig {
     }
 
     fn hear(&mut self, news: ToGateway) {
+        match &news {
+            ToGateway::Done(_, Done::Watching(Ok(it))) => self.view = it.feeds.to_vec(),
+            ToGateway::Advanced(it) => self.advance = Some(it.clone()),
+            _ => {}
+        }
         self.heard.push(match news {
             ToGateway::Catalog(edition, catalog) => return self.catalog = Some((edition, catalog)),
-            ToGateway::Listed(_) => return,
+            ToGateway::Listed(_) | ToGateway::Upgrade(_) => return,
+            ToGateway::Switched(it) => {
+                return self.catalog = Some((it.edition, it.catalog.clone()));
+            }
             ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
             ToGateway::Advanced(it) if !it.notices.is_empty() => {
                 Heard::ChangesAndReply(it.position)
             }
+            ToGateway::Advanced(it) if !it.changes.overrun().is_empty() => return,
             ToGateway::Done(_, Done::Watching(Ok(it))) if it.resumed => Heard::Resumed,
             ToGateway::Done(_, Done::Watching(Ok(_))) => Heard::Watching,
             ToGateway::Done(_, Done::Watching(Err(it))) if it.code == ErrorCode::Throttled => {
                 Heard::Throttled
             }
             ToGateway::Done(_, Done::Queried(rows)) => Heard::Rows(rows.unwrap().position),
+            ToGateway::Done(_, Done::Spoilt(place, _)) => Heard::Spoilt(place),
             ToGateway::Done(_, Done::Synced) => Heard::Synced,
             _ => panic!("nothing else was asked for"),
         });

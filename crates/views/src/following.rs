@@ -118,10 +118,7 @@ impl Following {
             changes: changes.unwrap_or_default(),
             notices: std::mem::take(&mut ran.notices),
         };
-        for viewer in self.watches.overrun_newcomers(&advance.changes) {
-            effects.extend(self.quotas.penalise(viewer, now));
-        }
-        (self.place).hand_out(advance, |it| self.watches.is_watched_by(it), effects);
+        self.hand_out(advance, now, effects);
 
         self.watches.remember(&ran.changes);
         (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
@@ -133,6 +130,13 @@ impl Following {
             }
             self.ask_for_tables(effects);
         }
+    }
+
+    fn hand_out(&mut self, advance: Advance, now: Moment, effects: &mut Vec<Effect>) {
+        for viewer in self.watches.overrun_newcomers(&advance.changes) {
+            effects.extend(self.quotas.penalise(viewer, now));
+        }
+        (self.place).hand_out(advance, |it| self.watches.is_watched_by(it), effects);
     }
 
     pub(super) fn on_tables(&mut self, tables: Tables, now: Moment, effects: &mut Vec<Effect>) {
@@ -200,8 +204,9 @@ impl Following {
                 return effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
             }
             ToViews::NextLap => {
-                let due = self.laps.begin(self.waiting.is_empty()).into_iter();
-                return due.for_each(|watch| self.on_watch(watch, now, effects));
+                self.do_slice(now, effects);
+                let due = (self.laps).begin(self.waiting.is_empty(), self.watches.is_opening());
+                return (due.into_iter()).for_each(|watch| self.on_watch(watch, now, effects));
             }
             ToViews::Loaded { edition, .. } | ToViews::Resumed { edition, .. }
                 if edition == self.edition => {}
@@ -209,6 +214,27 @@ impl Following {
             _ => return,
         }
         self.serve(request, now, effects);
+    }
+
+    fn do_slice(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if let Some(tables) = self.rows.tables() {
+            let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
+            let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+            effects.extend(self.watches.do_slice(&reader));
+            self.tell_of_displaced(effects);
+        }
+        // In a quiet world, the next change would otherwise wait for those of every slice to be bound.
+        let tables = self.rows.tables().filter(|_| self.watches.is_opening());
+        let changes = tables.and_then(|tables| self.watches.bind_new(tables));
+        if let Some(changes) = changes.filter(|it| !it.is_empty()) {
+            let advance = Advance {
+                position: self.position,
+                waiting_since: now,
+                changes,
+                notices: Default::default(),
+            };
+            self.hand_out(advance, now, effects);
+        }
     }
 
     fn on_watch(&mut self, watch: Watch, now: Moment, effects: &mut Vec<Effect>) {
@@ -267,8 +293,10 @@ impl Following {
         }
         self.tell_of_displaced(effects);
         // A round in which every view had to be loaded has no job, whose end would begin the next.
-        let is_round_due = self.watches.has_due_resumes() && self.rows.tables().is_some();
-        if self.waiting.is_empty() && self.laps.call_next(is_round_due) {
+        let has_work = self.watches.has_due_resumes() || self.watches.has_slices();
+        if self.waiting.is_empty()
+            && (self.laps).call_next(has_work && self.rows.tables().is_some())
+        {
             effects.push(self.place.tell_self(ToViews::NextLap));
         }
         if self.watches.feeds().is_empty() && !self.has_waiting_views() {
@@ -281,7 +309,7 @@ impl Following {
     }
 
     fn has_waiting_views(&self) -> bool {
-        !self.waiting.is_empty() || self.watches.has_waiting_resumes()
+        !self.waiting.is_empty() || self.watches.has_waiting_resumes() || self.watches.is_opening()
     }
 
     fn ask_for_tables(&mut self, effects: &mut Vec<Effect>) {

@@ -1,6 +1,6 @@
 //! Taking changes of view a few at a time, so that they cannot keep the world's changes waiting.
 //!
-//! One may take a tenth of a second, and any number of guests may ask at once. So once a lap's work is
+//! One may be a whole lap's work, or be done in slices of that, and any number of guests may ask at once. So once a lap's work is
 //! done the rest wait here, and the view actor sends itself word to go on. That comes behind its other mail.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use reprise_actor::limits::ROWS_PER_QUERY;
 use reprise_query::LiveQuery;
 use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
 
-use crate::limits::{LAP_ROWS, LEAST_VIEW_ROWS};
+use crate::limits::{LAP_ROWS, LEAST_VIEW_ROWS, PLAN_BYTES_PER_ROW};
 
 #[derive(Default)]
 pub(super) struct Laps {
@@ -23,14 +23,28 @@ pub(super) struct Laps {
     is_next_called: bool,
 }
 
-/// What opening a view's feeds is worth, in rows.
+/// What a player is charged for opening a view's feeds, in rows.
 pub(super) fn opening_cost(watch: &Watch) -> usize {
-    let cost = |query: &LiveQuery| ROWS_PER_QUERY + query.intricacy() / INTRICACY_PER_ROW_CHARGE;
+    let cost = |query| ROWS_PER_QUERY + planning_cost(query);
     watch.queries.iter().map(cost).sum()
 }
 
-fn weight(watch: &Watch) -> usize {
-    opening_cost(watch).max(LEAST_VIEW_ROWS)
+fn planning_cost(query: &LiveQuery) -> usize {
+    query.intricacy() / INTRICACY_PER_ROW_CHARGE
+}
+
+/// Whether choosing their indexes is more than a lap's work, however few rows they have.
+pub(super) fn is_slow_to_plan(queries: &[LiveQuery]) -> bool {
+    queries.iter().map(planning_cost).sum::<usize>() > LAP_ROWS
+}
+
+/// The time that opening a feed takes, in rows. Each value of a list has to be entered in an index.
+pub(super) fn work_of(query: &LiveQuery) -> usize {
+    ROWS_PER_QUERY + planning_cost(query) + query.footprint() / PLAN_BYTES_PER_ROW
+}
+
+pub(super) fn weight(watch: &Watch) -> usize {
+    (watch.queries.iter().map(work_of).sum::<usize>()).max(LEAST_VIEW_ROWS)
 }
 
 impl Laps {
@@ -54,7 +68,8 @@ impl Laps {
 
     /// Those of the next lap: the lightest that fit in it, and whichever has waited longest. There are
     /// none until the last lap's have been served, which may take a table that is not yet there.
-    pub(super) fn begin(&mut self, is_last_over: bool) -> Vec<Watch> {
+    /// While a large view is being opened, there are only the lightest.
+    pub(super) fn begin(&mut self, is_last_over: bool, is_opening: bool) -> Vec<Watch> {
         let mut due = Vec::new();
         self.is_next_called = false;
         if !is_last_over {
@@ -66,7 +81,7 @@ impl Laps {
         {
             due.push(self.take(arrival));
         }
-        let oldest = self.waiting.keys().next().copied();
+        let oldest = self.waiting.keys().next().copied().filter(|_| !is_opening);
         due.extend(oldest.map(|arrival| self.take(arrival)));
         due
     }

@@ -24,6 +24,10 @@ pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
 pub(crate) const LAP_ROWS: usize = 8000;
 /// ...where none counts as less than this, since it has rows to read too.
 pub(crate) const LEAST_VIEW_ROWS: usize = 250;
+/// This much of a query's plan counts as a row in that.
+pub(crate) const PLAN_BYTES_PER_ROW: usize = 256;
+/// The feeds of one view that are closed at once, by their memory. A thousand ordinary ones take less.
+pub(crate) const CLOSED_BYTES_PER_SLICE: usize = 4 << 20;
 /// When to ask again for a view that the rows do not allow for now.
 pub(crate) const UNLOADABLE_VIEW_WAIT: Duration = Duration::from_secs(2);
 /// The changes that may pile up for one change of view while its rows are read.

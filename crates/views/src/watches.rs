@@ -3,31 +3,34 @@
 //! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
+mod loading;
+mod slices;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, GatewayId, Missed, Party, Permit, Reader, Tallied, Ticket, ToViews, Unloaded,
-    Watch, Watching, is_too_costly,
+    Done, Effect, GatewayId, Missed, Permit, Reader, Tallied, Ticket, ToViews, Unloaded, Watch,
+    Watching, is_too_costly,
 };
-use reprise_query::{
-    Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
-};
+use reprise_query::{ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position};
 
+use self::loading::{Loading, join, load};
+use self::slices::{Slices, watcher_of};
 use super::Place;
-use super::laps::opening_cost;
-use super::memory::party_of;
-use super::refusals::{Restoring, load_each, refused};
+use super::laps::{is_slow_to_plan, opening_cost, weight};
+use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, IDLE_WORK_WINDOW,
-    LEAST_HISTORY_BYTES, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES,
-    ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, IDLE_WORK_WINDOW, LAP_ROWS,
+    LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, ROWS_PER_RESUME,
 };
+
+const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
 
 pub(super) struct Watches {
     place: Place,
@@ -44,18 +47,9 @@ pub(super) struct Watches {
     unindexed: Unindexed,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
+    slices: Slices,
     /// A view from this position or before may have come from a copy that was wrong.
     doubted: Option<Position>,
-}
-
-/// Feeds whose first rows a job is reading.
-struct Loading {
-    viewer: Identity,
-    feeds: Vec<FeedId>,
-    /// Which of them carry events that are not being resumed. Those start at the swap, however long the others take to load.
-    start_late: Vec<bool>,
-    /// Each feed's operations since the job's view was frozen. `None` if there were too many.
-    backlog: Option<Vec<Vec<u8>>>,
 }
 
 impl Watches {
@@ -71,6 +65,7 @@ impl Watches {
             unindexed: Unindexed::default(),
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
+            slices: Slices::default(),
             doubted: None,
             place,
         };
@@ -87,6 +82,7 @@ impl Watches {
         for Resume { watch, feeds, .. } in std::mem::take(&mut self.resumes).into_running() {
             self.release(watch.ticket, &feeds);
         }
+        self.stop_opening();
         self.history.clear();
         self.history.record(position, position, &[], []);
         self.feeds.carry_over(passage)
@@ -152,6 +148,12 @@ impl Watches {
         self.keep(changes)
     }
 
+    /// Follows a batch with no changes in it, if some feeds are waiting for one.
+    pub(super) fn bind_new(&mut self, tables: &Tables) -> Option<FeedChanges> {
+        let changes = (self.feeds.has_unbound()).then(|| self.feeds.advance(tables, &[], []))?;
+        Some(self.keep(changes))
+    }
+
     /// The feeds that have had to give way to new ones, if any have.
     pub(super) fn take_displaced(&mut self) -> Option<FeedChanges> {
         self.feeds.take_displaced().map(|it| self.keep(it))
@@ -175,9 +177,12 @@ impl Watches {
         let overrun = BTreeSet::from_iter(changes.overrun());
         let loading = self.loading.values().map(|it| (it.viewer, &it.feeds));
         let resuming = (self.resumes.running()).map(|it| (it.watch.viewer, &it.feeds));
+        let early = self.slices.early.values();
+        let early = early.filter(|it| it.first_of_many_lost(&self.feeds).is_some());
         (loading.chain(resuming))
             .filter(|(_, feeds)| feeds.iter().any(|it| overrun.contains(it)))
             .map(|(viewer, _)| viewer)
+            .chain(early.map(|it| it.viewer))
             .collect()
     }
 
@@ -188,6 +193,19 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Option<Effect> {
         permit.charge(opening_cost(&watch));
+        let weight = weight(&watch);
+        if weight > LAP_ROWS {
+            self.open_in_slices(watch, permit);
+            return None;
+        }
+        // A round of resumes opens many views at once.
+        if weight > LEAST_VIEW_ROWS && watch.resume_from.is_some() {
+            self.hold_early(&watch, 0);
+        }
+        self.begin(watch, permit, reader)
+    }
+
+    fn begin(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Option<Effect> {
         match watch.resume_from {
             Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
             _ => return Some(self.load(watch, permit, reader)),
@@ -199,7 +217,7 @@ impl Watches {
     pub(super) fn resume(&mut self, reader: &Reader<'_>, effects: &mut Vec<Effect>) {
         let (mut round, mut size) = (Vec::new(), 0);
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
-            size += 1 + opening_cost(&watch) / ROWS_PER_RESUME;
+            size += 1 + weight(&watch) / ROWS_PER_RESUME;
             let Some(past) = self.history.since(from) else {
                 effects.push(self.load(watch, permit, reader));
                 continue;
@@ -276,8 +294,10 @@ impl Watches {
         };
         let events = Vec::from_iter(queries.iter().enumerate().map(events));
 
-        let rows = load(&queries, reader.tables, reader.inline.clone(), &permit);
-        if !rows.as_ref().is_err_and(|it| is_too_costly(&it.error)) {
+        let inline = || load(&queries, reader.tables, reader.inline.clone(), &permit);
+        if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
+            && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
+        {
             let rows = (rows.map(|it| join(it, events))).map_err(|it| restoring.refusal(it));
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
@@ -328,34 +348,29 @@ impl Watches {
             ..
         } = self.loading.remove(&ticket)?;
         let operations = rows.and_then(|rows| {
-            let too_busy = "the view changes faster than it can be loaded; watch less";
-            let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(too_busy))?;
+            let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY))?;
             Ok(join(rows, backlog))
         });
         Some(self.finish((ticket, viewer), feeds, operations, false, reader))
     }
 
-    pub(super) fn release(&mut self, ticket: Ticket, feeds: &[FeedId]) {
-        let Some(party) = self.feeds.watcher(ticket.0).map(party_of) else {
-            return;
+    fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
+        let Some(early) = self.slices.early.remove(&watch.ticket) else {
+            return self.open_whole(watch);
         };
-        self.held[usize::from(ticket.gateway().0)] -= feeds.len();
-        for &feed in feeds {
-            self.unindexed.remove(party, feed);
-            self.feeds.close_for(ticket.0, feed);
-        }
+        let opened = match early.first_of_many_lost(&self.feeds) {
+            None => self.open_whole(watch),
+            culprit => {
+                let error = ErrorCode::Throttled.because(TOO_BUSY);
+                Err(Unloaded { error, culprit })
+            }
+        };
+        self.close(watch.ticket, early.into_feeds());
+        opened
     }
 
-    fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
-        let (ticket, queries) = (watch.ticket, &watch.queries);
-        let watcher = Watcher {
-            connection: ticket.0,
-            identity: watch.viewer,
-            address: match watch.party {
-                Party::Guests(address) => Some(address),
-                Party::One(_) => None,
-            },
-        };
+    fn open_whole(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
+        let (ticket, queries, watcher) = (watch.ticket, &watch.queries, watcher_of(watch));
         let mut feeds = Vec::with_capacity(queries.len());
         let opened = queries.iter().try_for_each(|query| {
             feeds.push(self.feeds.open_for(watcher, query.clone())?);
@@ -402,46 +417,4 @@ impl Watches {
         };
         ticket.done(reader.world, done)
     }
-}
-
-impl Loading {
-    fn keep(&mut self, changes: &FeedChanges) {
-        let Some(backlog) = &mut self.backlog else {
-            return;
-        };
-        let feeds = self
-            .feeds
-            .iter()
-            .zip(backlog.iter_mut())
-            .zip(&self.start_late);
-        for ((&feed, operations), _) in feeds.filter(|(_, is_events)| !**is_events) {
-            operations.extend_from_slice(changes.get(feed).unwrap_or_default());
-        }
-        let is_overrun = changes
-            .overrun()
-            .iter()
-            .any(|feed| self.feeds.contains(feed));
-        if is_overrun || backlog.iter().map(Vec::len).sum::<usize>() > MAX_LOAD_BACKLOG_BYTES {
-            self.backlog = None;
-        }
-    }
-}
-
-fn load(
-    queries: &[LiveQuery],
-    tables: &Tables,
-    budget: Budget,
-    permit: &Permit,
-) -> Result<Vec<Bytes>, Unloaded> {
-    let rows = permit.spend(budget, |left| load_each(queries, tables, left))?;
-    Ok(permit.keep(rows)?)
-}
-
-/// Puts each feed's operations after its rows.
-fn join(rows: Vec<Bytes>, later: Vec<Vec<u8>>) -> Vec<Bytes> {
-    let join = |(rows, later): (Bytes, Vec<u8>)| match later.is_empty() {
-        true => rows,
-        false => [&rows[..], &later].concat().into(),
-    };
-    rows.into_iter().zip(later).map(join).collect()
 }

@@ -109,6 +109,11 @@ impl Derived {
 }
 
 impl Feeds {
+    /// Whether the next batch, even an empty one, has feeds to bind for the first time.
+    pub fn has_unbound(&self) -> bool {
+        !self.derived.unbound.is_empty()
+    }
+
     pub(super) fn remove_derived(&mut self, id: FeedId) {
         self.unbind(id);
         self.derived.unbound.remove(&id);

@@ -249,6 +249,21 @@ impl Feeds {
         self.open.get(id).unindexed_comparisons()
     }
 
+    /// Whether an open feed has been told of every change.
+    pub fn is_followed(&self, id: FeedId) -> bool {
+        self.open.is_wanted(id)
+    }
+
+    /// The memory that letting go of an open feed would free, with what it has come to. The time goes by that.
+    pub fn bytes_freed_by_closing(&self, id: FeedId) -> usize {
+        let feed = self.open.get(id);
+        let plain = (self.derived.bound.get(&id)).map(|it| self.bytes_freed_by_closing(it.plain));
+        match feed.holders {
+            1 => feed.bytes() + plain.unwrap_or(0),
+            _ => 0,
+        }
+    }
+
     /// Forgets the work that feeds have caused for nothing. Called as time passes, it lets a quiet
     /// world bear what would be too much for each change of a busy one.
     pub fn forgive(&mut self) {

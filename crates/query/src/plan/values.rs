@@ -40,7 +40,8 @@ pub(crate) struct ValueSet(Arc<[[Cut; 2]]>);
 impl ValueSet {
     /// The values in any of the spans.
     pub(crate) fn of(spans: impl IntoIterator<Item = [Cut; 2]>) -> Self {
-        Self::covered(spans, 1)
+        let spans = Vec::from_iter(spans);
+        Self::joined(spans.iter().filter(|[start, end]| start < end).collect())
     }
 
     /// The values given, but for null, which equals nothing.
@@ -62,32 +63,49 @@ impl ValueSet {
     }
 
     pub(crate) fn union(sets: &[Self]) -> Self {
-        Self::covered(sets.iter().flat_map(Self::spans).cloned(), 1)
+        Self::joined(sets.iter().flat_map(Self::spans).collect())
     }
 
+    /// Of no sets, it is empty.
     pub(crate) fn intersection(sets: &[Self]) -> Self {
-        Self::covered(sets.iter().flat_map(Self::spans).cloned(), sets.len())
+        let common = sets.iter().cloned().reduce(|it, next| it.overlap(&next));
+        common.unwrap_or_else(|| Self::of([]))
     }
 
-    /// The values that are in at least `times` of the spans.
-    fn covered(spans: impl IntoIterator<Item = [Cut; 2]>, times: usize) -> Self {
-        let spans = spans.into_iter().filter(|[start, end]| start < end);
-        let mut edges: Vec<_> = spans
-            .flat_map(|[start, end]| [(start, 1), (end, -1)])
-            .collect();
-        edges.sort_unstable();
+    /// A planner may do this for each of a query's conditions, with a long list and a set of a few spans.
+    /// So it searches the longer, and copies whole runs of it.
+    fn overlap(&self, other: &Self) -> Self {
+        let (few, many) = match self.0.len() <= other.0.len() {
+            true => (&self.0, &other.0),
+            false => (&other.0, &self.0),
+        };
+        let mut spans = Vec::new();
+        for [start, end] in few.iter() {
+            let rest = &many[many.partition_point(|[_, theirs]| theirs <= start)..];
+            let run = &rest[..rest.partition_point(|[theirs, _]| theirs < end)];
+            let Some(([first, _], [_, last])) = run.first().zip(run.last()) else {
+                continue;
+            };
+            let place = spans.len();
+            spans.extend_from_slice(run);
+            spans[place][0] = first.max(start).clone();
+            spans[place + run.len() - 1][1] = last.min(end).clone();
+        }
+        Self(spans.into())
+    }
 
-        let (mut result, mut start, mut depth) = (Vec::new(), None, 0);
-        for together in edges.chunk_by(|left, right| left.0 == right.0) {
-            depth += together.iter().map(|(_, step)| step).sum::<isize>();
-            let cut = || together[0].0.clone();
-            if depth.unsigned_abs() >= times {
-                start.get_or_insert_with(cut);
-            } else if let Some(start) = start.take() {
-                result.push([start, cut()]);
+    fn joined(mut spans: Vec<&[Cut; 2]>) -> Self {
+        // Those of each set are in order already, and this sort merges such runs.
+        spans.sort_by_key(|[start, _]| start);
+        let mut joined: Vec<[Cut; 2]> = Vec::new();
+        for span @ [start, end] in spans {
+            match joined.last_mut() {
+                Some([_, last]) if end <= last => {}
+                Some([_, last]) if start <= last => *last = end.clone(),
+                _ => joined.push(span.clone()),
             }
         }
-        Self(result.into())
+        Self(joined.into())
     }
 
     /// The values, other than null, that are not in this set.
@@ -162,5 +180,32 @@ impl ValueSet {
             .is_some_and(|[start, _]| start.datum != Datum::Null);
         let has_ceiling = self.0.last().is_some_and(|[_, end]| *end != Cut::LAST);
         u32::from(has_floor) + u32::from(has_ceiling)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The stretches between eight cuts, by the bits of `which`.
+    fn set(which: u32) -> ValueSet {
+        let cut = |it: u32| Cut {
+            datum: Datum::Number((it / 2).into()),
+            is_after: it % 2 == 1,
+        };
+        let has = |it: u32| which << 1 >> it & 1 == 1;
+        let edges = Vec::from_iter((0..8).filter(|&it| has(it) != has(it + 1)));
+        ValueSet(edges.chunks(2).map(|it| [cut(it[0]), cut(it[1])]).collect())
+    }
+
+    #[test]
+    fn every_union_and_intersection_of_small_sets_is_exact_and_has_one_spelling() {
+        for (left, right) in (0..128).flat_map(|left| (0..128).map(move |right| (left, right))) {
+            let sets = [set(left), set(right)];
+            assert_eq!(ValueSet::union(&sets), set(left | right));
+            assert_eq!(ValueSet::intersection(&sets), set(left & right));
+            let spans = sets.iter().flat_map(ValueSet::spans).rev().cloned();
+            assert_eq!(ValueSet::of(spans), set(left | right));
+        }
     }
 }

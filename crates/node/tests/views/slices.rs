@@ -1,0 +1,208 @@
+//! A large view is opened and closed in slices, and is still one swap to its client.
+
+use reprise_actor::{ToViews, Tuning, ViewEvent};
+use reprise_query::FeedId;
+use reprise_sandbox::METERING_VERSION;
+use reprise_types::input::{Action, Input};
+use reprise_types::{Identity, Position};
+
+use super::{Heard, Rig, note, reading_inline, ticket};
+
+/// Different queries with long lists, each of which has the first thousand notes.
+fn long_lists(count: usize) -> Vec<String> {
+    let ids = Vec::from_iter((1..=1000).map(|it| it.to_string())).join(",");
+    let sql = |n| format!("SELECT * FROM note WHERE id IN ({ids},{})", 2000 + n);
+    (0..count).map(sql).collect()
+}
+
+impl Rig {
+    fn position(&self) -> Position {
+        self.executor.world().unwrap().position()
+    }
+
+    fn release_view(&mut self) {
+        self.inbox.push_back(ViewEvent::Local(ToViews::Release {
+            ticket: ticket(),
+            edition: self.catalog.as_ref().unwrap().0,
+            viewer: self.viewer,
+            feeds: self.view.drain(..).map(|it| it.0).collect(),
+        }));
+    }
+
+    /// The feeds that a new note is in, once the view actor is idle.
+    fn followed(&mut self) -> Vec<FeedId> {
+        self.catch_up();
+        self.log([note(1)]);
+        self.catch_up();
+        let changes = &self.advance.as_ref().unwrap().changes;
+        changes.iter().map(|it| it.0).collect()
+    }
+
+    /// Writes a note after each turn, until the view is answered. Returns how many passed it.
+    fn write_while_opening(&mut self) -> (usize, Heard) {
+        let is_answer = |it: &Heard| !matches!(it, Heard::Reply(_) | Heard::ChangesAndReply(_));
+        loop {
+            if let Some(place) = self.heard.iter().position(is_answer) {
+                return (place, self.heard.drain(..).nth(place).unwrap());
+            }
+            self.log([note(1)]);
+            (0..2).for_each(|_| _ = self.take_turn());
+        }
+    }
+}
+
+#[test]
+fn changes_pass_while_a_large_view_is_opened_and_all_its_queries_begin_at_one_position() {
+    for is_resumed in [false, true] {
+        let mut rig = Rig::with_tuned_mischief(reading_inline(100_000));
+        rig.watch("SELECT * FROM note WHERE id = 0", None);
+        let from = is_resumed.then(|| rig.position());
+
+        rig.ask_for_view(&long_lists(60), from);
+        let (passed, answer) = rig.write_while_opening();
+
+        assert!(passed >= 5, "{passed}");
+        assert_eq!(answer == Heard::Resumed, is_resumed);
+        let (view, last) = (rig.view.clone(), rig.advance.clone().unwrap());
+        assert!(view.len() == 60 && view.iter().all(|it| it.1 == view[0].1));
+        let one_note = last.changes.get(view[0].0).unwrap().len();
+        assert_eq!(view[0].1.len(), passed * one_note);
+
+        rig.release_view();
+        assert_eq!(rig.followed(), []);
+    }
+}
+
+#[test]
+fn changes_pass_while_one_is_closed() {
+    let mut rig = Rig::with_mischief();
+    rig.ask_for_view(&long_lists(60), None);
+    rig.catch_up();
+    assert_eq!(rig.followed().len(), 60);
+
+    rig.release_view();
+    rig.log([note(1)]);
+    rig.catch_up();
+
+    let left = rig.advance.as_ref().unwrap().changes.iter().count();
+    assert!((30..60).contains(&left), "{left}");
+    assert_eq!(rig.followed(), []);
+}
+
+/// A guest asks for a large view, in which these queries find too much. Also says whether they may then read.
+fn spoil(places: std::ops::Range<usize>) -> (Option<Heard>, bool) {
+    let mut rig = Rig::with_mischief();
+    rig.log((0..1100).map(|_| note(1)));
+    rig.viewer = Identity::guest(7);
+    rig.watch("SELECT * FROM note WHERE id = 0", None);
+    let sql = |place| match places.contains(&place) {
+        true => format!("id IN (SELECT id FROM note WHERE id < {})", 2000 + place),
+        false => format!("id = {}", 2000 + place),
+    };
+    let view = (0..1000).map(|it| format!("SELECT * FROM note WHERE {}", sql(it)));
+    rig.ask_for_view(&Vec::from_iter(view), None);
+
+    let answer = rig.catch_up().pop();
+    let may_read = rig.watch("SELECT * FROM note WHERE id = 0", None) == [Heard::Watching];
+    (answer, may_read)
+}
+
+#[test]
+fn a_query_that_the_rows_spoil_is_named_as_in_a_small_view() {
+    assert_eq!(spoil(7..8), (Some(Heard::Spoilt(7)), true));
+}
+
+/// Only beginning them shows that they are too costly, so the penalty says that they were begun.
+#[test]
+fn in_a_quiet_world_its_subqueries_are_not_all_left_for_the_next_change_to_begin() {
+    assert_eq!(spoil(7..600), (Some(Heard::Spoilt(7)), false));
+}
+
+/// Part of what is left of N30.
+#[test]
+#[should_panic = "the change waits"]
+fn changes_pass_while_many_views_that_end_together_are_closed() {
+    let mut rig = Rig::with_mischief();
+    let mut views = Vec::new();
+    for queries in long_lists(60).chunks(5) {
+        rig.ask_for_view(queries, None);
+        rig.catch_up();
+        views.push(std::mem::take(&mut rig.view));
+    }
+
+    for view in views {
+        rig.view = view;
+        rig.release_view();
+    }
+    rig.log([note(1)]);
+    rig.catch_up();
+
+    assert!(!rig.advance.unwrap().changes.is_empty(), "the change waits");
+}
+
+#[test]
+fn a_small_view_does_not_wait_for_a_large_one() {
+    let mut rig = Rig::with_mischief();
+    rig.ask_for_view(&long_lists(60), None);
+    rig.ask_to_watch("SELECT * FROM note", 1, None);
+
+    assert_eq!(rig.catch_up(), [Heard::Watching, Heard::Watching]);
+    assert_eq!(rig.view.len(), 60);
+}
+
+#[test]
+fn a_resume_that_waits_for_its_round_leaves_nothing_behind() {
+    let mut rig = Rig::with_mischief();
+    rig.watch("SELECT * FROM note WHERE id = 0", None);
+    rig.ask_for_view(&long_lists(2), Some(rig.position()));
+    assert_eq!(rig.catch_up(), [Heard::Resumed]);
+    assert_eq!(rig.followed().len(), 2);
+
+    rig.release_view();
+    assert_eq!(rig.followed(), []);
+}
+
+#[test]
+fn one_that_is_too_costly_to_follow_while_it_is_opened_is_refused_with_the_penalty() {
+    let mut rig = Rig::with_tuned_mischief(Tuning {
+        advance_bytes: 100,
+        ..Tuning::default()
+    });
+    rig.viewer = Identity::guest(7);
+    rig.watch("SELECT * FROM note WHERE id = 0", None);
+    rig.ask_for_view(&long_lists(60), None);
+    (0..4).for_each(|_| _ = rig.take_turn());
+    rig.log([note(200)]);
+
+    assert_eq!(rig.catch_up().last(), Some(&Heard::Spoilt(0)));
+    assert_eq!(rig.watch("SELECT * FROM note", None), [Heard::Throttled]);
+    assert_eq!(rig.followed(), []);
+}
+
+#[test]
+fn an_upgrade_drops_one_that_is_half_open_for_its_gateway_to_ask_again() {
+    let mut rig = Rig::with_mischief();
+    rig.watch("SELECT * FROM note WHERE id = 0", None);
+    let edition = rig.catalog.as_ref().unwrap().0;
+    rig.ask_for_view(&long_lists(60), None);
+    (0..3).for_each(|_| _ = rig.take_turn());
+
+    // The same rules, with an empty custom section.
+    let mut module = reprise_builder::bundled_module("mischief").unwrap();
+    module.extend([0, 2, 1, b'x']);
+    rig.log([Action::Publish {
+        module: module.into(),
+        metering: METERING_VERSION,
+        ceiling_us: None,
+        destroy: Vec::new(),
+    }]);
+    let (upgrade, node) = (rig.position(), rig.process.config.node);
+    rig.log_inputs(vec![Input::Compiled { upgrade, node }]);
+    let budget_us = 1_000_000;
+    (0..5).for_each(|_| rig.log_inputs(vec![Input::Upgrade { upgrade, budget_us }]));
+    let heard = rig.catch_up();
+
+    assert!(rig.catalog.as_ref().unwrap().0 > edition);
+    assert!(!heard.contains(&Heard::Watching));
+    assert_eq!(rig.followed(), []);
+}

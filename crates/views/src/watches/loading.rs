@@ -1,0 +1,61 @@
+//! A view's first rows, and the changes that are made while a job reads them.
+
+use reprise_actor::{Permit, Unloaded};
+use reprise_query::{Budget, FeedChanges, FeedId, LiveQuery};
+use reprise_store::Tables;
+use reprise_types::{Bytes, Identity};
+
+use crate::limits::MAX_LOAD_BACKLOG_BYTES;
+use crate::refusals::load_each;
+
+/// Feeds whose first rows a job is reading.
+pub(super) struct Loading {
+    pub(super) viewer: Identity,
+    pub(super) feeds: Vec<FeedId>,
+    /// Which of them carry events that are not being resumed. Those start at the swap, however long the others take to load.
+    pub(super) start_late: Vec<bool>,
+    /// Each feed's operations since the job's view was frozen. `None` if there were too many.
+    pub(super) backlog: Option<Vec<Vec<u8>>>,
+}
+
+impl Loading {
+    pub(super) fn keep(&mut self, changes: &FeedChanges) {
+        let Some(backlog) = &mut self.backlog else {
+            return;
+        };
+        let feeds = self
+            .feeds
+            .iter()
+            .zip(backlog.iter_mut())
+            .zip(&self.start_late);
+        for ((&feed, operations), _) in feeds.filter(|(_, is_events)| !**is_events) {
+            operations.extend_from_slice(changes.get(feed).unwrap_or_default());
+        }
+        let is_overrun = changes
+            .overrun()
+            .iter()
+            .any(|feed| self.feeds.contains(feed));
+        if is_overrun || backlog.iter().map(Vec::len).sum::<usize>() > MAX_LOAD_BACKLOG_BYTES {
+            self.backlog = None;
+        }
+    }
+}
+
+pub(super) fn load(
+    queries: &[LiveQuery],
+    tables: &Tables,
+    budget: Budget,
+    permit: &Permit,
+) -> Result<Vec<Bytes>, Unloaded> {
+    let rows = permit.spend(budget, |left| load_each(queries, tables, left))?;
+    Ok(permit.keep(rows)?)
+}
+
+/// Puts each feed's operations after its rows.
+pub(super) fn join(rows: Vec<Bytes>, later: Vec<Vec<u8>>) -> Vec<Bytes> {
+    let join = |(rows, later): (Bytes, Vec<u8>)| match later.is_empty() {
+        true => rows,
+        false => [&rows[..], &later].concat().into(),
+    };
+    rows.into_iter().zip(later).map(join).collect()
+}

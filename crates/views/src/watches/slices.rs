@@ -1,0 +1,146 @@
+//! Opening and closing a large view's feeds a slice in each lap, so that changes pass between them.
+//!
+//! Its feeds are *held early*, just as if someone else watched them, and nothing is kept of what they
+//! yield. Once all are there the view is opened in one step like any other, which is then cheap. So its
+//! client still sees one swap, at one position.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use reprise_actor::{Effect, Party, Permit, Reader, Ticket, Watch};
+use reprise_query::{FeedId, Feeds, Watcher};
+use reprise_types::Identity;
+
+use super::Watches;
+use crate::laps::work_of;
+use crate::limits::{CLOSED_BYTES_PER_SLICE, LAP_ROWS};
+use crate::memory::party_of;
+
+#[derive(Default)]
+pub(super) struct Slices {
+    /// Each with the place of its next query.
+    opening: VecDeque<(Watch, Permit, usize)>,
+    pub(super) early: BTreeMap<Ticket, Early>,
+    closing: VecDeque<(Ticket, Vec<FeedId>)>,
+}
+
+pub(super) struct Early {
+    pub(super) viewer: Identity,
+    /// Each with the place of its query, and the work of opening it.
+    holds: Vec<(FeedId, usize, usize)>,
+}
+
+impl Early {
+    /// A feed that is given up on has to be opened again with the view, so that loading can say what is
+    /// wrong with it. If that is too much for one step, this is the place of the query to leave out.
+    pub(super) fn first_of_many_lost(&self, feeds: &Feeds) -> Option<usize> {
+        let mut lost = self.holds.iter().filter(|it| !feeds.is_followed(it.0));
+        let &(_, place, _) = lost.next()?;
+        (lost.map(|&(.., work)| work).sum::<usize>() > LAP_ROWS).then_some(place)
+    }
+
+    pub(super) fn into_feeds(self) -> Vec<FeedId> {
+        self.holds.into_iter().map(|it| it.0).collect()
+    }
+}
+
+pub(super) fn watcher_of(watch: &Watch) -> Watcher {
+    Watcher {
+        connection: watch.ticket.0,
+        identity: watch.viewer,
+        address: match watch.party {
+            Party::Guests(address) => Some(address),
+            Party::One(_) => None,
+        },
+    }
+}
+
+impl Watches {
+    pub(crate) fn is_opening(&self) -> bool {
+        !self.slices.opening.is_empty()
+    }
+
+    pub(crate) fn has_slices(&self) -> bool {
+        self.is_opening() || !self.slices.closing.is_empty()
+    }
+
+    pub(super) fn open_in_slices(&mut self, watch: Watch, permit: Permit) {
+        self.slices.opening.push_back((watch, permit, 0));
+    }
+
+    /// Closing comes first, since a large view may need the memory of the last one.
+    pub(crate) fn do_slice(&mut self, reader: &Reader<'_>) -> Option<Effect> {
+        if let Some((ticket, feeds)) = self.slices.closing.pop_front() {
+            self.close(ticket, feeds);
+            return None;
+        }
+        let (watch, permit, from) = self.slices.opening.pop_front()?;
+        if from == watch.queries.len() {
+            return self.begin(watch, permit, reader);
+        }
+        let next = self.hold_early(&watch, from);
+        self.slices.opening.push_front((watch, permit, next));
+        None
+    }
+
+    /// Holds a slice of its queries, and returns the place of the next. If one is refused it holds no
+    /// more, and leaves that to be found again as the view is opened.
+    pub(super) fn hold_early(&mut self, watch: &Watch, from: usize) -> usize {
+        let (connection, mut next, mut work) = (watch.ticket.0, from, 0);
+        let early = self.slices.early.entry(watch.ticket);
+        let (viewer, holds) = (watch.viewer, Vec::new());
+        let early = early.or_insert(Early { viewer, holds });
+        while let Some(query) = watch.queries.get(next).filter(|_| work < LAP_ROWS) {
+            let (place, own) = (next, work_of(query));
+            (next, work) = (next + 1, work + own);
+            match self.feeds.open_for(watcher_of(watch), query.clone()) {
+                // Whether its party may have these is judged for the whole view. They are few.
+                Ok(id) if self.feeds.unindexed_comparisons(id) > 0 => {
+                    self.feeds.close_for(connection, id)
+                }
+                Ok(id) => early.holds.push((id, place, own)),
+                Err(_) => next = watch.queries.len(),
+            }
+        }
+        self.feeds.note_session(connection, watch.session);
+        next
+    }
+
+    /// Forgets the views that have yet to be opened.
+    pub(super) fn stop_opening(&mut self) {
+        self.slices.opening.clear();
+        for (ticket, early) in std::mem::take(&mut self.slices.early) {
+            self.close(ticket, early.into_feeds());
+        }
+    }
+
+    pub(crate) fn release(&mut self, ticket: Ticket, feeds: &[FeedId]) {
+        let Some(party) = self.feeds.watcher(ticket.0).map(party_of) else {
+            return;
+        };
+        self.held[usize::from(ticket.gateway().0)] -= feeds.len();
+        // Those with a part of an allowance go at once, since the next view may need it.
+        let mut rest = Vec::new();
+        for &feed in feeds {
+            self.unindexed.remove(party, feed);
+            match self.feeds.unindexed_comparisons(feed) {
+                0 => rest.push(feed),
+                _ => self.feeds.close_for(ticket.0, feed),
+            }
+        }
+        self.close(ticket, rest);
+    }
+
+    /// Closes a slice of them now, and the rest later.
+    pub(super) fn close(&mut self, ticket: Ticket, feeds: Vec<FeedId>) {
+        let (mut feeds, mut bytes) = (feeds.into_iter(), 0);
+        while bytes < CLOSED_BYTES_PER_SLICE
+            && let Some(feed) = feeds.next()
+        {
+            bytes += self.feeds.bytes_freed_by_closing(feed);
+            self.feeds.close_for(ticket.0, feed);
+        }
+        if feeds.len() > 0 {
+            self.slices.closing.push_back((ticket, feeds.collect()));
+        }
+    }
+}
