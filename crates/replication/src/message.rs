@@ -20,6 +20,13 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+/// What every message says of the history that its sender has, for those that travel some other way.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub(crate) lone: Option<Lone>,
+    pub(crate) growth: Option<Growth>,
+}
+
 /// The sender knows of only one seat.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Lone {
@@ -62,6 +69,8 @@ pub(crate) struct Hello {
     pub last: EntryId,
     /// What stands in the way of a primary, as far as it can see.
     pub obstacle: Option<Obstacle>,
+    /// Whether it is a quorum by itself, and may not lead because its log is too old.
+    pub is_barred: bool,
     /// The nodes that an operator has told this very life are lost.
     pub declared_lost: Vec<NodeId>,
 }

@@ -17,6 +17,7 @@ mod refusals;
 mod resuming;
 mod selecting;
 mod standing;
+mod switches;
 mod upgrades;
 mod upkeep;
 mod visibility;

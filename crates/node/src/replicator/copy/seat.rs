@@ -69,6 +69,10 @@ impl WorldCopy {
         self.delivery.progress().receipt_bytes
     }
 
+    pub(in crate::replicator) fn staged_bytes(&self) -> u64 {
+        self.delivery.progress().staged_bytes
+    }
+
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
     /// Until then such a founder is the one harm that the world can bear.
     pub(in crate::replicator) fn has_started(&self, peers: &Peers) -> bool {
@@ -158,7 +162,7 @@ impl WorldCopy {
 
     /// Whether the world would do as well without this copy.
     pub(in crate::replicator) fn is_dispensable(&self, peers: &Peers) -> bool {
-        peers.best_flush_time(self.configuration()).is_none()
+        (peers.best_flush_time(self.configuration().nodes())).is_none()
             || self.group.is_stand_in()
             || self.group.has_rival()
             || self.primary().is_some() && !self.group.is_primary()

@@ -7,6 +7,7 @@
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
 //! members of its worlds and whoever follows those worlds, however large the fleet is.
 
+mod assembly;
 mod cargo;
 mod connection;
 mod lag;
@@ -20,17 +21,18 @@ use std::time::Duration;
 
 use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::Life;
 use reprise_types::probe::reached;
 use reprise_types::{
     BootId, DiskId, FoundingId, Moment, NodeId, Position, Revision, Timestamp, wire,
 };
 
+use self::assembly::Assembly;
+pub(super) use self::assembly::Part;
 pub(super) use self::cargo::Cargo;
 use self::cargo::Cargoes;
 use self::lag::Lag;
-pub(super) use self::parcels::Part;
-use self::parcels::{Assembly, Parcels};
+use self::parcels::Parcels;
 use super::fullness::Memory;
 use super::message::{Body, Envelope, Health, Ping};
 
@@ -388,11 +390,9 @@ impl Peers {
         self.is_up(peer) && (self.links.get(&peer)).is_some_and(|link| link.health.willing_to_lead)
     }
 
-    /// Among the other voters that are within reach.
-    pub(super) fn best_flush_time(&self, configuration: &Configuration) -> Option<Duration> {
-        let links = configuration
-            .nodes()
-            .filter_map(|voter| self.links.get(&voter));
+    /// Among those of these peers that are within reach.
+    pub(super) fn best_flush_time(&self, peers: impl Iterator<Item = NodeId>) -> Option<Duration> {
+        let links = peers.filter_map(|peer| self.links.get(&peer));
         let up = links.filter(|link| link.down_since.is_none());
         up.map(|link| link.health.flush_time).min()
     }
