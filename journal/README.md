@@ -180,6 +180,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N85](bug-N85-snapshot-of-another-history.md) | A copy could take a snapshot from a peer of another history |
 | [N86](bug-N86-last-wait-counted-early.md) | The fault test counted a wait from before it began |
 | [N87](bug-N87-forced-on-a-voter-that-went-on.md) | A lone voter that had gone on alone kept its own commits under a forced primary |
+| [N88](bug-N88-spoilt-queries-on-a-slow-link.md) | Hundreds of spoilt queries on a slow link take over half a minute to come back |
 | [N89](bug-N89-last-steps-unchecked.md) | `history`, `bisect` and `replay` did not check their last steps |
 | [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
 | [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
