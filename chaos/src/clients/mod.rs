@@ -16,6 +16,7 @@ mod scribe;
 mod socket;
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
@@ -77,6 +78,8 @@ struct Seat {
     next_act: Time,
     /// When it last had nothing to wait for, before it was told to stop.
     owed_nothing_at: Time,
+    /// The last wait that took longer than a recovery may, and ended before it was told to stop.
+    long_wait: Range<Time>,
 }
 
 impl Load {
@@ -142,6 +145,7 @@ impl Load {
                 pause: if is_busy { busy_pause } else { QUIET_PAUSE },
                 next_act: 0,
                 owed_nothing_at: 0,
+                long_wait: 0..0,
             };
             group.threads.push(thread::spawn(move || work(seat)));
             anyhow::Ok(())
@@ -268,21 +272,33 @@ impl Seat {
     /// Says that all that it has asked for has come. The load goes on while the cluster recovers, and what is
     /// first asked for then cannot have been late since the mending.
     fn note_nothing_owed(&mut self) {
-        let now = now();
-        if !self.is_stopping() {
-            self.owed_nothing_at = now;
+        self.note_nothing_owed_at(now());
+    }
+
+    fn note_nothing_owed_at(&mut self, now: Time) {
+        if self.is_stopping() {
+            return;
+        }
+        let since = std::mem::replace(&mut self.owed_nothing_at, now);
+        if is_too_long(since, now) {
+            self.long_wait = since..now;
         }
     }
 
     /// From when its last wait is counted, once it is stopping.
     fn waiting_since(&self) -> Option<Time> {
-        Some(self.owed_nothing_at.max(*self.stop.get()?))
+        let mended = *self.stop.get()?;
+        // The stop may come over 30 s after the mending, and what came too late by then still counts.
+        let since = self.long_wait.start.max(mended);
+        if is_too_long(since, self.long_wait.end) {
+            return Some(since);
+        }
+        Some(self.owed_nothing_at.max(mended))
     }
 
     /// Whether it has been stopping for longer than any cluster should need.
     fn is_out_of_time(&self) -> bool {
-        let since = |stopped| Duration::from_micros(now() - stopped);
-        self.waiting_since().map(since) > Some(RECOVERY)
+        (self.waiting_since()).is_some_and(|since| is_too_long(since, now()))
     }
 
     /// Notes whether the last thing that this client waited for came.
@@ -331,6 +347,10 @@ impl Seat {
     }
 }
 
+fn is_too_long(since: Time, until: Time) -> bool {
+    Duration::from_micros(until.saturating_sub(since)) > RECOVERY
+}
+
 fn invocation(tag: u64) -> Invocation {
     Invocation {
         reducer: "act".into(),
@@ -363,6 +383,7 @@ mod tests {
             pause: 0,
             next_act: 0,
             owed_nothing_at: 0,
+            long_wait: 0..0,
         }
     }
 
@@ -405,5 +426,23 @@ mod tests {
 
         let note = Log::read(&file).unwrap().lines().next().unwrap().note;
         assert!(matches!(note, Note::Awaited { since, .. } if mended < since && since <= asked));
+    }
+
+    #[test]
+    fn an_answer_that_came_too_late_counts_although_it_came_before_the_stop() {
+        // In seconds, with the mending at 100. The client is owed nothing at each of these moments.
+        let counted_from = |moments: &[Time]| {
+            let (folder, group) = (tempfile::tempdir().unwrap(), Group::default());
+            let mut seat = seat(&group, &folder.path().join("late"));
+            for at in moments {
+                seat.note_nothing_owed_at(at * 1_000_000);
+            }
+            group.finish(100_000_000).unwrap();
+            seat.waiting_since().unwrap() / 1_000_000
+        };
+
+        assert_eq!(counted_from(&[99, 131, 132]), 100);
+        assert_eq!(counted_from(&[99, 105, 136, 137]), 105);
+        assert_eq!(counted_from(&[60, 129, 150]), 150);
     }
 }

@@ -65,6 +65,7 @@ impl Load {
                 pause: PAUSE,
                 next_act: 0,
                 owed_nothing_at: 0,
+                long_wait: 0..0,
             };
             players.threads.push(std::thread::spawn(move || work(seat)));
         }
