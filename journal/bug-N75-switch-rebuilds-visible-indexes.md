@@ -29,5 +29,6 @@ On three real nodes, in a debug build on a busy machine, the rule of a table of 
 
 - A new name for a column made the copies again, though a rename is promised to cost nothing. They are now kept, under every revision (`a_new_name_for_a_column_that_the_rule_does_not_test_costs_nothing`).
 - Nothing tested that the executor gives an upgrade its sieves. The node crate's `sieving.rs` does, after the first step and after a start.
+- The world crate's `sieving.rs` wrote one and the same row whatever it was asked to. It now writes on both sides of the frontier, and has failed and cancelled upgrades, a new revision and a migration function.
 - `tenants/hidden.rs` now changes a rule on three real nodes beside writes, supersedes that, and kills and restarts the primary in the steps.
 - A rule that stays cannot start or stop being too costly to plan, since that cost follows from its text alone.

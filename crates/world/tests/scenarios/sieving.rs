@@ -23,7 +23,8 @@ fn sea(hidden: u8, change: impl Fn(&mut Table)) -> Bytes {
     let number = "(i32.store16 (i32.const 0) (local.get $i))";
     let bodies = [
         repeat(2000, &format!("{number} {}", upsert(0, 3))),
-        format!("(call $input (i32.const 0)) {}", upsert(0, 3)),
+        // The arguments follow 32 bytes about the call.
+        "(call $input (i32.const 0)) (drop (call $upsert (i32.const 0) (i32.const 32) (i32.const 3)))".into(),
     ];
     let tables = vec![ship];
     module(&Schema { tables, reducers }, &[], &[], &bodies)
@@ -107,4 +108,79 @@ fn under_an_earlier_revision_an_upgrade_takes_as_many_steps_as_it_did() {
         }
         assert!(stage.world.candidate().is_none());
     }
+}
+
+#[test]
+fn the_copies_are_right_after_an_upgrade_that_fails_is_cancelled_or_outlasts_its_revision() {
+    let indexed = |unique| sea(2, move |it| it.indexes.push(index(1, unique)));
+    let advance = |stage: &mut Stage, hidden: u8| {
+        for cloak in [1_u8, 2] {
+            stage.apply([stage.step(1)]);
+            (stage.world).sieve_upgrade(|_| vec![(TableId(0), sieve(hidden))]);
+            value(stage.ask(invoke("put", (256 * u16::from(cloak - 1), cloak))));
+        }
+    };
+    let mut stage = filled(Revision::BOXES_AND_SUBQUERIES);
+
+    stage.begin(indexed(true), None);
+    advance(&mut stage, 2);
+    assert!(stage.finish().is_err_and(|it| it.contains("unique")));
+    stage.begin(indexed(false), None);
+    advance(&mut stage, 2);
+    stage.begin(sea(1, |_| ()), None);
+    assert!(stage.finish().is_err_and(|it| it.contains("live module")));
+    assert_eq!(
+        stage.world.sieved_bytes(),
+        stage.world.tables().sieved_bytes()
+    );
+    assert_eq!(rows_tried_at_the_switch(&mut stage.world, 1), 0);
+
+    stage.begin(indexed(false), None);
+    advance(&mut stage, 2);
+    let (node, revision) = (NodeId(1), Revision::CORRECTIONS);
+    stage.apply([input::Input::Revise(vec![Pledge { node, revision }])]);
+    let restarted = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+    let hashes = [stage, restarted].map(|mut it| {
+        advance(&mut it, 2);
+        assert_eq!(it.finish(), Ok(()));
+        assert_eq!(rows_tried_at_the_switch(&mut it.world, 2), 0);
+        (it.world.position(), it.world.hashes())
+    });
+    assert_eq!(hashes[0], hashes[1]);
+}
+
+#[test]
+fn the_sieve_is_tried_on_what_a_migration_function_gives() {
+    let old = vec![Field::new("id", Type::U16), Field::new("cloak", Type::U8)];
+    let new = [&old[..], &[Field::new("x", Type::U8)]].concat();
+    let mut ship = table("ship", &new);
+    ship.visibility = Visibility::Rule("cloak <> 1".into());
+    let parameters = vec![Field::new("ship", Type::Struct(old.clone()))];
+    let reducers = vec![Reducer {
+        returns: Type::Struct(new),
+        ..reducer("convert", Trigger::Migration, parameters)
+    }];
+    let cloak_the_odd = "(call $input (i32.const 0))
+        (i32.store8 (i32.const 34) (i32.and (i32.load8_u (i32.const 33)) (i32.const 1)))
+        (call $finish (i32.const 0) (i32.const 32) (i32.const 4))";
+    let tables = vec![ship];
+    let converting = module(
+        &Schema { tables, reducers },
+        &[],
+        &[],
+        &[cloak_the_odd.into()],
+    );
+
+    let mut stage = filled(Revision::CORRECTIONS);
+    let all_bytes = stage.world.sieved_bytes();
+    stage.begin(converting, None);
+    stage.apply([stage.step(500)]);
+    (stage.world).sieve_upgrade(|_| vec![(TableId(0), sieve(1))]);
+    for id in [0_u16, 1, 256] {
+        value(stage.ask(invoke("put", (id, 1_u8))));
+    }
+
+    assert_eq!(stage.finish(), Ok(()));
+    assert_eq!(rows_tried_at_the_switch(&mut stage.world, 1), 0);
+    assert!((1..all_bytes * 2 / 3).contains(&stage.world.sieved_bytes()));
 }
