@@ -182,6 +182,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
 | [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
+| [N96](bug-N96-a-growth-that-no-one-awake-knows.md) | A harmed founder and a read copy that both missed the growth let a loss be accepted |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

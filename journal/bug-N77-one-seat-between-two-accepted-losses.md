@@ -15,8 +15,8 @@ a snapshot may come before Raft has seen a message. Configurations of two seats 
 
 The other fix that was thought of gave the second forced configuration a growth of its own. It would have changed the name by which copies tell histories apart.
 
-**Test.** In `lone_losses`, in the replication crate: `a_growth_that_a_second_accepted_loss_takes_up_again_hides_the_seat_between` and the two after it, which cut the power at each step and at a snapshot.
-The first was the expected failure. Its disk, which is cut by hand, had entries and no epoch, as no real one can. It now has both.
+**Test.** In `lone_losses`, in the replication crate: `a_growth_that_a_second_accepted_loss_takes_up_again_hides_the_seat_between` and the next two, which cut the power at each step and at a snapshot.
+The first was the expected failure. That epoch is written ahead of the growth, so that no crash comes between them (`no_disk_has_the_growth_without_its_primarys_era`).
 The model has `dropped-growth-twice`, which fails with `void-seat-taken`. Only its check of a replay calls this rule: its own copies go by the last configuration that they have committed.
 
 **Cost.** No format changes. If the first loss dropped a growth and the world was still alone after the second, a copy that replays the era between goes by the dropped growth until it comes to the second.

@@ -16,5 +16,7 @@ Random histories of putting back also found [N87](bug-N87-forced-on-a-voter-that
 **Test.** In `lone_losses`, in the replication crate: `a_lone_voter_that_is_put_back_behind_its_learner_says_so_and_goes_on_from_its_log` and the four after it, of which three have no loss advised.
 On real nodes: `time_alone::a_lone_voter_that_is_put_back_behind_its_read_copy_says_so_and_goes_on_from_it`.
 
-**Cost.** One more byte in a hello. If the world has grown since the image, and neither copy nor the directory that they can reach knows of that, they advise accepting a loss where they used to say nothing.
-They cannot tell this from a world that never grew, and it was already so if the founder had been wiped.
+**What a second reading found.** Any copy could keep the voter's word from lapsing, by saying the same of itself. Only a seat's is now timed (`no_other_copy_keeps_the_founders_word_from_lapsing`).
+
+**Cost.** One more byte in a hello. If the world has grown since the image, and neither copy nor the directory that they can reach knows of that, a loss can now be accepted there too.
+That is one more way into [N96](bug-N96-a-growth-that-no-one-awake-knows.md), so the advice is to start any other voters first.

@@ -9,4 +9,8 @@ Both advised accepting the loss. The learner had the better log and was elected,
 
 **Test.** `lone_losses::a_founder_that_has_gone_on_alone_keeps_none_of_it_under_its_learners_log`, in the replication crate. On real nodes: `time_alone::it_does_even_if_it_has_gone_on_alone`.
 
-**Cost.** The loss must then be accepted a second time, which `reprise recover` does by itself. If the primary has trimmed its log past that entry it cannot tell, and the copy takes its snapshot without setting anything aside.
+**What a second reading found.** If the primary had trimmed its log past that entry, the voter took its snapshot and set nothing aside, so an accepted loss erased acknowledged writes.
+A lone voter now keeps its log only if the primary can see its last entry in its own (`it_sets_that_aside_though_the_learner_has_trimmed_past_it`).
+The model has the first rule, and not this one. In random histories of three voters, with wipes, old images and accepted losses, neither changed any step.
+
+**Cost.** The loss must then be accepted a second time, which `reprise recover` does by itself. A lone voter that is only behind what the primary has trimmed sets its copy aside too.

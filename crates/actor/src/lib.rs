@@ -58,7 +58,8 @@ pub use reader::{Reader, is_too_costly};
 pub use recipient::{Awaited, Recipient};
 pub use refusals::Refusals;
 pub use report::{
-    ArchiveNews, INCOMPLETE, Report, Severity, Shortfall, TWO_HISTORIES, WORLD_HAS_TWO_HISTORIES,
+    ArchiveNews, INCOMPLETE, INCOMPLETE_ALONE, Report, Severity, Shortfall, TWO_HISTORIES,
+    WORLD_HAS_TWO_HISTORIES,
 };
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,

@@ -12,6 +12,11 @@ use crate::Role;
 pub const INCOMPLETE: &str = "two of the world's copies are empty, old, damaged or lost, so \
     acknowledged writes may be missing; if no better disk can be found, run `reprise recover --accept-loss`";
 
+/// The same, on a copy that knows of one seat. It cannot tell whether the world has grown since, and an operator can.
+pub const INCOMPLETE_ALONE: &str = "the world's only voter is empty, old or damaged, so acknowledged writes may be \
+    missing; if the cluster has ever had other voters, start them and accept no loss, since they may have gone on \
+    unknown to this node; only if it has had none, and no better disk can be found, run `reprise recover --accept-loss`";
+
 /// Something worth a line in the node's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,7 +40,7 @@ pub enum Report {
     /// A new life has caught up, and has its node's seat.
     Seated { world: WorldId },
     /// The world has stopped, since what is left of it may lack acknowledged writes.
-    Incomplete { world: WorldId },
+    Incomplete { world: WorldId, is_alone: bool },
     /// A snapshot is durable, and a majority has borne out its hashes.
     Saved {
         world: WorldId,
@@ -249,6 +254,7 @@ impl fmt::Display for Report {
                 None => write!(out, "serving"),
             },
             Self::Seated { .. } => write!(out, "caught up, and voting again"),
+            Self::Incomplete { is_alone: true, .. } => write!(out, "stopped: {INCOMPLETE_ALONE}"),
             Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
             Self::DeclaredLost => out.write_str(DECLARED_LOST),
             Self::TwoHistories { voters } => two_histories(out, voters),

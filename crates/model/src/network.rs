@@ -59,6 +59,8 @@ impl State {
                 .checked_sub(withheld)
                 .filter(|&it| it >= copy.trimmed)?,
         };
+        // A copy's hello has told it what that one has committed.
+        let has_all = (self[to].copy).is_none_or(|it| copy.log.starts_with(it.committed()));
         Some(Message {
             from,
             sender: self[from].life,
@@ -70,7 +72,7 @@ impl State {
             known: copy.committed(),
             kind,
             is_to_seat: self.configuration(from).voters.of(to_node) == Some(addressee.life())
-                && (kind == Kind::Append || copy.forced.is_none()),
+                && (kind == Kind::Append && has_all || copy.forced.is_none()),
         })
     }
 

@@ -155,7 +155,7 @@ impl Group {
             self.disbelieve();
         }
         let is_followed = hello.primary == Some(self.life.node);
-        if hello.is_barred {
+        if hello.is_barred && self.configuration.names(from.node) {
             self.recovery.barred_until = host.now() + self.settings.transfer_timeout;
         }
         self.learn_from(from, hello, is_lone);

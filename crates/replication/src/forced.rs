@@ -127,7 +127,12 @@ impl Group {
     /// Whether this log has all that a node has said is committed. Even the best may not, if the node is a lone
     /// voter that was put back and went on. It is then told of no seat, and so starts again.
     pub(crate) fn has_all_of(&self, node: NodeId) -> bool {
-        (self.hello_from(node)).is_none_or(|it| self.log().reaches(it.commit))
+        let was_alone = (self.recovery.displaced).is_some_and(|it| it.nodes().eq([node]));
+        self.hello_from(node).is_none_or(|it| match was_alone {
+            // All that it has flushed is committed, and what this log has trimmed may have been other entries.
+            true => self.log().contains(it.last),
+            false => self.log().reaches(it.commit),
+        })
     }
 
     /// Whether a message shows that an era has had a primary which may lack entries that this copy has

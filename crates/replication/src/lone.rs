@@ -86,6 +86,7 @@ impl Group {
             // It goes by the era too, and Raft may see no message before a snapshot has come.
             if epoch > self.epoch() {
                 self.raft.raft.become_follower(epoch.0, INVALID_ID);
+                host.write(RecordBody::HardState(self.present_hard_state()));
             }
             self.configuration.growth = message.growth;
             host.write(RecordBody::Configuration(Box::new(self.configuration)));

@@ -1,5 +1,6 @@
 //! What a founder logged while it was alone is not taken for the present.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
@@ -137,6 +138,87 @@ fn a_lone_voter_that_is_put_back_behind_its_read_copy_says_so_and_goes_on_from_i
 #[test]
 fn it_does_even_if_it_has_gone_on_alone() {
     goes_on_from_its_read_copy(true);
+}
+
+/// The reader's snapshot would take the place of all that the voter has acknowledged since.
+#[test]
+fn it_sets_that_aside_though_the_read_copy_has_trimmed_its_log() {
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
+    let mut reader = Newcomer::join(&stage, "d", &["--reader", "--snapshot-log-bytes", "4096"]);
+    stage.order(&format!("copy add d --world {WORLD}"));
+    write(&stage, "imaged");
+    stage.kill(A).unwrap();
+    let image = stage.back_up(A).unwrap();
+    stage.restart(A).unwrap();
+    // As above, so that the reader's log is the better.
+    for _ in 0..9 {
+        stage.kill(A).unwrap();
+        stage.erase_mark(A).unwrap();
+        stage.restart(A).unwrap();
+        write(&stage, "since");
+    }
+    let (data, mut seen) = (reader.folder.path().join("data"), BTreeSet::new());
+    wait_until("the reader to take several snapshots", || {
+        (0..20).for_each(|_| write(&stage, &"long".repeat(100)));
+        seen.extend(files(&data, "snapshot-1-").pop());
+        seen.len() > 3
+    });
+    write(&stage, "last");
+    let notes = stage.rows(NOTES);
+    wait_for_notes(&reader, &notes);
+
+    reader.kill();
+    stage.kill(A).unwrap();
+    stage.restore(A, &image).unwrap();
+    stage.erase_mark(A).unwrap();
+    stage.restart(A).unwrap();
+    write(&stage, "astray");
+    reader.restart();
+    wait_until("the world to go on", || {
+        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        let answer = stage.sql(A, WORLD, NOTES).and_then(|it| it.success());
+        answer.is_ok_and(|it| it["rows"] == notes)
+    });
+    assert!(!files(stage.data(A), "aside-1-").is_empty());
+    write(&stage, "again");
+    wait_for_notes(&reader, &stage.rows(NOTES));
+}
+
+/// Neither it nor the reader can know of node b, which has every write.
+#[test]
+fn its_advice_is_to_start_any_voters_that_it_may_have_forgotten() {
+    let mut stage = Stage::fleet(1, &[WORLD], &[], NO_REPAIRS);
+    let mut reader = Newcomer::join(&stage, "d", &["--reader"]);
+    stage.order(&format!("copy add d --world {WORLD}"));
+    stage.kill(A).unwrap();
+    let image = stage.back_up(A).unwrap();
+    stage.restart(A).unwrap();
+    write(&stage, "since");
+    write(&stage, "last");
+    wait_for_notes(&reader, &stage.rows(NOTES));
+    reader.kill();
+    let mut b = join(&stage, "b");
+    wait_for_seats(&stage, 2);
+    write(&stage, "grown");
+    let notes = stage.rows(NOTES);
+    b.kill();
+    stage.kill(A).unwrap();
+    stage.restore(A, &image).unwrap();
+    stage.erase_mark(A).unwrap();
+
+    stage.launch(A, &[]).unwrap();
+    reader.restart();
+    let logs = || stage.log(A).unwrap() + &reader.log();
+    wait_until("a node to say why", || logs().contains("--accept-loss"));
+    for advice in logs().lines().filter(|it| it.contains("--accept-loss")) {
+        assert!(advice.contains("start them and accept no loss"), "{advice}");
+    }
+
+    b.restart();
+    wait_until("the world to go on", || {
+        let answer = stage.sql(A, WORLD, NOTES).and_then(|it| it.success());
+        answer.is_ok_and(|it| it["rows"] == notes)
+    });
 }
 
 /// Passes a caller's bytes on to `far`. What comes back is held up, and lost while `is_linked` says that the

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use reprise_actor::metrics::{CopyMeter, Headway};
 use reprise_actor::{
-    ENDED, INCOMPLETE, OUT_OF_ROOM, Report, Role, Status, TWO_HISTORIES, ToGateway,
-    WORLD_HAS_TWO_HISTORIES,
+    ENDED, INCOMPLETE, INCOMPLETE_ALONE, OUT_OF_ROOM, Report, Role, Status, TWO_HISTORIES,
+    ToGateway, WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
@@ -63,6 +63,10 @@ fn second_history(group: &Group, turn: &Turn<'_>) -> Option<&'static str> {
     turn.host.has_rival.then_some(TWO_HISTORIES).or(own)
 }
 
+fn has_one_seat(group: &Group) -> bool {
+    group.configuration().nodes().count() == 1
+}
+
 impl Service {
     pub(super) fn review(&mut self, parts: Parts<'_>, reads: &mut Reads, turn: &mut Turn<'_>) {
         let Parts {
@@ -78,7 +82,10 @@ impl Service {
         let cut_off = (self.cut_off(group, turn)).filter(|_| lifecycle.is_following());
         let stopped = second_history(group, turn);
         let stopped = (stopped.or(keeper.stopped())).or(self.dispute(delivery, turn));
-        let stopped = stopped.or(self.is_incomplete.then_some(INCOMPLETE));
+        let stopped = stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
+            true => INCOMPLETE_ALONE,
+            false => INCOMPLETE,
+        }));
         let role = match stopped {
             Some(_) => Role::Stopped,
             None if group.is_stand_in() => Role::Recovering,
@@ -185,7 +192,8 @@ impl Service {
             && (turn.world == WorldId::DIRECTORY
                 || !turn.host.likely_voters(turn.world).is_empty());
         if !std::mem::replace(&mut self.has_raised_alarm, is_alarming) && is_alarming {
-            turn.report(Report::Incomplete { world: turn.world });
+            let (world, is_alone) = (turn.world, has_one_seat(group));
+            turn.report(Report::Incomplete { world, is_alone });
         }
         // Full disks look like stalled ones, and their nodes like absent ones.
         let is_stalled = turn.host.writes.is_stalled();

@@ -2,6 +2,7 @@
 //! `should_panic` and moves to its subject's file.
 
 use crate::cluster::Cluster;
+use crate::losses::accept_loss;
 
 /// R17. Progress is owed "when two copies that have kept their seats can talk, or all three".
 #[test]
@@ -32,4 +33,30 @@ fn an_empty_disk_catches_up_before_it_votes_even_after_a_power_cut() {
 
     cluster.run_until(|it| it.image('c').hard_state.vote.is_some());
     assert!(cluster.has_committed('c', "ore"), "it has voted first");
+}
+
+/// N96. The learner has been off since before the world grew, and so has its copy of the directory.
+#[test]
+#[should_panic(expected = "it gives up the voters")]
+fn a_harmed_founder_and_a_learner_that_missed_the_growth_give_up_no_voters() {
+    for is_wiped in [true, false] {
+        let mut cluster = Cluster::founded_by("a");
+        cluster.wipe('d');
+        cluster.connect("ad");
+        let image = cluster.image('a');
+        cluster.commit("ore");
+        "bc".chars().for_each(|name| cluster.wipe(name));
+        cluster.connect("abc");
+        cluster.change("ab");
+        cluster.change("abc");
+        cluster.commit("gem");
+
+        match is_wiped {
+            true => cluster.wipe('a'),
+            false => cluster.roll_back('a', image),
+        }
+        cluster.listed = "a".to_owned();
+        cluster.connect("ad");
+        assert!(!accept_loss(&mut cluster, 'd'), "it gives up the voters");
+    }
 }

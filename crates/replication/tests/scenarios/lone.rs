@@ -29,7 +29,7 @@ pub(crate) fn join(cluster: &mut Cluster, name: char) {
     cluster.start(name, cluster[name].node.life, WorldLog::default());
 }
 
-fn trim(cluster: &mut Cluster, name: char) {
+pub(crate) fn trim(cluster: &mut Cluster, name: char) {
     let machine = &mut cluster[name];
     (machine.group).trim(machine.group.commit(), &mut machine.node);
     machine.node.flush();

@@ -1,11 +1,12 @@
 //! When a world that has, or once had, one seat advises accepting a loss.
 
+use reprise_disk::WorldLog;
 use reprise_replication::{Need, Obstacle};
 use reprise_types::membership::Configuration;
 use reprise_types::{Epoch, LogIndex};
 
 use crate::cluster::{Cluster, node};
-use crate::lone::join;
+use crate::lone::{join, trim};
 use crate::losses::accept_loss;
 
 /// Node a has applied the growth that the first loss drops, and has only logged the one seat that follows it.
@@ -42,12 +43,10 @@ fn with_a_seat_between_two_losses(entries: usize) -> (Cluster, LogIndex) {
 fn a_growth_that_a_second_accepted_loss_takes_up_again_hides_the_seat_between() {
     let (mut cluster, seat) = with_a_seat_between_two_losses(0);
 
-    // The power is cut when it has had the log up to that seat. No disk has entries before their primary's epoch.
+    // The power is cut when it has had the log up to that seat.
     join(&mut cluster, 'a');
     cluster.run_until(|it| it.image('a').configuration.growth.is_some());
     let mut disk = cluster.image('a');
-    cluster.run_until(|it| !it.image('a').entries.is_empty());
-    disk.hard_state = cluster.image('a').hard_state;
     disk.entries = cluster.image('b').entries[..seat.0 as usize].to_vec();
     disk.commit = seat;
     assert!(disk.configuration.voters.is_empty());
@@ -108,6 +107,24 @@ fn it_does_if_a_snapshot_ends_at_that_seat() {
     cluster.listed.clear();
     cluster.connect("a");
     assert!(!accept_loss(&mut cluster, 'a'), "it gives up the voters");
+}
+
+/// A restart just then must not leave it to take such a snapshot in the era that it had before.
+#[test]
+fn no_disk_has_the_growth_without_its_primarys_era() {
+    let (mut cluster, _) = with_a_seat_between_two_losses(0);
+    cluster.connect("bc");
+    let primary = cluster.primary().unwrap();
+    join(&mut cluster, 'a');
+    let from = &mut cluster[primary];
+    from.group.introduce_to(node('a'), &mut from.node);
+    cluster.step();
+    cluster.deliver_late(primary, 'a');
+    cluster['a'].node.flush();
+
+    let disk = cluster.image('a');
+    assert!(disk.configuration.growth.is_some());
+    assert_eq!(disk.hard_state.epoch, cluster[primary].group.epoch());
 }
 
 /// The founder will find that it lacks a committed entry, and the learner that has it has no seat.
@@ -240,4 +257,46 @@ fn a_founder_that_has_gone_on_alone_keeps_none_of_it_under_its_learners_log() {
         cluster.commit("gem");
         assert!(cluster.has_committed('a', "ore") && !cluster.has_committed('a', "astray"));
     }
+}
+
+/// The learner can no longer see whether the founder's entries are its own, and a snapshot would erase them.
+#[test]
+fn it_sets_that_aside_though_the_learner_has_trimmed_past_it() {
+    let mut cluster = behind_its_learner(|it| {
+        let mut disk = it.image('a');
+        disk.hard_state.epoch = Epoch(1 << 30);
+        it.roll_back('a', disk);
+        it.run();
+        (0..20).for_each(|_| _ = it.propose('a', "ore"));
+        it.run();
+        trim(it, 'd');
+    });
+    cluster.has_liars = true;
+    cluster.connect("a");
+    cluster.commit("astray");
+    cluster.connect("ad");
+
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.run_until(|it| it['a'].need.is_some());
+    assert_eq!(cluster['a'].need, Some(Need::FreshStart));
+}
+
+/// A confined reader's hello is taken as it is in the worlds that it copies.
+#[test]
+fn no_other_copy_keeps_the_founders_word_from_lapsing() {
+    let mut cluster = behind_its_learner(|_| {});
+    cluster.run();
+    assert!(is_advised(&cluster, 'd'));
+
+    // Node e takes itself for the one voter, and lacks the learner's commit too.
+    let mut disk = WorldLog::default();
+    cluster.wipe('e');
+    let life = cluster['e'].node.life;
+    disk.configuration = Configuration::founding([life]);
+    disk.floor = cluster['d'].group.log().last();
+    cluster.start('e', life, disk);
+    cluster['e'].node.claimants = Some(vec![node('d')]);
+    cluster.lossy.insert(('a', 'd'));
+    cluster.connect("ad de");
+    assert!(!is_advised(&cluster, 'd'));
 }
