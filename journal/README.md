@@ -69,6 +69,8 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D26](bug-D26-too-many-open-files.md) | `rewind` and `--data` could run out of open files on a large world |
 | [F1](bug-F1-memory-of-small-worlds.md) | Small worlds took 10 to 30 times the memory that the documents said to allow |
 | [F2](bug-F2-mended-world-had-the-bug.md) | The story of time travel ended with a "mended" world that still had the bug |
+| [F3](bug-F3-misses-during-a-repair.md) | A fleet that all but fills its machine misses calls while a lost node's copies are made again |
+| [N95](bug-N95-refusals-after-a-stall.md) | A few honest calls are refused after every disk has stalled |
 | [K6](bug-K6-revoked-socket.md) | A revoked token's socket lived for as long as its node could not hear the directory |
 | [K8](bug-K8-rewind-past-a-removed-copy.md) | A rewind undid acknowledged calls if the copy that ran them had been removed |
 | [K13](bug-K13-a-tie-went-to-a-copy-that-would-not-stand.md) | A tie went to a copy that would not stand |
@@ -178,10 +180,13 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N85](bug-N85-snapshot-of-another-history.md) | A copy could take a snapshot from a peer of another history |
 | [N86](bug-N86-last-wait-counted-early.md) | The fault test counted a wait from before it began |
 | [N87](bug-N87-forced-on-a-voter-that-went-on.md) | A lone voter that had gone on alone kept its own commits under a forced primary |
+| [N88](bug-N88-spoilt-queries-on-a-slow-link.md) | Hundreds of spoilt queries on a slow link take over half a minute to come back |
 | [N89](bug-N89-last-steps-unchecked.md) | `history`, `bisect` and `replay` did not check their last steps |
 | [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
 | [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
+| [N93](bug-N93-switch-before-revision-5.md) | Before revision 5, a switch can still make a table's indexes of visible rows in one go |
+| [N94](bug-N94-visible-indexes-pass-the-room.md) | Indexes of visible rows can take more memory than a node has left |
 | [N96](bug-N96-a-growth-that-no-one-awake-knows.md) | A harmed founder and a read copy that both missed the growth let a loss be accepted |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
