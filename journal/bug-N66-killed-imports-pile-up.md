@@ -26,5 +26,5 @@ The first form of this had one sum for all callers, so one token's abandoned imp
 
 The test of both is `unfinished_imports_in_many_worlds_take_only_a_share_of_a_node`, in `tenants/importing.rs`.
 
-**Cost.** One more field in a ping. Once three callers have each taken all that they may of a node, a fourth has room only for an import of half the largest size, and `--piecemeal` is the way round.
+**Cost.** One more field in a ping. Once three callers have each taken all that they may of a node, a fourth may have room only for an import of half the largest size, and `--piecemeal` is the way round.
 An administrator's keyed results of over 256 bytes count as parts. The sum is a moment old, so parts that were already on their way pass it. What takes a caller past an eighth costs the others nothing.
