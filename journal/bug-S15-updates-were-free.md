@@ -18,11 +18,14 @@ Guests who come straight back can still slow a world: the player's longest wait 
 
 **On a slow machine.** The original case, run again, had no guest closed for its updates. A view actor that is behind holds up the executor, so a second never has more updates than the
 actor can make, and on that machine this was under 8 million. So a late batch now also asks how many of a party's queries each change of this second has reached, which is the same on any machine (`blame_the_greedy`).
-Over 1,024, or four for each connection, and its costliest are closed. No one else's query is, nor one that another shares. This never closes a party that has no more queries than that, or an administrator.
+Over 1,024, or 16 for each connection, and its costliest are closed. No one else's query is, nor one that another shares. This never closes a party that has no more queries than that, or an administrator.
 
 The tests are `guests_who_keep_a_slow_view_actor_behind_are_given_up_on`, and those in `stories/greed.rs`. There, seven honest crowds lose no one though no batch is on time, among them 5,000 players behind one proxy.
 
-In the original case, on a busy machine, where each view actor had between a third and two thirds of a processor:
+The bound was at first four for each connection, and one late batch then closed half of a school of 256 guests. They needed only five busy queries each, or six joins each and to move all at once, since a join's rows count as changes that reached it.
+The tests are `one_late_batch_closes_no_school_…` and `nor_one_whose_players_all_move_at_once_…`. A crowd at one address with over 16 such queries each is still closed. The cost is that 256 hostile guests may have 4,096 between them, and not 1,024.
+
+In the original case, with the bound at four, on a busy machine, where each view actor had between a third and two thirds of a processor:
 
 | | The player's calls in a minute | Its longest wait |
 |---|---|---|
@@ -36,3 +39,6 @@ It costs a pass over the feeds, in a late batch, each time that the second's upd
 **Still open.** Guests who are spread over many addresses, or are behind a trusted proxy, can each stay within that bound. So can those of one address, with a few joins each whose rows one change replaces by the thousand.
 An honest crowd can send just the same messages, so whatever closed those on a slow machine would close it too. Only guests behind a proxy with hundreds of queries each could be told from one, and no lower bound for them was tried.
 The expected failure is `guests_who_keep_a_slow_view_actor_behind_with_a_join_each_are_given_up_on`.
+
+And the bound is on an average over all changes to watched tables, so those that pass a guest's queries by hide those that do not (`the_greedy_are_closed_though_most_changes_do_not_reach_them`, also expected to fail).
+From 8,192 changes a second it allows more than the ration of 8 million does, and so adds nothing. No fix for that was tried.

@@ -119,7 +119,7 @@ pub const MAX_UPDATES_WHEN_BEHIND: usize = 8 << 20;
 /// While they wait, each change may on average reach this many queries of one player or address...
 pub(crate) const MODEST_REACH: usize = 1024;
 /// ...or this many for each of its connections...
-pub(crate) const MODEST_REACH_PER_CONNECTION: usize = 4;
+pub(crate) const MODEST_REACH_PER_CONNECTION: usize = 16;
 /// ...or a second's changes this many between them.
 pub const LEAST_GREEDY_UPDATES: usize = 256 << 10;
 /// Finding an update counts as one more for each this many comparisons.

@@ -153,3 +153,49 @@ fn no_one_answers_for_the_feed_whose_id_theirs_was_given() {
     watch_all(&mut game, 0..4100, |_| guest(2, 2));
     assert_eq!(tick(&mut game, 10).overrun(), []);
 }
+
+#[test]
+fn one_late_batch_closes_no_school_whose_players_have_a_dozen_busy_queries_each() {
+    for each in [5, 12] {
+        let mut game = Game::new();
+        for n in 0..256 * each {
+            let sql = format!("SELECT * FROM monster WHERE id < {}", 20 + n);
+            watch(&mut game, guest(n / each, 1), &sql);
+        }
+        assert_eq!(closed(&mut game, 20, |turn| turn == 39), Set::new());
+    }
+}
+
+/// Each change reaches only its player's queries, but brings each of them hundreds of rows.
+#[test]
+fn nor_one_whose_players_all_move_at_once_with_several_joins_each() {
+    let mut game = Game::new();
+    (1000..1300).for_each(|it| game.put("location", json!([it, 1, 0, 0])));
+    game.commit();
+    let join = "SELECT l.* FROM location l JOIN location me ON me.chunk = l.chunk";
+    for (player, n) in (0..256).flat_map(|player| (0..6).map(move |n| (player, n))) {
+        let sql = format!("{join} WHERE me.entity = {player} AND l.x <= {n}");
+        watch(&mut game, guest(player, 1), &sql);
+    }
+
+    (0..256).for_each(|player| game.put("location", json!([player, 1, 9, 0])));
+    assert_eq!(game.advance().overrun(), []);
+    game.feeds.set_behind(true);
+    game.put("location", json!([1000, 1, 0, 1]));
+    assert_eq!(game.advance().overrun(), []);
+}
+
+/// The bound is on an average, which the changes that pass them by bring down.
+#[test]
+#[should_panic = "S15"]
+fn the_greedy_are_closed_though_most_changes_do_not_reach_them() {
+    let mut game = Game::new();
+    watch_all(&mut game, 0..4000, |n| guest(n / 1000, 1));
+    game.feeds.set_behind(true);
+
+    let is_given_up = (0..50).any(|turn| {
+        (10_000..10_100).for_each(|id| game.put("monster", json!([id, turn, 0])));
+        !tick(&mut game, turn).overrun().is_empty()
+    });
+    assert!(is_given_up, "S15: none was closed");
+}
