@@ -28,6 +28,8 @@
   In a debug build, opening took 45 ms of processor time for 110 long lists, and up to 350 ms for queries with both lists and 62 conditions. The longest turn in eight such views is now 12 ms.
   The cost: a large view takes a lap for each slice, with the world's changes between them. One whose indexes are slow to choose is always loaded by a job.
   If more than a slice of its feeds are given up on while it is being opened, it is `throttled`, and the first is named as spoilt.
+  At first a large view waited until no other was being closed, so a crowd that kept ending views could keep it out. It now waits only for those that ended before it came (`a_large_view_waits_for_those_that_ended_before_it_…`).
+  The old test of a flood now has views that are opened in slices, so `a_flood_of_smaller_views_…` keeps the laps tested.
 
 **Other bugs.** The memory of views is [N33](bug-N33-many-addresses-fill-the-rooms-of-views.md), which is partly fixed.
 
@@ -45,7 +47,8 @@
   To let everyone pass who resumes a session would give an account to each session that one guest had left behind. A fix needs a new field in the world's sessions, or a new kind of token.
 - *A change waits while many views are closed* (`changes_pass_while_many_views_that_end_together_are_closed`). That is what is left of the last fix above. Each view's first slice is closed as its mail comes, in 1 to 3 ms, so by calculation
   200 large ones that end together take half a second. To close them all in laps would leave a crowd that has been shed costing its updates for longer, and was not tried.
-  And in a quiet world, the next change still begins all the queries with a subquery, a limit or chosen columns that *smaller* views have opened since the last one.
+  And in a quiet world, the next change still begins all the queries with a subquery, a limit or chosen columns that *smaller* views have opened since the last one
+  (`in_a_quiet_world_the_subqueries_of_smaller_views_are_not_left_for_the_next_change_either`). No fix for that was tried.
 
 **No fix, or no promise broken.**
 

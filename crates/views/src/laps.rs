@@ -1,6 +1,6 @@
 //! Taking changes of view a few at a time, so that they cannot keep the world's changes waiting.
 //!
-//! One may be a whole lap's work, or be done in slices of that, and any number of guests may ask at once. So once a lap's work is
+//! One may be a whole lap's work, and any number of guests may ask at once. So once a lap's work is
 //! done the rest wait here, and the view actor sends itself word to go on. That comes behind its other mail.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,7 +6,7 @@ use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Input};
 use reprise_types::{Identity, Position};
 
-use super::{Heard, Rig, note, reading_inline, ticket};
+use super::{EVERY_WORLD, Heard, Rig, note, reading_inline, ticket};
 
 /// Different queries with long lists, each of which has the first thousand notes.
 fn long_lists(count: usize) -> Vec<String> {
@@ -205,4 +205,64 @@ fn an_upgrade_drops_one_that_is_half_open_for_its_gateway_to_ask_again() {
     assert!(rig.catalog.as_ref().unwrap().0 > edition);
     assert!(!heard.contains(&Heard::Watching));
     assert_eq!(rig.followed(), []);
+}
+
+/// These are too small for slices, so only laps let the change by.
+#[test]
+fn a_flood_of_smaller_views_does_not_keep_the_worlds_changes_waiting() {
+    let mut rig = Rig::watching(10_000);
+    (0..100).for_each(|_| rig.ask_to_watch(EVERY_WORLD, 250, None));
+    let changes = Heard::ChangesAndReply(rig.create_world());
+
+    let heard = rig.catch_up();
+
+    assert_eq!(heard.len(), 101);
+    assert_eq!(heard.iter().position(|it| *it == changes), Some(2));
+}
+
+#[test]
+fn a_large_view_waits_for_those_that_ended_before_it_and_not_for_those_that_end_later() {
+    let mut rig = Rig::with_mischief();
+    let (lists, mut views) = (long_lists(500), Vec::new());
+    for queries in lists[20..].chunks(60) {
+        rig.ask_for_view(queries, None);
+        rig.catch_up();
+        views.push(std::mem::take(&mut rig.view));
+    }
+
+    for (place, view) in views.into_iter().enumerate() {
+        rig.view = view;
+        rig.release_view();
+        if place == 0 {
+            rig.ask_for_view(&lists[..20], None);
+        }
+    }
+    while rig.heard.is_empty() {
+        assert!(rig.take_turn());
+    }
+    rig.log([note(1)]);
+    rig.catch_up();
+
+    let followed = rig.advance.as_ref().unwrap().changes.iter().count();
+    assert!(followed > 20, "it waited for them all");
+    assert_eq!(rig.followed().len(), 20);
+}
+
+/// Part of what is left of N30. These are too costly to begin all at once, which shows when that is done.
+#[test]
+#[should_panic = "the change waits"]
+fn in_a_quiet_world_the_subqueries_of_smaller_views_are_not_left_for_the_next_change_either() {
+    let mut rig = Rig::with_mischief();
+    rig.log((0..1000).map(|_| note(1)));
+    let sql = |n| format!("SELECT * FROM note WHERE id IN (SELECT id FROM note WHERE id < {n})");
+    for queries in Vec::from_iter((2000..3000).map(sql)).chunks(20) {
+        rig.ask_for_view(queries, None);
+        assert_eq!(rig.catch_up().last(), Some(&Heard::Watching));
+    }
+
+    rig.log([note(1)]);
+    rig.catch_up();
+
+    let advance = rig.advance.unwrap();
+    assert!(advance.changes.overrun().is_empty(), "the change waits");
 }

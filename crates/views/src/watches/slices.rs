@@ -17,10 +17,12 @@ use crate::memory::party_of;
 
 #[derive(Default)]
 pub(super) struct Slices {
-    /// Each with the place of its next query.
-    opening: VecDeque<(Watch, Permit, usize)>,
+    /// Each with how many closings came before it, and the place of its next query.
+    opening: VecDeque<(u64, Watch, Permit, usize)>,
     pub(super) early: BTreeMap<Ticket, Early>,
     closing: VecDeque<(Ticket, Vec<FeedId>)>,
+    /// How many of those have been finished.
+    closed: u64,
 }
 
 pub(super) struct Early {
@@ -64,21 +66,27 @@ impl Watches {
     }
 
     pub(super) fn open_in_slices(&mut self, watch: Watch, permit: Permit) {
-        self.slices.opening.push_back((watch, permit, 0));
+        let after = self.slices.closed + self.slices.closing.len() as u64;
+        self.slices.opening.push_back((after, watch, permit, 0));
     }
 
-    /// Closing comes first, since a large view may need the memory of the last one.
+    /// A large view may need the memory of those that ended before it came, so it waits for them. If it
+    /// waited for later ones too, a crowd could keep it out for ever.
     pub(crate) fn do_slice(&mut self, reader: &Reader<'_>) -> Option<Effect> {
         if let Some((ticket, feeds)) = self.slices.closing.pop_front() {
-            self.close(ticket, feeds);
-            return None;
+            match self.close_slice(ticket, feeds) {
+                Some(rest) => self.slices.closing.push_front((ticket, rest)),
+                None => self.slices.closed += 1,
+            }
         }
-        let (watch, permit, from) = self.slices.opening.pop_front()?;
+        let closed = self.slices.closed;
+        let due = self.slices.opening.pop_front_if(|it| it.0 <= closed);
+        let (after, watch, permit, from) = due?;
         if from == watch.queries.len() {
             return self.begin(watch, permit, reader);
         }
         let next = self.hold_early(&watch, from);
-        self.slices.opening.push_front((watch, permit, next));
+        self.slices.opening.push_front((after, watch, permit, next));
         None
     }
 
@@ -132,6 +140,13 @@ impl Watches {
 
     /// Closes a slice of them now, and the rest later.
     pub(super) fn close(&mut self, ticket: Ticket, feeds: Vec<FeedId>) {
+        if let Some(rest) = self.close_slice(ticket, feeds) {
+            self.slices.closing.push_back((ticket, rest));
+        }
+    }
+
+    /// Returns the rest, if there are any.
+    fn close_slice(&mut self, ticket: Ticket, feeds: Vec<FeedId>) -> Option<Vec<FeedId>> {
         let (mut feeds, mut bytes) = (feeds.into_iter(), 0);
         while bytes < CLOSED_BYTES_PER_SLICE
             && let Some(feed) = feeds.next()
@@ -139,8 +154,6 @@ impl Watches {
             bytes += self.feeds.bytes_freed_by_closing(feed);
             self.feeds.close_for(ticket.0, feed);
         }
-        if feeds.len() > 0 {
-            self.slices.closing.push_back((ticket, feeds.collect()));
-        }
+        (feeds.len() > 0).then(|| feeds.collect())
     }
 }
