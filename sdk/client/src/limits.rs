@@ -42,6 +42,8 @@ pub(crate) const MAX_REFRESH_ATTEMPTS: u32 = 2;
 /// A query that was left out of the view is asked for after as long as it has been out, within these.
 pub(crate) const SPOILT_RETRY: (Duration, Duration) =
     (Duration::from_secs(2), Duration::from_secs(30));
+/// Once this many have come back in a row, as many more as have done so are asked for together.
+pub(crate) const SPOILT_ASKED_SINGLY: usize = 32;
 /// Once a view's restoration has been refused for this long, a waiting change is asked for with it.
 pub(crate) const REFUSED_BEFORE_CHANGING: Duration = Duration::from_secs(2);
 /// A node that has refused it for this long is left, if there is another.

@@ -59,6 +59,8 @@ namespace Reprise
         public const int MaxRefreshAttempts = 2;
         /// <summary>A query that was left out of the view is asked for after as long as it has been out, within these.</summary>
         public const double LeastSpoiltRetry = 2000, MostSpoiltRetry = 30000;
+        /// <summary>Once this many have come back in a row, as many more as have done so are asked for together.</summary>
+        public const int SpoiltAskedSingly = 32;
         /// <summary>Once a view's restoration has been refused this long, a waiting change is asked for with it.</summary>
         public const double RefusedBeforeChanging = 2000;
         /// <summary>A node that has refused it for this long is left, if there is another.</summary>

@@ -46,6 +46,8 @@ export const REFRESH_DELAY_MS = 15_000;
 export const MAX_REFRESH_ATTEMPTS = 2;
 /** A query that was left out of the view is asked for after as long as it has been out, within these. */
 export const [LEAST_SPOILT_RETRY_MS, MOST_SPOILT_RETRY_MS] = [2000, 30_000];
+/** Once this many have come back in a row, as many more as have done so are asked for together. */
+export const SPOILT_ASKED_SINGLY = 32;
 /** Once a view's restoration has been refused for this long, a waiting change is asked for with it. */
 export const REFUSED_BEFORE_CHANGING_MS = 2000;
 /** A node that has refused it for this long is left, if there is another. */

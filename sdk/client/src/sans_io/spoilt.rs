@@ -6,7 +6,7 @@ use reprise_types::{Error, ErrorCode, Moment, QueryId};
 
 use super::Outbox;
 use crate::Event;
-use crate::limits::SPOILT_RETRY;
+use crate::limits::{SPOILT_ASKED_SINGLY, SPOILT_RETRY};
 
 #[derive(Debug, Default)]
 pub(super) struct Spoilt {
@@ -16,6 +16,8 @@ pub(super) struct Spoilt {
     pub(super) omitted: BTreeMap<QueryId, Error>,
     /// Those that have left the cache. Each in turn is asked for again.
     pub(super) waiting: VecDeque<String>,
+    /// How many have come back since one was last lost or refused.
+    run: usize,
     since: Moment,
     retry_at: Moment,
 }
@@ -25,15 +27,15 @@ impl Spoilt {
         self.waiting.front().map(|_| self.retry_at)
     }
 
-    /// The one to ask for now.
-    pub(super) fn attempt(&mut self, now: Moment) -> Option<String> {
-        let sql = self
-            .waiting
-            .front()
-            .filter(|_| self.retry_at <= now)?
-            .clone();
+    /// Those to ask for now. Hundreds would take too long at a round trip each.
+    pub(super) fn attempt(&mut self, now: Moment) -> Option<Vec<String>> {
+        self.deadline().filter(|&at| at <= now)?;
         self.pause(now);
-        Some(sql)
+        let count = match self.run {
+            ..SPOILT_ASKED_SINGLY => 1,
+            run => run,
+        };
+        Some(self.waiting.iter().take(count).cloned().collect())
     }
 
     /// They share the pause, so that each is asked for as often as one alone would be.
@@ -42,27 +44,33 @@ impl Spoilt {
         self.retry_at = now + round / self.waiting.len().max(1) as u32;
     }
 
-    /// The first is back, so the next is due.
-    pub(super) fn returned(&mut self, now: Moment) {
-        self.waiting.pop_front();
-        self.retry_at = now;
+    /// The first so many are back, so the next are due.
+    pub(super) fn returned(&mut self, count: usize, now: Moment) {
+        self.waiting.drain(..count);
+        (self.run, self.retry_at) = (self.run + count, now);
     }
 
     pub(super) fn wait(&mut self, sql: String, error: Error, now: Moment, outbox: &mut Outbox) {
         self.waiting.push_back(sql.clone());
+        self.run = 0;
         (self.since, self.retry_at) = (now, now + SPOILT_RETRY.0);
         let error = ErrorCode::Throttled.because(error.message);
         outbox.tell(Event::QueryLost { sql, error });
     }
 
-    /// The first is refused again, for now or for good.
+    /// The first so many are refused again, for now or for good. Of several, each may yet do by itself.
     pub(super) fn refused(
         &mut self,
+        count: usize,
         error: Error,
         is_final: bool,
         now: Moment,
         outbox: &mut Outbox,
     ) {
+        self.run = 0;
+        if count > 1 {
+            return self.retry_at = now;
+        }
         self.pause(now);
         match self.waiting.pop_front() {
             Some(sql) if is_final => outbox.tell(Event::QueryLost { sql, error }),

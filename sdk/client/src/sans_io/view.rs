@@ -202,10 +202,10 @@ impl View {
     }
 
     fn retry_spoilt(&mut self, now: Moment) -> Option<Subscribe> {
-        let sql = self.spoilt.attempt(now)?;
+        let due = self.spoilt.attempt(now)?;
         Some(Subscribe {
             request: RESTORATION,
-            add: self.free_ids().zip([sql]).collect(),
+            add: self.free_ids().zip(due).collect(),
             remove: Vec::new(),
             resume_from: None,
         })
@@ -281,13 +281,13 @@ impl View {
             }
             (Err(error), State::Restoring { .. }) => self.abandon(error, outbox),
             (Ok(swap), _) if is_retry => {
-                self.spoilt.returned(now);
+                self.spoilt.returned(asked.add.len(), now);
                 self.swap(&[], asked.add, &swap)?;
                 self.arrive(swap.position, true, outbox);
             }
             (Err(error), _) if is_retry => {
                 let is_final = named.is_none() && !error.code.is_transient();
-                self.spoilt.refused(error, is_final, now, outbox);
+                (self.spoilt).refused(asked.add.len(), error, is_final, now, outbox);
             }
             (Ok(swap), _) if request == RESTORATION => {
                 self.refresh.loaded();

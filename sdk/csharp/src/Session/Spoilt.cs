@@ -16,14 +16,20 @@ namespace Reprise
         /// <summary>Those that have left the cache. Each in turn is asked for again.</summary>
         public readonly List<string> Waiting = new List<string>();
 
+        /// <summary>How many have come back since one was last lost or refused.</summary>
+        private int run;
         private double since;
         private double retryAt;
 
         public bool IsDue(double now) => Waiting.Count > 0 && retryAt <= now;
 
+        /// <summary>The most to ask for next. Hundreds would take too long at a round trip each.</summary>
+        public int Next => run < Limits.SpoiltAskedSingly ? 1 : run;
+
         public void Wait(string sql, RepriseException error, double now)
         {
             Waiting.Add(sql);
+            run = 0;
             since = now;
             retryAt = now + Limits.LeastSpoiltRetry;
             Lost(sql, new RepriseException(ErrorCode.Throttled, error.Message));
@@ -36,16 +42,23 @@ namespace Reprise
             retryAt = now + round / Waiting.Count;
         }
 
-        /// <summary>The first is back, so the next is due.</summary>
-        public void Returned(double now)
+        /// <summary>The first so many are back, so the next are due.</summary>
+        public void Returned(int count, double now)
         {
-            Waiting.RemoveAt(0);
+            Waiting.RemoveRange(0, count);
+            run += count;
             retryAt = now;
         }
 
-        /// <summary>The first is refused again, for now or for good.</summary>
-        public void Refused(RepriseException error, bool isFinal, double now)
+        /// <summary>The first so many are refused again, for now or for good. Of several, each may yet do by itself.</summary>
+        public void Refused(int count, RepriseException error, bool isFinal, double now)
         {
+            run = 0;
+            if (count > 1)
+            {
+                retryAt = now;
+                return;
+            }
             Pause(now);
             var sql = Waiting[0];
             Waiting.RemoveAt(0);

@@ -180,7 +180,7 @@ namespace Reprise
             if (!Spoilt.IsDue(now)) return null;
             Spoilt.Pause(now);
             var asked = new Subscribe { Request = retryRequest = ++requests };
-            asked.Add.AddRange(Numbered(Spoilt.Waiting.Take(1)));
+            asked.Add.AddRange(Numbered(Spoilt.Waiting.Take(Spoilt.Next)));
             return asked;
         }
 
@@ -245,7 +245,7 @@ namespace Reprise
             if (request == retryRequest)
             {
                 if (result.Error == null) Return(asked, result.Value, now);
-                else Spoilt.Refused(result.Error, named == null && !result.Error.IsTransient, now);
+                else Spoilt.Refused(asked.Add.Count, result.Error, named == null && !result.Error.IsTransient, now);
             }
             else if (request == refreshRequest)
             {
@@ -266,7 +266,7 @@ namespace Reprise
 
         private void Return(Subscribe asked, Swap swap, double now)
         {
-            Spoilt.Returned(now);
+            Spoilt.Returned(asked.Add.Count, now);
             Exchange(new List<int>(), asked, swap, true);
         }
 

@@ -1,7 +1,7 @@
 // The queries that the rows do not allow for now. The rest of the view goes on without them.
 
 import { RepriseError } from "../errors.js";
-import { LEAST_SPOILT_RETRY_MS, MOST_SPOILT_RETRY_MS } from "../limits.js";
+import { LEAST_SPOILT_RETRY_MS, MOST_SPOILT_RETRY_MS, SPOILT_ASKED_SINGLY } from "../limits.js";
 import { Signal } from "../signal.js";
 
 export class Spoilt {
@@ -12,6 +12,8 @@ export class Spoilt {
   /** Those that have left the cache. Each in turn is asked for again. */
   waiting: string[] = [];
   readonly lost = new Signal<[sql: string, reason: RepriseError]>();
+  /** How many have come back since one was last lost or refused. */
+  #run = 0;
   #since = 0;
   #retryAt = 0;
 
@@ -19,11 +21,17 @@ export class Spoilt {
     return this.waiting.length > 0 ? this.#retryAt : Infinity;
   }
 
+  /** Those to ask for next. Hundreds would take too long at a round trip each. */
+  get next(): string[] {
+    return this.waiting.slice(0, this.#run < SPOILT_ASKED_SINGLY ? 1 : this.#run);
+  }
+
   /** The view has been restored. Returns what the game is to be told. */
   restored(now: number): [sql: string, reason: RepriseError][] {
     const omitted = [...this.omitted.values()];
     this.omitted.clear();
     if (omitted.length > 0) [this.#since, this.#retryAt] = [now, now + LEAST_SPOILT_RETRY_MS];
+    if (omitted.length > 0) this.#run = 0;
     this.waiting.push(...omitted.map(([sql]) => sql));
     return omitted.map(([sql, { message }]) => [sql, new RepriseError("throttled", message)]);
   }
@@ -34,14 +42,20 @@ export class Spoilt {
     this.#retryAt = now + Math.min(round, MOST_SPOILT_RETRY_MS) / this.waiting.length;
   }
 
-  /** The first is back, so the next is due. */
-  returned(now: number): void {
-    this.waiting.shift();
+  /** The first so many are back, so the next are due. */
+  returned(count: number, now: number): void {
+    this.waiting.splice(0, count);
+    this.#run += count;
     this.#retryAt = now;
   }
 
-  /** The first is refused again, for now or for good. */
-  refused(error: RepriseError, isFinal: boolean, now: number): void {
+  /** The first so many are refused again, for now or for good. Of several, each may yet do by itself. */
+  refused(count: number, error: RepriseError, isFinal: boolean, now: number): void {
+    this.#run = 0;
+    if (count > 1) {
+      this.#retryAt = now;
+      return;
+    }
     this.pause(now);
     for (const sql of this.waiting.splice(0, 1)) {
       if (isFinal) this.lost.emit(sql, error);

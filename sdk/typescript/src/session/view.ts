@@ -186,12 +186,14 @@ export class View {
   }
 
   #retrySpoilt(now: number): Subscribe | undefined {
-    const [sql] = this.spoilt.waiting;
-    if (sql === undefined || now < this.spoilt.deadline) return undefined;
+    if (now < this.spoilt.deadline) return undefined;
     this.spoilt.pause(now);
     let free = 0;
-    while (this.#queries.has(free)) free++;
-    return { request: (this.#retryRequest = ++this.#requests), add: [[free, sql]], remove: [] };
+    const add = this.spoilt.next.map((sql): [number, string] => {
+      while (this.#queries.has(free)) free++;
+      return [free++, sql];
+    });
+    return { request: (this.#retryRequest = ++this.#requests), add, remove: [] };
   }
 
   /** No row that was resumed is left. */
@@ -292,9 +294,10 @@ export class View {
     now: number,
   ): void {
     if (result instanceof RepriseError) {
-      return this.spoilt.refused(result, named === undefined && !result.isTransient, now);
+      const isFinal = named === undefined && !result.isTransient;
+      return this.spoilt.refused(asked.add.length, result, isFinal, now);
     }
-    this.spoilt.returned(now);
+    this.spoilt.returned(asked.add.length, now);
     this.#swap([], asked.add, result);
     this.#arrive(result.position, true);
   }

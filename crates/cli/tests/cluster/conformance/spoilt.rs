@@ -1,5 +1,7 @@
 //! A query that the rows do not allow for leaves the view by itself, and comes back.
 
+use std::collections::BTreeSet;
+
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, Upgraded};
 use reprise_types::{ErrorCode, Position, QueryId};
@@ -170,7 +172,7 @@ fn many_spoilt_queries_are_asked_for_as_often_as_one_and_come_back_together() {
         node.swap(&asked, 20, false, Vec::new());
         player.wait_for(SPOILT, "spoilt");
 
-        let mut tried = std::collections::BTreeSet::new();
+        let mut tried = BTreeSet::new();
         wait_until("each to be asked for", || {
             let retry = node.hear_subscribe();
             refuse(node, &retry, Some(retry.add[0].0));
@@ -188,5 +190,39 @@ fn many_spoilt_queries_are_asked_for_as_often_as_one_and_come_back_together() {
         }
         node.swap(&asked, 21, false, Vec::new());
         assert_eq!(player.answer(), "ok");
+    });
+}
+
+/// At a round trip for each, hundreds would take too long on a slow link.
+#[test]
+fn once_dozens_have_come_back_the_rest_are_asked_for_together_and_none_is_lost_for_that() {
+    const SPOILT: usize = 120;
+    let queries = Vec::from_iter((0..=SPOILT).map(|zone| format!("zone:{zone}")));
+    let view = Vec::from_iter(queries.iter().map(|it| (&it[..], "piece")));
+    ScriptedNode::tell_at_once(&view, |node, player| {
+        node.welcome(20);
+        let mut asked = node.hear_subscribe();
+        while let [_, (culprit, _), ..] = asked.add[..] {
+            refuse(node, &asked, Some(culprit));
+            asked = node.hear_subscribe();
+        }
+        node.swap(&asked, 20, false, Vec::new());
+        player.wait_for(SPOILT, "spoilt");
+
+        // The first request for several is refused in the way that would lose a single one for good.
+        let (mut sizes, mut back) = (Vec::new(), asked.add);
+        while back.len() <= SPOILT {
+            let retry = node.hear_subscribe();
+            sizes.push(retry.add.len());
+            if sizes.len() == 33 {
+                refuse(node, &retry, None);
+            } else {
+                node.swap(&retry, 21, false, Vec::new());
+                back.extend(retry.add);
+            }
+        }
+        assert_eq!(sizes, [&[1; 32][..], &[32], &[1; 32], &[32, 24]].concat());
+        let (ids, texts): (BTreeSet<_>, BTreeSet<_>) = back.into_iter().unzip();
+        assert_eq!([ids.len(), texts.len()], [SPOILT + 1; 2]);
     });
 }
