@@ -7,6 +7,7 @@ With no one to compare with, it never found that it had stalled. It had run what
 
 **Fix.** If it knows no voter within reach, a node compares its disk with those of the peers whose pings say that they vote in the directory (`review_disk`).
 The steward is such a peer, so a node that the steward takes to be within reach has a yardstick.
+A confined reader's word that it votes is not heeded, and no peer's word counts against a disk that is not itself slow.
 
 **Test.** The scenario `stalled_before_it_knows_the_voters`. The seed runs as before up to the stall, and then gives the seat to node 5. It has not been shown on real nodes.
 

@@ -226,6 +226,7 @@ mod tests {
         let health = Health {
             growth: Some(Growth { era: 0, id: 1 }),
             has_rival: true,
+            votes_in_directory: true,
             ..Health::default()
         };
         let ping = Body::Ping(Ping {
@@ -244,6 +245,8 @@ mod tests {
             panic!("a ping is heeded");
         };
         assert!(heeded.health.growth.is_none() && !heeded.health.has_rival);
+        // Nor can it make its disk the one that others are judged by.
+        assert!(!heeded.health.votes_in_directory);
     }
 
     #[test]
