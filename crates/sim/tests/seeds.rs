@@ -177,3 +177,12 @@ fn a_query_of_a_row_that_a_flip_has_left_malformed_fails_and_harms_nothing() {
     assert_all_pass(&summary);
     assert!((summary.reached).contains_key("sim: a corrupt copy's rows do not fit their columns"));
 }
+
+#[test]
+fn the_search_for_a_flip_that_spoils_a_text_passes_over_those_that_spoil_a_table() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "flipped_row_is_asked_for");
+    let game = workloads::named("random", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+
+    assert_all_pass(&run(&simulator, 0..12));
+}

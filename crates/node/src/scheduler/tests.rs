@@ -1,5 +1,6 @@
 //! The scheduler in front of a model of the log and the thread.
 
+mod debtors;
 mod floods;
 mod returns;
 mod turns;

@@ -1,5 +1,7 @@
 //! Scenarios in which a bit flips where the copies' hashes do not reach.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use reprise_node::{FleetRequest, RequestKind};
 use reprise_store::Tables;
 use reprise_types::input::Input;
@@ -111,8 +113,12 @@ impl Simulation {
         let tables = self.copy(node, world).expect("it serves").tables().clone();
         let spoiling = (0..1 << 14).find_map(|choice| {
             let mut trial = tables.clone();
-            trial.flip_bit(choice)?;
-            Some((choice, table_with_spoiled_text(&trial)?))
+            // A flip in a key's length leaves a table that cannot be read at all.
+            let found = catch_unwind(AssertUnwindSafe(|| {
+                trial.flip_bit(choice)?;
+                table_with_spoiled_text(&trial)
+            }));
+            Some((choice, found.ok()??))
         });
         let Some((choice, table)) = spoiling else {
             return self.finish();
