@@ -185,6 +185,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
 | [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
+| [N101](bug-N101-operator-speaks-too-soon.md) | The simulator's operator declared a machine lost while its last message was fresh |
 | [N97](bug-N97-debtors-pay-in-turn.md) | Callers who owe one reducer pay in turn, so the last can be throttled for over 20 s |
 | [N93](bug-N93-switch-before-revision-5.md) | Before revision 5, a switch can still make a table's indexes of visible rows in one go |
 | [N94](bug-N94-visible-indexes-pass-the-room.md) | Indexes of visible rows can take more memory than a node has left |

@@ -186,3 +186,15 @@ fn the_search_for_a_flip_that_spoils_a_text_passes_over_those_that_spoil_a_table
 
     assert_all_pass(&run(&simulator, 0..12));
 }
+
+#[test]
+fn the_operator_waits_while_a_late_message_keeps_a_dead_machine_within_reach() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "last_words_come_late");
+    let game = workloads::named("bank", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+    let summary = run(&simulator, 0..12);
+
+    assert_all_pass(&summary);
+    let probe = "sim: an operator waits for a dead machine's last message to fade";
+    assert!(summary.reached.contains_key(probe));
+}

@@ -212,6 +212,14 @@ impl Simulation {
         peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
     }
 
+    fn hear_of_link(&mut self, node: NodeId, peer: &str, is_up: bool) {
+        self.machine(node).reaches.retain(|it| it != peer);
+        if is_up {
+            self.machine(node).reaches.push(peer.into());
+            self.watch_link(node, peer);
+        }
+    }
+
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
         self.fleet.deletions.hear(report);
@@ -256,7 +264,7 @@ impl Simulation {
             Report::Saved {
                 world, position, ..
             } => _ = self.checker.history_mut(world)?.claimed.insert(position),
-            Report::Link { ref peer, up: true } => self.watch_link(node, peer),
+            Report::Link { ref peer, up } => self.hear_of_link(node, peer, up),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
                 self.cue(Cue::Ordered, node);

@@ -67,6 +67,7 @@ impl Simulation {
         config.machine.memory_bytes = machine.memory_bytes;
         machine.life += 1;
         machine.serving.clear();
+        machine.reaches.clear();
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));

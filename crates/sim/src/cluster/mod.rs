@@ -51,6 +51,10 @@ pub(crate) struct Machine {
     pub(crate) is_rotting: bool,
     /// The worlds that its process last said it serves.
     pub(crate) serving: Vec<WorldId>,
+    /// The names of the peers that its process last said are within reach.
+    pub(crate) reaches: Vec<String>,
+    /// When a message of its last arrived anywhere, which can be long after it died.
+    pub(crate) last_heard_at: Moment,
     /// The old ones are kept, since a world may have had other voters altogether then.
     pub(crate) backups: Vec<Image>,
     /// The actors that get no thread.
@@ -101,6 +105,8 @@ impl Machine {
             damaged: Vec::new(),
             is_rotting: false,
             serving: Vec::new(),
+            reaches: Vec::new(),
+            last_heard_at: Moment(0),
             backups: Vec::new(),
             hung: Vec::new(),
             crumbs: Crumbs::default(),
@@ -196,6 +202,7 @@ impl Simulation {
             Some(message) => ReplicatorEvent::Peer(message),
             None => ReplicatorEvent::PeerClosed(name),
         };
+        self.machine(sender).last_heard_at = self.now();
         self.deliver(to, Mail::Replicator(event));
     }
 

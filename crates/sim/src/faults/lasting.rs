@@ -214,8 +214,24 @@ impl Simulation {
                 None => {}
             }
         }
+        culprits.retain(|&it| !self.seems_alive(it, &sound));
         culprits.into_iter().for_each(|it| self.declare_lost(it));
         (self.lost_and_holding_back().into_iter()).for_each(|it| self.say_lost(it));
+    }
+
+    /// Whether a late message has a sound node take a dead one to be running, and so refuse to call it lost.
+    /// The operator then waits for the next inspection. In a fleet such a refusal is allowed for.
+    fn seems_alive(&self, dead: NodeId, sound: &[NodeId]) -> bool {
+        let machine = |node: NodeId| &self.machines[node.0 as usize - 1];
+        // Twice the time-out covers a slow clock, and the wait for the next tick.
+        let faded_at = machine(dead).last_heard_at + self.settings.tuning.peer_timeout * 2;
+        let reaches_it = |&node: &NodeId| machine(node).reaches.contains(&dead.to_string());
+        let seems_alive =
+            !self.settings.is_fleet() && self.now() < faded_at && sound.iter().any(reaches_it);
+        if seems_alive {
+            probe::reached("sim: an operator waits for a dead machine's last message to fade");
+        }
+        seems_alive
     }
 
     fn is_stuck(&self, world: WorldId) -> bool {

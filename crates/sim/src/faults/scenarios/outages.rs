@@ -12,8 +12,9 @@ use crate::backups::Backups;
 use crate::checks::{Checked, Promise, require};
 use crate::clients::{Caller, CallerEvent};
 use crate::cluster::{Ending, proven_snapshots};
-use crate::faults::Fault;
-use crate::simulation::Simulation;
+use crate::faults::{Fault, FaultEvent};
+use crate::network::Cut;
+use crate::simulation::{Event, Simulation};
 
 impl Simulation {
     /// A bit flips in one node's directory, so that it lists the world no more. Then the nodes reboot in
@@ -49,6 +50,20 @@ impl Simulation {
         self.run_for(ms(3000))?;
         self.declare_lost(lost);
         self.until_served(world)?;
+        self.finish()
+    }
+
+    /// One machine dies and another reboots. The dead one's last messages arrive just before the operator looks.
+    pub(super) fn last_words_come_late(&mut self) -> Checked {
+        let world = self.play()?;
+        let [dead, rebooted, listener] = self.cast(world);
+        let held = self.now()..self.now() + ms(2000);
+        self.network.cut(dead, listener, Cut::Holds, held);
+        self.run_for(ms(60))?;
+        self.doom(Fault::Stop(Ending::PowerCut), dead);
+        self.reboot(rebooted, ms(500));
+        self.run_for(ms(1960))?;
+        (self.agenda).at(self.now(), Event::Fault(FaultEvent::Inspect));
         self.finish()
     }
 
