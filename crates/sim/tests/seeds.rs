@@ -177,3 +177,24 @@ fn a_query_of_a_row_that_a_flip_has_left_malformed_fails_and_harms_nothing() {
     assert_all_pass(&summary);
     assert!((summary.reached).contains_key("sim: a corrupt copy's rows do not fit their columns"));
 }
+
+#[test]
+fn the_search_for_a_flip_that_spoils_a_text_passes_over_those_that_spoil_a_table() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "flipped_row_is_asked_for");
+    let game = workloads::named("random", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+
+    assert_all_pass(&run(&simulator, 0..12));
+}
+
+#[test]
+fn the_operator_waits_while_a_late_message_keeps_a_dead_machine_within_reach() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "last_words_come_late");
+    let game = workloads::named("bank", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+    let summary = run(&simulator, 0..12);
+
+    assert_all_pass(&summary);
+    let probe = "sim: an operator waits for a dead machine's last message to fade";
+    assert!(summary.reached.contains_key(probe));
+}
