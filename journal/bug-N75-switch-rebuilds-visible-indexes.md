@@ -22,7 +22,7 @@ On three real nodes, in a debug build on a busy machine, the rule of a table of 
   even under a rule such as `owner = :caller`, which has no sieve. The upgrade above took 26 to 30 s, where it had taken about one. Steps are paced, so a release build too needs at least 12 s, by calculation.
   The old rule holds meanwhile. A publish over HTTP that outlasts its minute is told to follow the status, as for any long upgrade, and `reprise publish` has no limit.
 - Until the switch the old copies and the new are both in memory. The new are counted in the node's memory as they grow, so they can leave too little for an upgrade's other drafts. As before they are in no quota,
-  weigh no more than the table's keys and indexes, and alone never fail an upgrade, which is a bug, [N94](bug-N94-visible-indexes-pass-the-room.md). They share no leaves with the whole indexes, as those made at a start do.
+  weigh no more than the table's keys and indexes, and at first never failed an upgrade alone, which was part of [N94](bug-N94-visible-indexes-pass-the-room.md). They share no leaves with the whole indexes, as those made at a start do.
 - The copies are still made at the switch in a world that has yet to reach revision 5, where steps cannot be added, if the upgrade converts nothing else in that table. That is [N93](bug-N93-switch-before-revision-5.md).
 
 **On a second reading,** no row was wrongly shown or missed, and no copy switched at another step.

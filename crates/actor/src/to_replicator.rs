@@ -131,6 +131,8 @@ pub struct Progress {
     pub is_upgrade_short_of_room: bool,
     /// What its indexes of visible rows take, which no quota counts.
     pub sieved_bytes: u64,
+    /// The part of that which an upgrade has made.
+    pub draft_sieved_bytes: u64,
     /// What its keyed receipts weigh, and what they may come to.
     pub receipt_bytes: u64,
     pub receipt_loan_bytes: u64,

@@ -179,7 +179,7 @@ pub enum Input {
         /// The size of the slice, in nominal microseconds.
         budget_us: u32,
         /// What the trees that it makes beside the old ones may weigh. It fails if a step leaves them
-        /// heavier, and the next still has too little.
+        /// heavier, and the next still has too little. 0 is too little for any upgrade.
         room_bytes: u64,
     },
     /// The world's nodes can spare the memory for its keyed receipts to weigh this much in all, if they are

@@ -151,7 +151,12 @@ impl World {
 
     /// What the copies of indexes for visible rows weigh, with those that an upgrade has made.
     pub fn sieved_bytes(&self) -> u64 {
-        self.tables().sieved_bytes() + self.game.upgrades.sieved_bytes()
+        self.tables().sieved_bytes() + self.draft_sieved_bytes()
+    }
+
+    /// What those weigh that an upgrade has made.
+    pub fn draft_sieved_bytes(&self) -> u64 {
+        self.game.upgrades.sieved_bytes()
     }
 
     /// Whether the world has rules.

@@ -83,6 +83,7 @@ impl Running {
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
             sieved_bytes: self.world.sieved_bytes(),
+            draft_sieved_bytes: self.world.draft_sieved_bytes(),
             receipt_bytes: self.world.receipt_bytes(),
             receipt_loan_bytes: self.world.receipt_loan_bytes(),
             staged_bytes: self.world.staged_bytes(),

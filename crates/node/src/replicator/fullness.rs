@@ -120,7 +120,7 @@ impl Capper {
     }
 }
 
-/// What an upgrade's drafts may come to. Even on a full node, a small one can be made.
+/// What an upgrade's drafts and indexes of visible rows may come to. Even on a full node, a small one can be made.
 pub(super) fn room_for_upgrade(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
     let free = free_but_for_drafts(progress, turn)?;
     (progress.revision >= Revision::CORRECTIONS).then_some(free.max(LEAST_CAP_BYTES))
@@ -131,7 +131,7 @@ pub(super) fn room_for_upgrade(progress: &Progress, turn: &Turn<'_>) -> Option<u
 fn free_but_for_drafts(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
     least_of_voters(turn, |it| match it.free_bytes {
         0 => 0,
-        free => free.saturating_add(progress.draft_bytes),
+        free => free.saturating_add(progress.draft_bytes + progress.draft_sieved_bytes),
     })
 }
 

@@ -140,7 +140,8 @@ impl Upgrade {
             Some(room_bytes) => Input::UpgradeWithin {
                 upgrade,
                 budget_us,
-                room_bytes,
+                // Not every copy has indexes of visible rows, so the world cannot count them itself.
+                room_bytes: room_bytes.saturating_sub(progress.draft_sieved_bytes),
             },
             None => Input::Upgrade { upgrade, budget_us },
         };

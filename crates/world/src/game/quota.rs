@@ -149,6 +149,8 @@ impl Game {
         let growth = converted_bytes.saturating_sub(self.used_bytes(revision));
         match self.limits.cap_bytes {
             Some(cap) if growth > 0 && converted_bytes > cap => Err(no_room().message),
+            // Its indexes of visible rows have taken it all, so it is short even if it has no drafts.
+            _ if room_bytes == Some(0) => Migration::check_drafts(1, room_bytes),
             _ => Migration::check_drafts(migration.draft_bytes().max(growth), room_bytes),
         }
     }

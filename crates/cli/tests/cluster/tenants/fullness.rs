@@ -189,15 +189,52 @@ fn an_upgrade_makes_no_second_copy_that_its_nodes_have_no_room_for() {
     assert_eq!(stage.rows("SELECT COUNT(*) AS n FROM note")[0]["n"], 36_000);
 }
 
-/// N94. The world takes 17 MB, and the copies of its indexes would take 13 more.
+/// The world takes 17 MB, and the copies of its indexes would take 13 more.
 #[test]
-#[should_panic = "the rule went live"]
 fn an_upgrade_makes_no_indexes_of_visible_rows_that_its_nodes_have_no_room_for() {
     let stage = with_notes(4);
     publish_notes(&stage, 3, 0).success().unwrap();
+    // This fails only once the room has been counted again, so the nodes now know of those indexes.
+    assert_says(publish_notes(&stage, 15, 0).body, "nearly full");
 
     let answer = publish_notes_as(&stage, Visibility::Rule("id <> 0".into()), 3, 0);
 
     assert!(answer.status != 200, "the rule went live");
     assert_says(answer.body, "nearly full");
+    stage.settle();
+}
+
+/// The first rule has no copies, and those of the second take 3 MB of the 7 that are left.
+#[test]
+fn an_upgrade_needs_room_only_for_the_rows_that_its_rule_shows_to_everyone() {
+    for rule in ["id IN (SELECT id FROM note)", "id < 2000"] {
+        let stage = with_notes(4);
+        publish_notes(&stage, 3, 0).success().unwrap();
+
+        let answer = publish_notes_as(&stage, Visibility::Rule(rule.into()), 3, 0);
+
+        answer.success().unwrap();
+        stage.settle();
+    }
+}
+
+/// N94. The world takes 17 MB, and the copies of its indexes would take 13 more.
+#[test]
+#[should_panic = "every row became visible"]
+fn rows_do_not_become_visible_beyond_the_room_that_their_nodes_have() {
+    let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
+    let rule = Visibility::Rule("more_0 <> 0".into());
+    publish_notes_as(&stage, rule, 3, 1).success().unwrap();
+    let write = |step: u32| {
+        let (first, shown, text) = (step % 16 * 500, step / 16, "a".repeat(500));
+        let row = |it| json!({"id": first + it, "more_0": shown, "text": text}).to_string();
+        let rows = String::from_iter((0..500).map(row));
+        let request = "POST worlds/notes/import/note";
+        ask(&stage, &stage.token, request, rows.as_bytes())
+    };
+
+    let refusal = (0..32).map(write).find(|it| it.status != 200);
+
+    let refusal = refusal.expect("every row became visible");
+    assert_says(refusal.body, "nearly full");
 }
