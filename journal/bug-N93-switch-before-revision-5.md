@@ -7,6 +7,13 @@ shows some rows to everyone, the world stops at the switch, for about 0.7 s for 
 
 **The cause.** The step at which an upgrade goes live is an outcome. Under those revisions such a table takes no steps, and older binaries and old logs must agree on that.
 
-**What there is to try.** Each copy could make them on another thread before it says that it has compiled the module, and then follow the writes that it missed. That has not been tried.
+**An attempt that failed.** A gateway refused, as `unavailable`, to change the rule or the columns of a table with such copies before revision 5. A refusal is never logged, so old logs were untouched.
+On three real nodes with `--max-revision=4`, an empty public table then could not be given a rule in two minutes of asking. A cluster may be held back for as long as its operator likes, and meanwhile
+no one could hide a row by such a rule. That is worse than the stall, so it was not kept.
+
+**Whom it can reach.** Nodes of the last release cannot join those of this one, so all are [stopped and upgraded together](../docs/OPERATIONS.md#upgrading-reprise). Their worlds then rise to revision 5, unless `--max-revision` holds
+them back, or a node or a copy is out of reach.
+
+**What there is to try.** Each copy could make them on another thread before it says that it has compiled the module, and then follow the writes that it missed. That would change no outcome, so a fix is possible. It has not been tried.
 
 **The test.** `before_revision_5_the_switch_to_a_new_rule_reads_no_rows_either` in the query crate's `switches.rs`, which is expected to fail.
