@@ -12,9 +12,12 @@ The three also took `--unchecked`, and ignored it.
 **Cost.** About a quarter of a second more of the log is run, and a `--to` in the middle of a tick takes a second replay from the last snapshot. Neither was timed.
 Just before an input that aborts, these commands now need `--unchecked` too, and say so. `history --from` prints as it goes, so it may fail after printing what was wrong.
 
-**Second reading.** A node's page of history still ended at its point, and showed the row that was never written. It now runs on too. No one can give it the flag, so if its child crashes a second one
-makes the page without running on ([N72](bug-N72-history-page-takes-a-node-down.md)). And a replay that ended within a tick, or panicked as it ran on, never heard the hashes of earlier rounds that were logged after its point. Those are now judged first.
+**Second reading.** A node's page of history still ended at its point, and showed the row that was never written. It now runs on too. No one can give it the flag, so its child writes the page
+before it runs on, and the page stands if the child then crashes ([N72](bug-N72-history-page-takes-a-node-down.md)). And a replay that ended within a tick, or panicked as it ran on, never heard the hashes of earlier rounds that were logged after its point. Those are now judged first.
 The tests are `poisoned_past::a_page_of_history_that_goes_wrong_in_its_very_last_step_is_refuted`, the one after it, and `a_history_that_ends_within_a_tick_is_judged_by_hashes_that_are_logged_after_it` in `past/tests/stories`.
 
-A page is now refused if its 128 MiB run out before the hashes that check it are found. So is one of a world with a single copy that has that much log after it. No test is of that size.
-As with `--at`, a point less than a round before a wrong step is refused too, and `reprise history --unchecked` gives it.
+**Third reading.** That had refused a page whose 128 MiB ran out before its hashes were found, and so every page of a world with a single copy and that much log after it. The search for hashes may now always read 32 MiB beyond the page.
+If it finds none, the page is given, as the commands give theirs. The test is `poisoned_past::a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked`, which lowers the 128 MiB.
+A page just before an abort had also been made twice, by two children, which could outlast a client's patience on a busy machine. It is made once.
+
+A page that ends less than a round before a wrong step is still refused ([N99](bug-N99-page-before-a-wrong-step.md)).

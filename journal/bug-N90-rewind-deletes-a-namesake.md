@@ -15,4 +15,10 @@
 Now each deletion checks that very world just before, as of its last acknowledged write, and otherwise leaves it with a note. That costs four requests each.
 The tests are `rewinds::a_rewind_that_is_taken_up_spares_what_has_been_written_under_its_names_since` and the one after it.
 
-The check and the deletion are still two requests, so a write between them would be lost with the world. And a world of that name with just the state to go back to is taken for the spare; its rows live on in the rewound world.
+**Third reading.** The check and the deletion were still two requests, so a write between them was lost with the world. And a user's world with just the state to go back to was taken for the spare.
+Now a live world passes the check only if it is paused, which only a rewind makes it. The deletion names the position that was checked (`?idle_at=`), and the primary logs the world's end only if
+it has run its whole log, stands at that position, and is paused or has no module. A write is thus either before the end, and refuses the deletion, or after it, and never runs.
+The tests are `rewinds::a_write_between_the_check_of_a_spare_and_its_deletion_is_not_lost` and the two after it.
+
+That adds a peer message, and `paused` to the status. A spare with no primary is now left, with a note, where its copies used to be told to abandon it. One that is written to at the last moment is kept, but goes back to the nodes' quota.
+A node of an earlier release knows neither the field nor the condition, so through one only the check of the hash holds.

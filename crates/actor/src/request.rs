@@ -156,6 +156,8 @@ pub enum FleetRequest {
     DeleteWorld {
         /// Whether to go ahead without.
         is_forced: bool,
+        /// Only if it ends at this position, and is paused or has no module. It is then never abandoned.
+        idle_at: Option<Position>,
     },
     /// `{"nonce", "departed", "copies": [{"node", "url", "votes", "ready"}]}`.
     Copies,

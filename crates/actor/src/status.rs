@@ -85,6 +85,8 @@ pub enum Ending {
     Unarchived(String),
     /// It will never run anything again, and its copies may go.
     Complete,
+    /// It was to end only if idle at some position, and is not.
+    InUse,
 }
 
 /// Why a copy that knows of its world's end turns clients away.

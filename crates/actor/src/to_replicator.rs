@@ -80,6 +80,8 @@ pub enum ToReplicator {
         /// Whether to log the end, and not only to get ready.
         is_order: bool,
     },
+    /// The same as an order, which holds only for a world that is at this position and runs no reducer.
+    EndIfIdle(Ticket, Position),
     /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
     Abandon {
         ticket: Ticket,
@@ -138,6 +140,7 @@ pub struct Progress {
     pub staged_bytes: Vec<(reprise_types::Identity, u64)>,
     /// Whether it has rules, and so is neither empty nor half restored.
     pub is_published: bool,
+    pub is_paused: bool,
     pub checks: CheckProgress,
     /// What the directory said when a majority last had its hashes.
     pub agreed_listing: Option<Listing>,

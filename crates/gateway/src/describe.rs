@@ -89,6 +89,7 @@ impl Gateway {
             "position": state.map(|(position, ..)| position),
             "hash": hashes.map(|hashes| hashes.state.to_string()),
             "receipts_hash": hashes.map(|hashes| hashes.receipts.to_string()),
+            "paused": room.map(|room| room.is_paused),
             "used_bytes": room.map(|room| room.used_bytes),
             "quota_bytes": room.and_then(|room| room.quota_bytes),
             "revision": status.revision,

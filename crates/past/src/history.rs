@@ -10,6 +10,7 @@ use reprise_types::{Identity, Position, Schema, TableId, json, row};
 use serde_json::Value as Json;
 
 use crate::abridging::Measure;
+use crate::playhead::Playhead;
 use crate::{Deed, Origin, Past, Point, Span};
 
 /// Which deeds are wanted. They must pass every test that is given.
@@ -30,6 +31,16 @@ pub struct Filter {
 pub struct RowPattern {
     table: String,
     columns: Vec<(String, String)>,
+}
+
+/// Some of the latest deeds, which have yet to be [checked](Self::check).
+pub struct Page<'a> {
+    /// The oldest first.
+    pub deeds: Vec<Deed>,
+    /// Where the page before this one ends.
+    pub earlier: Option<Position>,
+    past: &'a Past,
+    replays: Vec<(Playhead<'a>, Point)>,
 }
 
 /// A [`RowPattern`] in the terms of one schema.
@@ -57,32 +68,35 @@ impl Past {
         visit: impl FnMut(Deed) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let mut sieve = Sieve::new(filter);
-        self.sift(&self.origins_of_deeds(span)?[0], span, &mut sieve, visit)?;
+        let playhead = self.sift(&self.origins_of_deeds(span)?[0], span, &mut sieve, visit)?;
+        self.conclude(playhead, span.to)?;
         sieve.finish()
     }
 
     /// The last `count` of them. It works back a snapshot at a time, so the recent past is quick.
     pub fn latest(&self, span: Span, filter: &Filter, count: usize) -> Result<Vec<Deed>> {
-        self.latest_as(span, filter, count, |_| {})
+        self.latest_as(span, filter, count, |_| {}, |it, to| self.conclude(it, to))
     }
 
-    /// The same, changing each before it is kept.
-    fn latest_as(
-        &self,
+    /// The same, changing each before it is kept. Each replay is left to `conclude`.
+    fn latest_as<'a>(
+        &'a self,
         mut span: Span,
         filter: &Filter,
         count: usize,
         change: impl Fn(&mut Deed),
+        mut conclude: impl FnMut(Playhead<'a>, Point) -> Result<()>,
     ) -> Result<Vec<Deed>> {
         let (mut sieve, mut found) = (Sieve::new(filter), Vec::new());
         for origin in self.origins_of_deeds(span)?.iter().rev() {
             let (room, mut last) = (count - found.len(), VecDeque::new());
-            self.sift(origin, span, &mut sieve, |mut deed| {
+            let playhead = self.sift(origin, span, &mut sieve, |mut deed| {
                 change(&mut deed);
                 last.push_back(deed);
                 last.drain(..last.len().saturating_sub(room));
                 Ok(ControlFlow::Continue(()))
             })?;
+            conclude(playhead, span.to)?;
             found.splice(..0, last);
             if found.len() == count {
                 break;
@@ -93,24 +107,34 @@ impl Past {
     }
 
     /// The last `count`, but no further back than one snapshot, and each cut down to about `room` bytes of
-    /// JSON. Also says where the page before this one ends.
-    pub fn page(
-        &self,
+    /// JSON.
+    pub fn page<'a>(
+        &'a self,
         to: Point,
         filter: &Filter,
         count: usize,
         room: usize,
-    ) -> Result<(Vec<Deed>, Option<Position>)> {
+    ) -> Result<Page<'a>> {
         let origins = self.origins(Span::until(to.just_before()))?;
         let start = origins[origins.len() - 1].position;
         let from = Some(Point::Position(Position(start.0 + 1)));
         let lighten = |deed: &mut Deed| deed.abridge(room, Measure::Packed);
-        let mut deeds = self.latest_as(Span { from, to }, filter, count, lighten)?;
+        let mut replays = Vec::new();
+        let keep = |playhead: Playhead<'a>, to| {
+            replays.extend(playhead.has_run().then_some((playhead, to)));
+            Ok(())
+        };
+        let mut deeds = self.latest_as(Span { from, to }, filter, count, lighten, keep)?;
         (deeds.iter_mut()).for_each(|deed| deed.abridge(room, Measure::Json));
 
         let unshown = deeds.first().filter(|_| deeds.len() == count);
         let end = unshown.map_or(start, |first| Position(first.position.0 - 1));
-        Ok((deeds, (end > origins[0].position).then_some(end)))
+        Ok(Page {
+            deeds,
+            earlier: (end > origins[0].position).then_some(end),
+            past: self,
+            replays,
+        })
     }
 
     /// A span of deeds includes the one that it begins at.
@@ -125,7 +149,7 @@ impl Past {
         span: Span,
         sieve: &mut Sieve<'_>,
         mut visit: impl FnMut(Deed) -> Result<ControlFlow<()>>,
-    ) -> Result<()> {
+    ) -> Result<Playhead<'_>> {
         let mut playhead = self.play(origin, span.to)?;
         let before = span.from.map(Point::just_before);
         while let Some(step) = playhead.step(span.to)? {
@@ -133,11 +157,20 @@ impl Past {
                 let is_early = before.is_some_and(|it| it.admits(deed.position, deed.time));
                 let is_within = !is_early && span.to.admits(deed.position, deed.time);
                 if sieve.passes(&deed) && is_within && visit(deed)?.is_break() {
-                    return self.conclude(playhead, span.to);
+                    return Ok(playhead);
                 }
             }
         }
-        self.conclude(playhead, span.to)
+        Ok(playhead)
+    }
+}
+
+impl Page<'_> {
+    /// Fails if the copies' hashes refute it. `before_running_on` is called once only those that come
+    /// after the page are left, since an input on the way to them may abort this program.
+    pub fn check(self, mut before_running_on: impl FnMut() -> Result<()>) -> Result<()> {
+        let mut replays = self.replays.into_iter();
+        replays.try_for_each(|(it, to)| self.past.conclude_with(it, to, &mut before_running_on))
     }
 }
 

@@ -27,7 +27,7 @@ use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
 pub use self::deed::Deed;
-pub use self::history::{Filter, RowPattern};
+pub use self::history::{Filter, Page, RowPattern};
 pub use self::moment::{State, Unrecorded};
 use self::playhead::Playhead;
 pub use self::reach::{Reach, last_time, may_be_unopened};

@@ -98,7 +98,17 @@ impl Past {
     }
 
     /// Ends a replay that was to go no further than `to`. The hashes that bear on its last steps come after them.
-    pub(crate) fn conclude(&self, mut playhead: Playhead<'_>, to: Point) -> Result<()> {
+    pub(crate) fn conclude(&self, playhead: Playhead<'_>, to: Point) -> Result<()> {
+        self.conclude_with(playhead, to, || Ok(()))
+    }
+
+    /// The same. If it is to run on, which may abort this program, it calls `before_running_on`.
+    pub(crate) fn conclude_with(
+        &self,
+        mut playhead: Playhead<'_>,
+        to: Point,
+        before_running_on: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         // A snapshot was borne out when it was taken.
         if !self.may_run_on || !playhead.has_run() {
             return playhead.finish().map(drop);
@@ -106,6 +116,7 @@ impl Past {
         let outlook = playhead.look_ahead();
         // Rounds that are already behind it are judged now, in case it cannot go on.
         playhead.judge_by(&outlook.testimony)?;
+        before_running_on()?;
         let confirm = || match outlook.has_verdict() && playhead.may_be_within_tick(to) {
             true => (self.confirm(playhead, outlook, &self.origin_before(to)?, to)).map(drop),
             false => playhead.confirm(outlook, |_| Ok(())).map(drop),

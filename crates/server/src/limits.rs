@@ -223,6 +223,8 @@ pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a node reads of the archive for one page of history, and the transactions on that page.
 pub(crate) const MAX_HISTORY_PAGE_BYTES: u64 = 128 << 20;
 pub(crate) const HISTORY_PAGE_TRANSACTIONS: usize = 40;
+/// What it may always read beyond the page, for the hashes that check it. They come four times a second.
+pub(crate) const HISTORY_SEARCH_BYTES: u64 = 32 << 20;
 /// A page that has taken so long gives way to the next that is asked for.
 pub(crate) const HISTORY_TURN: Duration = Duration::from_secs(30);
 /// The JSON of one of them, beyond which its parts are left out.

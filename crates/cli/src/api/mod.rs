@@ -150,6 +150,10 @@ impl Refusal {
         self.status == 404
     }
 
+    pub(crate) fn is_conflict(&self) -> bool {
+        self.status == 409
+    }
+
     pub(crate) fn is_malformed(&self) -> bool {
         self.code == ErrorCode::Malformed.name()
     }
@@ -247,7 +251,15 @@ impl Target {
 
     /// Succeeds if the world is gone, whichever attempt did it.
     pub(crate) fn delete(&self, is_forced: bool) -> Result<(), Refusal> {
-        let request = Request::delete(if is_forced { "?force=true" } else { "" });
+        self.delete_by(Request::delete(if is_forced { "?force=true" } else { "" }))
+    }
+
+    /// The same, unless it runs reducers or has left this position. Its archive need not be complete.
+    pub(crate) fn delete_if_idle(&self, position: u64) -> Result<(), Refusal> {
+        self.delete_by(Request::delete(format!("?force=true&idle_at={position}")))
+    }
+
+    fn delete_by(&self, request: Request) -> Result<(), Refusal> {
         // With a key, no later refusal hides that an attempt's outcome is unknown.
         match self.send(request.once_for("delete".to_owned())) {
             Err(refusal) if !self.listed().is_err_and(|it| it.is_not_found()) => Err(refusal),

@@ -341,7 +341,8 @@ impl Saved {
     }
 
     /// Anyone may take the name of a spare or a trial, or write to one. It must then be neither relied on nor deleted.
-    fn check_dispensable(&self, world: &Target) -> Result<()> {
+    /// Only a rewind makes a paused world. Returns the position at which it was found so, if it is live.
+    fn check_dispensable(&self, world: &Target) -> Result<Option<u64>> {
         let Some(Restoration::OpenPaused { state, .. }) = self.steps.last() else {
             bail!("the saved state has no end");
         };
@@ -352,31 +353,45 @@ impl Saved {
             let acknowledged = has_tables.then(|| latest_position(world)).transpose()?;
             let status = world.send(Request::get("status"))?;
             if status["hash"] == state.to_string()
+                && status["paused"] != false
                 && status["position"].as_u64().map(Position) >= acknowledged
             {
-                break;
+                return Ok(status["position"].as_u64());
             }
             ensure!(
                 Instant::now() < deadline,
-                "the rewind needs the name {}, and the world that has it does not show the state to \
-                 go back to. Fork that world if you want it, and delete it",
+                "the rewind needs the name {}, and the world that has it is not paused in the state \
+                 to go back to. Fork that world if you want it, and delete it",
                 world.world
             );
             thread::sleep(POLL);
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// The deletion names the position that was checked, so it spares a world that is written to meanwhile.
+    fn delete_if_dispensable(&self, world: &Target) -> Result<()> {
+        self.check_dispensable(world)?;
+        // A quota goes by name, and would outlive the world.
+        drop(set_quota(world, None));
+        // Any input takes a position, even one that changes no row.
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let earlier = world.send(Request::get("status"))?["position"].as_u64();
+            let position = self.check_dispensable(world)?.or(earlier);
+            match world.delete_if_idle(position.context("its copy has stopped")?) {
+                Err(it) if it.is_conflict() && Instant::now() < deadline => thread::sleep(POLL),
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     /// The rewind goes the same way whether or not this succeeds.
     fn discard(&self, world: &Target) {
         let discarded = match world.listed() {
             Err(refusal) if refusal.is_not_found() => return,
-            listed => listed.map_err(Into::into).and_then(|world| {
-                self.check_dispensable(&world)?;
-                // A quota goes by name, and would outlive the world.
-                drop(set_quota(&world, None));
-                anyhow::Ok(world.delete(true)?)
-            }),
+            Err(refusal) => Err(refusal.into()),
+            Ok(world) => self.delete_if_dispensable(&world),
         };
         if let Err(error) = discarded {
             eprintln!(

@@ -360,3 +360,50 @@ fn the_live_world_does_not_stand_in_for_an_archive_or_another_life() {
     command.env("REPRISE_ARCHIVE", folder.path());
     output(command.args(queries[0]).args(["--world", WORLD])).unwrap();
 }
+
+#[test]
+fn a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked() {
+    let (folder, mut stage) = archived("");
+    stage.wait_for_archive();
+    let size = Command::new("du").arg("-sb").arg(folder.path()).output();
+    let size = String::from_utf8(size.unwrap().stdout).unwrap();
+    let enough = size.split('\t').next().unwrap().parse::<u64>().unwrap() + 50_000;
+    let scramble = |it: &u64| Some(it.wrapping_mul(0x5851_f42d_4c95_7f2d) ^ it >> 29);
+    let noise = std::iter::successors(Some(1), scramble).take(50_000);
+    let noise = json!({"text": String::from_iter(noise.map(|it| format!("{it:x}")))});
+    let written = stage.attempt("write", json!({"text": "{split:a}"}));
+    // It fails, but it lies in the log between that write and its hashes.
+    stage.attempt("write", noise);
+    let last = written.success().unwrap()["position"].as_u64().unwrap();
+    wait_for_hashes_through(&stage, &folder, last);
+
+    for (bytes, fault, words) in [
+        (0, "", "too large to replay"),
+        (enough, "", "HTTP/1.1 200"),
+        (enough, "split:a", "does not have the hashes"),
+    ] {
+        stage.kill_together(&[0]);
+        stage.set_variable(0, "REPRISE_SABOTAGE", fault);
+        stage.set_variable(0, "REPRISE_HISTORY_BYTES", &bytes.to_string());
+        stage.launch(0, &[]).unwrap();
+        assert_says(page_to(&stage, last), words);
+    }
+}
+
+/// N99. One comparison of hashes covers both steps, and does not say which went wrong.
+#[test]
+#[should_panic = "a right page is refused"]
+fn a_page_of_history_that_ends_just_before_a_wrong_step_is_given() {
+    let (folder, mut stage) = archived("");
+    let first = ring_twice(&stage, u64::from_be_bytes(*b"{split:}"));
+    wait_for_hashes_through(&stage, &folder, first);
+    stage.kill_together(&[0]);
+    stage.set_variable(0, "REPRISE_SABOTAGE", "split:");
+    stage.launch(0, &[]).unwrap();
+
+    let page = page_to(&stage, first);
+    assert!(
+        !page.contains("does not have the hashes"),
+        "a right page is refused"
+    );
+}

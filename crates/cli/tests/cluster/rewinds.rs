@@ -347,3 +347,70 @@ fn a_rewind_that_is_cut_short_at_each_step_finishes_and_leaves_no_other_world() 
     assert_eq!(names(&poisoning.stage).len(), 2);
     poisoning.assert_paused_with(&["before"]);
 }
+
+fn spare_of(stage: &Stage) -> String {
+    let stopped_at = stage.copy(0, WORLD)["stopped_at"].as_u64().unwrap();
+    format!("rewind-{}-{}", stage.listed(WORLD)["id"], stopped_at - 1)
+}
+
+#[test]
+fn a_write_between_the_check_of_a_spare_and_its_deletion_is_not_lost() {
+    let poisoning = Poisoning::by("panic");
+    let (stage, url) = (&poisoning.stage, &poisoning.stage.urls[0]);
+    let spare = spare_of(stage);
+    let words = format!("DELETE /v1/worlds/{spare}/?force=true");
+    let held = held_request(&mut poisoning.rewind_command(0), url, &words);
+    let row = json!({"id": 77, "due": 0, "every": null, "fails": false}).to_string();
+    let path = format!("worlds/{spare}/import/alarm?replace=true");
+    let import = |node| stage.http(node, "POST", &path, &stage.token, row.as_bytes());
+    stage.insist(NODES, import).success().unwrap();
+
+    let status = || read_status(&send_raw(url, &held)).ok();
+    assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 409);
+
+    let rows = stage.rows_from(NODES, &spare, "SELECT id FROM alarm");
+    assert_eq!(rows, json!([{"id": 77}]));
+}
+
+#[test]
+fn a_trial_that_is_published_to_between_its_check_and_its_deletion_is_kept() {
+    let poisoning = Poisoning::by("panic");
+    let (stage, url) = (&poisoning.stage, &poisoning.stage.urls[0]);
+    let trial = format!("{}-trial", spare_of(stage));
+    stage.order(&format!("world create {trial}"));
+    let words = format!("DELETE /v1/worlds/{trial}/?force=true");
+    let held = held_request(&mut poisoning.rewind_command(0), url, &words);
+    (stage.publish(
+        &trial,
+        &reprise_builder::bundled_module("mischief").unwrap(),
+    ))
+    .unwrap();
+
+    let status = || read_status(&send_raw(url, &held)).ok();
+    assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 409);
+
+    let write = |node| stage.call(node, &trial, "write", &json!({"text": "mine"}), Some("k"));
+    stage.insist(NODES, write).success().unwrap();
+}
+
+#[test]
+fn a_rewind_spares_a_namesake_that_has_just_the_state_to_go_back_to() {
+    let poisoning = Poisoning::by("panic");
+    let stage = &poisoning.stage;
+    let spare = spare_of(stage);
+    let trial = format!("{spare}-trial");
+    cut_short_before_the_deletion(&poisoning);
+    wait_until("a copy of the spare", || {
+        let mut restore = stage.command();
+        restore.args(["restore", "--world", &spare, "--as", &trial, "--data"]);
+        output(restore.arg(stage.data(0))).is_ok()
+            || stage
+                .sql(0, &trial, "SELECT * FROM note")
+                .is_ok_and(|it| it.status == 200)
+    });
+
+    let rewound = poisoning.rewind(0, &[]);
+
+    assert!(names(stage).contains(&json!(trial)), "it is gone");
+    assert_says(rewound.unwrap_err(), &format!("needs the name {trial},"));
+}

@@ -87,6 +87,7 @@ impl Running {
             receipt_loan_bytes: self.world.receipt_loan_bytes(),
             staged_bytes: self.world.staged_bytes(),
             is_published: self.world.is_published(),
+            is_paused: self.world.is_paused(),
             checks: self.checks.progress(),
             agreed_listing: self.agreed_listing.clone(),
         }));

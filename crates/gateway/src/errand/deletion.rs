@@ -35,6 +35,7 @@ impl Gateway {
         ticket: Ticket,
         errand: &mut Errand,
         is_forced: bool,
+        idle_at: Option<Position>,
     ) -> Stepped {
         if !self.knows_the_fleet(errand) {
             return Ok(self.await_fleet(ticket, errand));
@@ -53,6 +54,11 @@ impl Gateway {
             return Ok(Step::Respond(json!({"deleted": errand.name})));
         }
 
+        if let (Some(position), Some(Ending::InUse)) = (idle_at, &deletion.heard) {
+            let problem = format!("`{}` is not idle at position {position}", errand.name);
+            return Err(ErrorCode::Superseded.because(problem));
+        }
+
         let waited = self.now.since(errand.began_at);
         let patience = self.process.config.tuning.request_timeout;
         let is_complete = deletion.heard == Some(Ending::Complete) || planted("delete-without-end");
@@ -69,7 +75,8 @@ impl Gateway {
             reached("node: a world cannot be deleted without force");
             return Err(deletion.failure(&errand.name));
         }
-        if is_forcing {
+        // Copies that abandon a world cannot tell whether it has been written to.
+        if is_forcing && idle_at.is_none() {
             let is_order = matches!(deletion.abandoning, Some(Ending::Ready | Ending::Complete));
             deletion.is_ordered |= is_order;
             let abandon = ToReplicator::Abandon {
@@ -81,7 +88,11 @@ impl Gateway {
         }
         deletion.is_ordered |= is_forced && deletion.heard.is_some() || deletion.is_ready();
         let is_order = deletion.is_ordered;
-        self.tell_replicator(world, ToReplicator::End { ticket, is_order });
+        let end = match idle_at.filter(|_| is_order) {
+            Some(position) => ToReplicator::EndIfIdle(ticket, position),
+            None => ToReplicator::End { ticket, is_order },
+        };
+        self.tell_replicator(world, end);
         Ok(Step::Wait(Wait::Ending(deletion)))
     }
 

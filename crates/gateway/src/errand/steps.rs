@@ -63,8 +63,8 @@ impl Gateway {
                 None => return Ok(self.compile(ticket, errand, module.clone())),
                 Some(_) => self.check_compiled(errand, Some(*ceiling_us))?,
             },
-            &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced }) => {
-                return self.delete(ticket, errand, is_forced);
+            &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced, idle_at }) => {
+                return self.delete(ticket, errand, is_forced, idle_at);
             }
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, errand, request),

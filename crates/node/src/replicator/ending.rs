@@ -10,7 +10,7 @@
 //!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
 //!    the directory, so in time the other voters do so too.
 //!
-//! None of this waits for an executor, which may have stopped or be stuck.
+//! None of this waits for an executor, which may have stopped or be stuck, unless the world is to end only if idle.
 
 use std::collections::BTreeMap;
 
@@ -50,6 +50,13 @@ fn is_archived(last: LogIndex, archivist: &Archivist, turn: &Turn<'_>) -> Result
     archivist.holds(last, turn)
 }
 
+fn tell(node: NodeId, ending: Ending, reach: Position, turn: &mut Turn<'_>) {
+    match node == turn.config().node {
+        true => (turn.host.deletions).answer(turn.world, &ending, reach, turn.effects),
+        false => turn.send(node, Message::Ending(ending, reach)),
+    }
+}
+
 /// The requests that this node's gateways are making, and until when each stands.
 #[derive(Default)]
 pub(super) struct Deletions(BTreeMap<(WorldId, Ticket), Moment>);
@@ -82,6 +89,7 @@ impl Replicator {
         &mut self,
         (world, ticket): (WorldId, Ticket),
         is_order: bool,
+        idle_at: Option<Position>,
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
@@ -91,7 +99,7 @@ impl Replicator {
         let is_new = (self.host.deletions.0.insert((world, ticket), until)).is_none();
         self.host.are_links_stale |= is_new;
         for voter in self.host.likely_voters(world) {
-            let message = Message::End { is_order };
+            let message = idle_at.map_or(Message::End { is_order }, Message::EndIfIdle);
             match voter == own {
                 true => self.deliver(own, world, message, now, effects),
                 false => (self.host.peers).send(voter, Body::World(world, message), effects),
@@ -133,6 +141,29 @@ impl Finisher {
         if is_order && self.proposed_in != epoch && group.propose(Check::End.into_entry()) {
             self.proposed_in = epoch;
         }
+    }
+
+    /// The end is logged only right after the last entry that has been run, so no write can come between.
+    pub(super) fn on_asked_if_idle(
+        &mut self,
+        from: NodeId,
+        position: Position,
+        progress: &Progress,
+        group: &mut Group,
+        turn: &mut Turn<'_>,
+    ) {
+        let is_running = progress.is_published && !progress.is_paused;
+        let has_run_all = progress.index == group.last_index();
+        let is_in_use = progress.position > position || is_running;
+        if is_in_use && group.is_primary() {
+            return tell(from, Ending::InUse, progress.position, turn);
+        }
+        self.on_asked(
+            from,
+            has_run_all && progress.position == position,
+            group,
+            turn,
+        );
     }
 
     pub(super) fn is_asked(&self) -> bool {
@@ -181,10 +212,7 @@ impl Finisher {
         };
         if self.told.as_ref() != Some(&ending) {
             for &node in self.askers.keys() {
-                match node == turn.config().node {
-                    true => (turn.host.deletions).answer(turn.world, &ending, reach, turn.effects),
-                    false => turn.send(node, Message::Ending(ending.clone(), reach)),
-                }
+                tell(node, ending.clone(), reach, turn);
             }
             self.told = Some(ending);
         }

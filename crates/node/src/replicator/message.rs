@@ -166,6 +166,8 @@ pub(super) enum Message {
     Trace(u64),
     /// The answer to that.
     Traced(super::under_way::Trace),
+    /// An order to end, which holds only for a world that is at this position and runs no reducer.
+    EndIfIdle(Position),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

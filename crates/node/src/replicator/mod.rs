@@ -154,7 +154,10 @@ impl Actor for Replicator {
                 self.await_start(world, ticket, now, effects);
             }
             ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
-                self.ask_for_end((world, ticket), is_order, now, effects);
+                self.ask_for_end((world, ticket), is_order, None, now, effects);
+            }
+            ReplicatorEvent::Local(world, ToReplicator::EndIfIdle(ticket, position)) => {
+                self.ask_for_end((world, ticket), true, Some(position), now, effects);
             }
             ReplicatorEvent::Local(
                 world,

@@ -246,7 +246,11 @@ fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
 
 fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {
     let is_forced = parameter(http, "force")?.unwrap_or(false);
-    Ok(RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced }))
+    let idle_at = parameter(http, "idle_at")?.map(Position);
+    Ok(RequestKind::Fleet(FleetRequest::DeleteWorld {
+        is_forced,
+        idle_at,
+    }))
 }
 
 fn steps(path: &str) -> Vec<&str> {

@@ -49,7 +49,10 @@ impl Simulation {
     pub(crate) fn force_deletion_at(&mut self, node: NodeId, world: WorldId) {
         let row = directory::world(self.directory(), world).expect("the world is listed");
         self.fleet.deletions.orders.push((row.clone(), true));
-        let order = RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced: true });
+        let order = RequestKind::Fleet(FleetRequest::DeleteWorld {
+            is_forced: true,
+            idle_at: None,
+        });
         self.ask_of_world(node, order, row.name, Some(WorldNonce(row.nonce)));
     }
 
@@ -69,7 +72,10 @@ impl Simulation {
 
     fn send_deletion(&mut self, row: WorldRow, is_forced: bool) {
         let nonce = (row.name != BARE_NAME).then_some(WorldNonce(row.nonce));
-        let order = FleetRequest::DeleteWorld { is_forced };
+        let order = FleetRequest::DeleteWorld {
+            is_forced,
+            idle_at: None,
+        };
         if let Some(node) = self.choose_node_for(&order, &row.name) {
             self.ask_of_world(node, RequestKind::Fleet(order), row.name, nonce);
         }

@@ -20,6 +20,8 @@ pub struct Room {
     pub used_bytes: u64,
     /// It has none until it has been given a default.
     pub quota_bytes: Option<u64>,
+    /// Whether only an import or a publish can change its rows.
+    pub is_paused: bool,
 }
 
 impl Game {
@@ -27,6 +29,7 @@ impl Game {
         Room {
             used_bytes: self.used_bytes(revision),
             quota_bytes: self.limits.quota_bytes(),
+            is_paused: self.is_paused(),
         }
     }
 

@@ -47,6 +47,10 @@ impl WorldCopy {
             Message::End { is_order } => {
                 (self.finisher).on_asked(from, is_order, &mut self.group, turn)
             }
+            Message::EndIfIdle(position) => {
+                let progress = self.delivery.progress();
+                (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, turn)
+            }
             Message::Ending(..) | Message::Abandoning(_) => {}
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),

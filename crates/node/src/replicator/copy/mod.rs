@@ -147,6 +147,7 @@ impl WorldCopy {
             | ToReplicator::Loss(..)
             | ToReplicator::AwaitStart(_)
             | ToReplicator::End { .. }
+            | ToReplicator::EndIfIdle(..)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
             | ToReplicator::Stir => {}

@@ -8,11 +8,11 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
 use reprise_node::Need;
 use reprise_past::{Filter, Past, Point, RowPattern};
@@ -27,8 +27,8 @@ use crate::compiler::{die_with_parent, lower, own_program, read_unless};
 use crate::http::routes::parameter;
 use crate::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
 use crate::limits::{
-    HISTORY_PAGE_TRANSACTIONS, HISTORY_TRANSACTION_BYTES, HISTORY_TURN, MAX_HISTORY_PAGE_BYTES,
-    STACK_BYTES,
+    HISTORY_PAGE_TRANSACTIONS, HISTORY_SEARCH_BYTES, HISTORY_TRANSACTION_BYTES, HISTORY_TURN,
+    MAX_HISTORY_PAGE_BYTES, STACK_BYTES,
 };
 use crate::visitors::Visit;
 
@@ -51,7 +51,6 @@ struct Order {
     reducer: Option<String>,
     row: Option<String>,
     has_failed: bool,
-    may_run_on: bool,
 }
 
 /// Leave to make a page.
@@ -116,7 +115,7 @@ impl Front {
                 .because("history is read from the archive, and this node has none")
         })?;
         parameter::<RowPattern>(request, "row")?;
-        let mut order = Order {
+        let order = Order {
             location: location.to_owned(),
             world: world.to_owned(),
             life: life.to_string(),
@@ -125,7 +124,6 @@ impl Front {
             reducer: parameter(request, "reducer")?,
             row: parameter(request, "row")?,
             has_failed: parameter(request, "failed")?.unwrap_or(false),
-            may_run_on: true,
         };
 
         let (turn, is_ousted) = self.historian.take_turn().await?;
@@ -135,13 +133,7 @@ impl Front {
         builder
             .spawn(move || {
                 let is_ousted = || is_ousted.load(Ordering::Relaxed);
-                let is_unwanted = || sender.is_closed() || is_ousted();
-                let mut page = run_child(&order, is_unwanted);
-                // The input that took it down may lie beyond the page, and says nothing against what came before.
-                if order.to.is_some() && page.as_ref().is_ok_and(has_crashed) {
-                    order.may_run_on = false;
-                    page = run_child(&order, is_unwanted);
-                }
+                let page = run_child(&order, || sender.is_closed() || is_ousted());
                 let page = page.map_err(|it| {
                     if is_ousted() {
                         io::Error::other(OUSTED)
@@ -156,11 +148,19 @@ impl Front {
         let page = page.await.map_err(|_| failed(&"the replay failed"))?;
         // The replay may have taken long, and have read what was written since.
         (self.permit(&bearer, &token, (world, None), Need::Inspect)).await?;
-        let Output { status, stdout, .. } = page.map_err(|error| failed(&error))?;
-        let page = match status.code() {
-            Some(0) => stdout,
-            Some(REFUSED) => {
-                return Err(ErrorCode::BadQuery.because(String::from_utf8_lossy(&stdout)));
+        let Output {
+            status, mut stdout, ..
+        } = page.map_err(|error| failed(&error))?;
+        let end = stdout.iter().position(|&it| it == b'\n');
+        let page = match (status.code(), end) {
+            (Some(REFUSED), Some(end)) => {
+                let reason = String::from_utf8_lossy(&stdout[end..]);
+                return Err(ErrorCode::BadQuery.because(reason.trim_start()));
+            }
+            // An input that takes it down after that lies beyond the page, and says nothing against it.
+            (_, Some(end)) if status.success() || has_crashed(status) => {
+                stdout.truncate(end);
+                stdout
             }
             _ => return Err(failed(&format!("the replay failed ({status})"))),
         };
@@ -177,8 +177,8 @@ fn caller(request: &HttpRequest) -> Result<Option<Identity>, Error> {
 }
 
 /// A kill, as for lack of memory, is no input's doing.
-fn has_crashed(child: &Output) -> bool {
-    (child.status.signal()).is_some_and(|it| it != libc::SIGKILL)
+fn has_crashed(status: ExitStatus) -> bool {
+    status.signal().is_some_and(|it| it != libc::SIGKILL)
 }
 
 fn run_child(order: &Order, is_unwanted: impl Fn() -> bool) -> io::Result<Output> {
@@ -209,20 +209,21 @@ pub fn make_page_for_parent() -> anyhow::Result<()> {
     let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
     let making = builder.spawn(move || make_page(order))?;
     let (bytes, code) = match making.join().map_err(|_| anyhow!("it panicked"))? {
-        Ok(page) => (page, 0),
-        Err(error) => (format!("{error:#}").into_bytes(), REFUSED),
+        Ok(()) => (Vec::new(), 0),
+        Err(error) => (format!("\n{error:#}").into_bytes(), REFUSED),
     };
     io::stdout().write_all(&bytes)?;
     io::stdout().flush()?;
     std::process::exit(code)
 }
 
-fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
+/// Writes it as one line, which stands unless a refusal follows.
+fn make_page(order: Order) -> anyhow::Result<()> {
     let bucket = Arc::new(Rationed {
         bucket: crate::open_bucket(&order.location)?,
         paths: Mutex::default(),
         bytes: AtomicU64::new(0),
-        has_refused: AtomicBool::new(false),
+        limit: AtomicU64::new(ration()),
     });
     let life = order.life.parse().ok().context("that is no life")?;
     let archive = Archive::new(bucket.clone(), &order.world, life);
@@ -240,21 +241,35 @@ fn make_page(order: Order) -> anyhow::Result<Vec<u8>> {
         recording: Box::new(archive.sequels()?.pop().unwrap_or(archive)),
         runtime: crate::compiler::runtime()?,
         threads: 1,
-        may_run_on: order.may_run_on,
+        may_run_on: true,
     };
     let room = HISTORY_TRANSACTION_BYTES;
-    let (deeds, earlier) = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS, room)?;
-    // The search for the hashes that check the page passes over what it cannot read.
-    ensure!(!bucket.has_refused.load(Ordering::Relaxed), TOO_LARGE);
+    let page = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS, room)?;
 
     // A tree of JSON is many times its text, so there is one of a single transaction at a time.
     let mut text = Vec::from(br#"{"transactions":["#);
-    for (place, deed) in deeds.iter().enumerate() {
+    for (place, deed) in page.deeds.iter().enumerate() {
         text.extend((place > 0).then_some(b','));
         serde_json::to_writer(&mut text, &deed.to_json())?;
     }
-    write!(text, r#"],"earlier":{}}}"#, json!(earlier))?;
-    Ok(text)
+    writeln!(text, r#"],"earlier":{}}}"#, json!(page.earlier))?;
+
+    // However much the page took, there is some left to look for its hashes.
+    let used = bucket.bytes.load(Ordering::Relaxed);
+    (bucket.limit).fetch_max(used + HISTORY_SEARCH_BYTES, Ordering::Relaxed);
+    let mut show = || {
+        io::stdout().write_all(&std::mem::take(&mut text))?;
+        Ok(io::stdout().flush()?)
+    };
+    page.check(&mut show)?;
+    show()
+}
+
+/// A test may lower it with `REPRISE_HISTORY_BYTES`, which a release build ignores.
+fn ration() -> u64 {
+    let given = std::env::var("REPRISE_HISTORY_BYTES").ok();
+    let given = given.filter(|_| cfg!(debug_assertions));
+    (given.and_then(|it| it.parse().ok())).unwrap_or(MAX_HISTORY_PAGE_BYTES)
 }
 
 /// A bucket that gives out only so much, which bounds both the memory and the time of a replay.
@@ -263,7 +278,7 @@ struct Rationed {
     /// A file counts once, since a page that ends within a tick is replayed twice.
     paths: Mutex<BTreeSet<String>>,
     bytes: AtomicU64,
-    has_refused: AtomicBool,
+    limit: AtomicU64,
 }
 
 impl Bucket for Rationed {
@@ -271,9 +286,9 @@ impl Bucket for Rationed {
         let bytes = self.bucket.get(path)?;
         let mut paths = self.paths.lock().expect("no one panics with it");
         if !paths.contains(path)
-            && self.bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed) >= MAX_HISTORY_PAGE_BYTES
+            && self.bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed)
+                >= self.limit.load(Ordering::Relaxed)
         {
-            self.has_refused.store(true, Ordering::Relaxed);
             return Err(io::Error::other(TOO_LARGE));
         }
         paths.insert(path.to_owned());
