@@ -17,7 +17,7 @@ before it runs on, and the page stands if the child then crashes ([N72](bug-N72-
 The tests are `poisoned_past::a_page_of_history_that_goes_wrong_in_its_very_last_step_is_refuted`, the one after it, and `a_history_that_ends_within_a_tick_is_judged_by_hashes_that_are_logged_after_it` in `past/tests/stories`.
 
 **Third reading.** That had refused a page whose 128 MiB ran out before its hashes were found, and so every page of a world with a single copy and that much log after it. The search for hashes may now always read 32 MiB beyond the page.
-If it finds none, the page is given, as the commands give theirs. The test is `poisoned_past::a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked`, which lowers the 128 MiB.
+If it finds none, the page is given, as the commands give theirs. The test is `poisoned_past::a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked`, which lowers the 128 MiB. By hand, one node with 162 MiB of log refused an early page before this, and gives it now.
 A page just before an abort had also been made twice, by two children, which could outlast a client's patience on a busy machine. It is made once.
 
 A page that ends less than a round before a wrong step is still refused ([N99](bug-N99-page-before-a-wrong-step.md)).

@@ -369,11 +369,11 @@ fn a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked() {
     let size = String::from_utf8(size.unwrap().stdout).unwrap();
     let enough = size.split('\t').next().unwrap().parse::<u64>().unwrap() + 50_000;
     let scramble = |it: &u64| Some(it.wrapping_mul(0x5851_f42d_4c95_7f2d) ^ it >> 29);
-    let noise = std::iter::successors(Some(1), scramble).take(50_000);
+    let noise = std::iter::successors(Some(1), scramble).take(30_000);
     let noise = json!({"text": String::from_iter(noise.map(|it| format!("{it:x}")))});
     let written = stage.attempt("write", json!({"text": "{split:a}"}));
     // It fails, but it lies in the log between that write and its hashes.
-    stage.attempt("write", noise);
+    assert_eq!(stage.attempt("write", noise).status, 422);
     let last = written.success().unwrap()["position"].as_u64().unwrap();
     wait_for_hashes_through(&stage, &folder, last);
 
