@@ -187,6 +187,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
 | [N93](bug-N93-switch-before-revision-5.md) | Before revision 5, a switch can still make a table's indexes of visible rows in one go |
 | [N94](bug-N94-visible-indexes-pass-the-room.md) | Indexes of visible rows can take more memory than a node has left |
+| [N100](bug-N100-archived-entries-fill-the-backlog.md) | Entries that were archived already filled the backlog, and the archive got a gap |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

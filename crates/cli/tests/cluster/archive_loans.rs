@@ -4,13 +4,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use reprise_archive::{Archive, Stretch};
+use reprise_disk::WorldLog;
 use serde_json::json;
 use tempfile::TempDir;
 
 mod upsets;
 
 use crate::rig::files::{files, flip_a_bit};
-use crate::rig::{Crowd, NODES, Stage, output, run, wait_until};
+use crate::rig::{Crowd, NODES, Stage, find, output, run, wait_until};
 
 /// Its archive takes the first snapshot and no other, so the log since then is needed too.
 fn cluster() -> (TempDir, Stage) {
@@ -177,7 +179,34 @@ fn strand_a_small_node(rows: u32) -> (TempDir, Stage, Crowd) {
         says(&stage, lender, "cannot reach its peers") > alone
     });
     lose_packs(&stage, lender);
+    archive_what_both_hold(&archive, &stage, gone, lender);
     (archive, stage, crowd)
+}
+
+/// A small node may not wait for the archive. So if the other is killed before its last round, the archive has a gap
+/// and nothing to lend. This does that round.
+fn archive_what_both_hold(folder: &TempDir, stage: &Stage, killed: usize, small: usize) {
+    let [killed, small] = [killed, small].map(|node| kept_log(stage, node));
+    let bucket = reprise_server::open_bucket(folder.path().to_str().unwrap()).unwrap();
+    let archive = Archive::lives(&bucket, "amber").unwrap().pop().unwrap();
+    let after = archive.coverage(killed.base.0).unwrap().through;
+    let entries = (killed.base.0.0 + 1..)
+        .zip(killed.entries)
+        .skip_while(|(index, _)| *index <= after.0)
+        .take_while(|(index, entry)| {
+            // What has been trimmed was committed.
+            let place = index.checked_sub(small.base.0.0 + 1);
+            place.is_none_or(|it| small.entries.get(it as usize) == Some(entry))
+        });
+    let entries = Vec::from_iter(entries.map(|it| it.1));
+    if !entries.is_empty() {
+        archive.append(&Stretch { after, entries }).unwrap();
+    }
+}
+
+fn kept_log(stage: &Stage, node: usize) -> WorldLog {
+    let read = || reprise_server::read_kept_log(stage.data(node), "amber", None).ok();
+    find("its log", read).log
 }
 
 fn assert_goes_on(stage: &Stage, crowd: Crowd) {

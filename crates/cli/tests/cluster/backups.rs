@@ -7,7 +7,7 @@ use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::rig::files::{files, flip_a_bit};
-use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, wait_until};
+use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, find, wait_until};
 
 pub(crate) fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
     let folder = TempDir::new().unwrap();
@@ -111,6 +111,48 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
         drill.is_ok_and(|it| it.contains(hash.as_str().unwrap()))
     });
     tallies.assert_kept(&stage);
+}
+
+#[test]
+fn entries_that_are_archived_already_do_not_fill_the_backlog() {
+    let folder = TempDir::new().unwrap();
+    let flags = [
+        &format!("--archive={}", folder.path().display()),
+        "--archive-interval=50ms",
+        "--archive-backlog-bytes=1800000",
+        "--snapshot-log-bytes=3000000",
+        "--snapshot-replay-ms=1000000",
+    ];
+    let stage = Stage::start("mischief", &["amber"], &flags);
+    let base = || {
+        let read = || reprise_server::read_kept_log(stage.data(0), "amber", None).ok();
+        find("its log", read).log.base.0
+    };
+    let saves = || {
+        let log = stage.log(0).unwrap();
+        log.matches("world 1: snapshot at position").count()
+    };
+    // 2 MB are archived. The third, which brings a snapshot, is not.
+    (0..40).for_each(|_| stage.add_scores(0..100));
+    stage.settle();
+    let position = stage.copy(0, "amber")["position"].as_u64();
+    wait_until("the node to find them archived", || {
+        stage.copy(0, "amber")["archive"]["position"].as_u64() >= position
+    });
+    let (world, away) = (folder.path().join("amber"), folder.path().join("away"));
+    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
+    fs::rename(&world, away).unwrap();
+    fs::write(&world, "").unwrap();
+    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+    let (old_base, old_saves) = (base(), saves());
+
+    (0..24).for_each(|_| stage.add_scores(0..100));
+
+    wait_until("a snapshot and a trim", || {
+        saves() > old_saves && base() > old_base
+    });
+    let log = stage.log(0).unwrap();
+    assert_eq!(log.lines().find(|it| it.contains("no room to wait")), None);
 }
 
 #[test]

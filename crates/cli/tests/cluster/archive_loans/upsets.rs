@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 
 use super::*;
-use crate::rig::{assert_says, find};
+use crate::rig::assert_says;
 
 const GONE: usize = 2;
 
@@ -97,8 +97,7 @@ fn no_entry_is_run_from_an_archive_that_is_replaced_during_the_loan() {
 
 /// The entry that a node's log goes on from.
 fn base(stage: &Stage, node: usize) -> u64 {
-    let read = || reprise_server::read_kept_log(stage.data(node), "amber", None).ok();
-    find("its log", read).log.base.0.0
+    kept_log(stage, node).base.0.0
 }
 
 #[test]

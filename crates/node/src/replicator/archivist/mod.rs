@@ -233,9 +233,11 @@ impl Archivist {
     /// and gives it up if there is no more room. Returns whether the archive had better hurry.
     fn weigh(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> bool {
         let is_held = copy.dispensable > self.settled(copy);
-        let held = if is_held { copy.log.bytes() } else { 0 };
+        // What the archive has is about to be trimmed, which may leave room for the rest.
+        let is_counted = is_held && copy.log.base().index >= self.settled(copy);
+        let held = if is_counted { copy.log.bytes() } else { 0 };
         let total = self.share.set(held, &turn.host.backlog);
-        if is_held && (total > settings.backlog_bytes || turn.host.writes.is_full()) {
+        if is_counted && total > settings.backlog_bytes || is_held && turn.host.writes.is_full() {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
