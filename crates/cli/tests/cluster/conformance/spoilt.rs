@@ -1,10 +1,10 @@
 //! A query that the rows do not allow for leaves the view by itself, and comes back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, Upgraded};
-use reprise_types::{ErrorCode, Position, QueryId};
+use reprise_types::{ErrorCode, Position, QueryId, wire};
 
 use super::player::Player;
 use super::races::piece;
@@ -224,5 +224,119 @@ fn once_dozens_have_come_back_the_rest_are_asked_for_together_and_none_is_lost_f
         assert_eq!(sizes, [&[1; 32][..], &[32], &[1; 32], &[32, 24]].concat());
         let (ids, texts): (BTreeSet<_>, BTreeSet<_>) = back.into_iter().unzip();
         assert_eq!([ids.len(), texts.len()], [SPOILT + 1; 2]);
+    });
+}
+
+/// A node on which each query has one row, and which finds some of them spoilt.
+struct Rows<'a> {
+    node: &'a mut ScriptedNode,
+    /// What it has given the client on this link.
+    view: BTreeMap<QueryId, String>,
+    texts: Vec<String>,
+    possible: fn(usize) -> bool,
+}
+
+impl Rows<'_> {
+    fn place(&self, text: &String) -> usize {
+        self.texts.iter().position(|it| it == text).unwrap()
+    }
+
+    fn answer(&mut self, asked: &Subscribe) {
+        let is_spoilt = |it: &&(_, _)| !(self.possible)(self.place(&it.1));
+        if let Some((culprit, _)) = asked.add.iter().find(is_spoilt) {
+            return refuse(self.node, asked, Some(*culprit));
+        }
+        let mut delta = Vec::new();
+        self.view.retain(|id, _| !asked.remove.contains(id));
+        for (id, text) in &asked.add {
+            assert!(!self.view.values().any(|it| it == text), "it has {text}");
+            assert_eq!(self.view.insert(*id, text.clone()), None);
+            let mut section = Vec::new();
+            Put(&piece(self.place(text) as u32, 1, 0)).write(&mut section);
+            wire::write(&mut delta, &(*id, section));
+        }
+        self.node.swap(asked, 20, false, delta);
+    }
+
+    /// Answers requests, and returns the first that is not to be answered.
+    fn serve_until(&mut self, stops: impl Fn(&Subscribe) -> bool) -> Subscribe {
+        loop {
+            let asked = self.node.hear_subscribe();
+            if stops(&asked) {
+                return asked;
+            }
+            self.answer(&asked);
+        }
+    }
+
+    fn serve_until_it_has(&mut self, queries: usize) {
+        while self.view.len() != queries {
+            let asked = self.node.hear_subscribe();
+            self.answer(&asked);
+        }
+    }
+}
+
+#[test]
+fn queries_that_are_asked_for_together_outlast_a_reconnect_an_upgrade_and_refusals() {
+    const ALL: usize = 150;
+    let queries = Vec::from_iter((0..ALL).map(|zone| format!("zone:{zone}")));
+    let view = Vec::from_iter(queries.iter().map(|it| (&it[..], "piece")));
+    ScriptedNode::tell_at_once(&view, |node, player| {
+        node.welcome(20);
+        let mut whole = node.hear_subscribe();
+        whole.add.sort();
+        let mut rows = Rows {
+            node,
+            view: BTreeMap::new(),
+            texts: whole.add.iter().map(|it| it.1.clone()).collect(),
+            possible: |place| place == 0,
+        };
+        rows.answer(&whole);
+        rows.serve_until_it_has(1);
+        player.wait_for(ALL - 1, "spoilt");
+        rows.possible = |_| true;
+        let is_several = |asked: &Subscribe| asked.add.len() > 1;
+
+        for is_upgrade in [false, true] {
+            rows.serve_until(is_several);
+            if is_upgrade {
+                rows.node.say(&ServerMessage::Upgraded(Box::new(Upgraded {
+                    position: Position(20),
+                    schema: rows.node.schema.clone(),
+                    kept: None,
+                })));
+                assert_eq!(rows.node.hear(), ClientMessage::Noted);
+            } else {
+                rows.node.welcome(20);
+            }
+            let had = std::mem::take(&mut rows.view);
+            rows.serve_until_it_has(had.len());
+            assert_eq!(rows.view, had);
+        }
+
+        let request = rows.serve_until(is_several).request;
+        let result = Err(ErrorCode::Throttled.because("you read too much"));
+        (rows.node).say(&ServerMessage::Subscribed { request, result });
+
+        // One of the next several is still spoilt, and the game gives up another meanwhile.
+        rows.possible = |place| place != 80;
+        let asked = rows.serve_until(is_several);
+        let places = Vec::from_iter(asked.add.iter().map(|it| rows.place(&it.1)));
+        assert!(places.contains(&80) && places.contains(&81), "{places:?}");
+        let kept = || (0..ALL).filter(|&it| it != 81);
+        let zones = Vec::from_iter(kept().map(|zone| format!("zone:{zone}")));
+        player.tell(&format!("view {}", zones.join(" ")));
+        rows.answer(&asked);
+        let change = rows.serve_until(|asked| asked.add.is_empty());
+        rows.answer(&change);
+        assert_eq!(player.answer(), "ok");
+
+        rows.possible = |_| true;
+        rows.serve_until_it_has(ALL - 1);
+        let pieces = Vec::from_iter(kept().map(|place| format!("{place}/1/0")));
+        player.comes_to_hold(&pieces.join(" "));
+        assert_eq!(player.reported("spoilt").len(), ALL - 1);
+        assert!(player.reported("delete").iter().all(|it| it == "81/1/0"));
     });
 }
