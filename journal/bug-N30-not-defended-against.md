@@ -30,6 +30,7 @@
   If more than a slice of its feeds are given up on while it is being opened, it is `throttled`, and the first is named as spoilt.
   At first a large view waited until no other was being closed, so a crowd that kept ending views could keep it out. It now waits only for those that ended before it came (`a_large_view_waits_for_those_that_ended_before_it_…`).
   The old test of a flood now has views that are opened in slices, so `a_flood_of_smaller_views_…` keeps the laps tested.
+  A view that has ended counts as its guest's memory until it is closed (`views_that_a_guest_ends_fast_…`).
 
 **Other bugs.** The memory of views is [N33](bug-N33-many-addresses-fill-the-rooms-of-views.md), which is partly fixed.
 

@@ -1,10 +1,12 @@
 //! A large view is opened and closed in slices, and is still one swap to its client.
 
+use std::time::Duration;
+
 use reprise_actor::{ToViews, Tuning, ViewEvent};
 use reprise_query::FeedId;
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Input};
-use reprise_types::{Identity, Position};
+use reprise_types::{Bytes, Identity, Position};
 
 use super::{EVERY_WORLD, Heard, Rig, note, reading_inline, ticket};
 
@@ -36,6 +38,23 @@ impl Rig {
         self.catch_up();
         let changes = &self.advance.as_ref().unwrap().changes;
         changes.iter().map(|it| it.0).collect()
+    }
+
+    /// Takes turns only until the view is answered, and never reads too fast.
+    fn open_at_once(&mut self, queries: &[String]) -> Option<Vec<(FeedId, Bytes)>> {
+        self.now.steady = self.now.steady + Duration::from_secs(10);
+        self.ask_for_view(queries, None);
+        while self.heard.is_empty() {
+            assert!(self.take_turn());
+        }
+        (self.heard.pop() == Some(Heard::Watching)).then(|| std::mem::take(&mut self.view))
+    }
+
+    fn release_all(&mut self, views: impl IntoIterator<Item = Vec<(FeedId, Bytes)>>) {
+        for view in views {
+            self.view = view;
+            self.release_view();
+        }
     }
 
     /// Writes a note after each turn, until the view is answered. Returns how many passed it.
@@ -265,4 +284,43 @@ fn in_a_quiet_world_the_subqueries_of_smaller_views_are_not_left_for_the_next_ch
 
     let advance = rig.advance.unwrap();
     assert!(advance.changes.overrun().is_empty(), "the change waits");
+}
+
+#[test]
+fn views_that_a_guest_ends_fast_count_as_their_memory_until_closed_and_no_longer() {
+    let mut rig = Rig::with_mischief();
+    rig.viewer = Identity::guest(7);
+    let lists = long_lists(1200);
+    let fill = |rig: &mut Rig, lists: &[String], size| {
+        Vec::from_iter(lists.chunks(size).map_while(|it| rig.open_at_once(it)))
+    };
+    let singles = fill(&mut rig, &lists, 1);
+    let room = singles.len();
+    assert!((80..600).contains(&room), "{room}");
+    rig.release_all(singles);
+
+    // Each round begins while the last one's views are being closed, and has other queries.
+    for round in 0..6 {
+        let views = fill(&mut rig, &lists[round % 2 * 600..], 40);
+        assert_eq!(views.len(), room / 40, "{round}");
+        rig.release_all(views);
+    }
+
+    // A small one waits for no closing, and a change comes just behind it.
+    let mut views = Vec::new();
+    for list in lists[..600].chunks(1) {
+        views.extend(rig.open_at_once(list));
+        rig.log([note(1)]);
+        while rig.heard.is_empty() {
+            assert!(rig.take_turn());
+        }
+        rig.heard.clear();
+        let followed = rig.advance.as_ref().unwrap().changes.iter().count();
+        assert!(followed <= room, "{followed} of {room}");
+    }
+    assert_eq!(views.len(), room);
+
+    rig.release_all(views);
+    assert_eq!(rig.followed(), []);
+    assert_eq!(fill(&mut rig, &lists, 1).len(), room);
 }
