@@ -9,6 +9,7 @@ of 150 ms. With one of 20 ms all were. [CLIENTS.md](../docs/CLIENTS.md) promises
 So 400 that become possible together take 36 round trips.
 
 **Tests.** `hundreds_of_spoilt_queries_are_back_within_half_a_minute_on_a_slow_link` in the Rust client's `views.rs`, and for all three `once_dozens_have_come_back_…` in `conformance/spoilt.rs`.
+There, `queries_that_are_asked_for_together_outlast_…` meets such a request with a reconnect, an upgrade, a throttle, a query that is still spoilt and one that the game gives up.
 
 **Cost.** By calculation, at most one request in 33 is wasted, with the load of its queries.
 

@@ -23,14 +23,20 @@ Over 1,024, or 16 for each connection, and its costliest are closed. No one else
 The tests are `guests_who_keep_a_slow_view_actor_behind_are_given_up_on`, and those in `stories/greed.rs`. There, seven honest crowds lose no one though no batch is on time, among them 5,000 players behind one proxy.
 
 The bound was at first four for each connection, and one late batch then closed half of a school of 256 guests. They needed only five busy queries each, or six joins each and to move all at once, since a join's rows count as changes that reached it.
-The tests are `one_late_batch_closes_no_school_…` and `nor_one_whose_players_all_move_at_once_…`. A crowd at one address with over 16 such queries each is still closed. The cost is that 256 hostile guests may have 4,096 between them, and not 1,024.
+The tests are `one_late_batch_closes_no_school_…` and `nor_one_whose_players_all_move_at_once_…`. The cost is that 256 hostile guests may have 4,096 between them, and not 1,024.
 
-In the original case, with the bound at four, on a busy machine, where each view actor had between a third and two thirds of a processor:
+One late batch still closed a school with 17 each. So 16 now holds only in the third second in a row that has a late batch, and until then the bound is 256 (`a_school_with_scores_of_busy_queries_each_…`).
+An honest crowd at one address with over 16 busy queries each is therefore still closed if its view actor stays behind, or stalls for over a second. The cost is that guests with up to 256 each can keep it behind for two seconds in every three.
+
+In the original case, on a busy machine, where each view actor had between a third and two thirds of a processor:
 
 | | The player's calls in a minute | Its longest wait |
 |---|---|---|
 | Before, in three runs | 62 to 78 | 3.6, 5.7 and 11.1 s |
-| After, in two | 277 and 291 | 0.9 and 0.7 s |
+| With a bound of four, in two | 277 and 291 | 0.9 and 0.7 s |
+| With the bounds of 16 and 256, in one | 197, and 5 that were refused | 2.2 s |
+
+The machine's other load differed between runs, so how much of that last difference is the bounds' cost is not known.
 
 A first try waited for a whole second in which no batch was on time. By then the copy had mostly stopped serving as lagging: 155 calls, and a wait of 5.6 s.
 

@@ -122,6 +122,10 @@ pub(crate) const MODEST_REACH: usize = 1024;
 pub(crate) const MODEST_REACH_PER_CONNECTION: usize = 16;
 /// ...or a second's changes this many between them.
 pub const LEAST_GREEDY_UPDATES: usize = 256 << 10;
+/// A machine that stalls is no one's fault, so a connection may have this many instead...
+pub(crate) const PASSING_REACH_PER_CONNECTION: usize = 256;
+/// ...until changes have also waited in each of this many seconds before. One stall may fall in two.
+pub(crate) const LASTING_LATE_SECONDS: usize = 2;
 /// Finding an update counts as one more for each this many comparisons.
 pub(crate) const COMPARISONS_PER_UPDATE: usize = 8;
 /// When a ration runs out, the costliest are given up on until that saves one part in this many...

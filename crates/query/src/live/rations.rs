@@ -9,9 +9,9 @@ use super::open::{Feed, OpenFeeds};
 use super::watchers::Scope;
 use crate::limits::{
     BLAMED_ONE_IN, BLAMINGS_BEFORE_THE_HEAVY, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS,
-    BLAMINGS_OF_THE_NEWER, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, LEAST_GREEDY_UPDATES,
-    MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND, MODEST_REACH, MODEST_REACH_PER_CONNECTION,
-    PICKS_PER_BLAMING,
+    BLAMINGS_OF_THE_NEWER, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, LASTING_LATE_SECONDS,
+    LEAST_GREEDY_UPDATES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND, MODEST_REACH,
+    MODEST_REACH_PER_CONNECTION, PASSING_REACH_PER_CONNECTION, PICKS_PER_BLAMING,
 };
 
 #[derive(Default)]
@@ -28,6 +28,9 @@ pub(super) struct Rations {
     /// The updates and changes that were last forgiven, until the next batch, since one may take a second.
     forgiven: Option<(Vec<usize>, usize)>,
     pub(super) is_behind: bool,
+    /// Whether a batch has been late in this second, and in how many in a row before it.
+    was_late: bool,
+    late_seconds: usize,
     batch: Batch,
 }
 
@@ -47,9 +50,8 @@ struct Batch {
 }
 
 /// What one player or address may have for this many changes, while changes wait.
-fn most_modest_updates(changes: usize, connections: usize) -> usize {
-    let for_each = MODEST_REACH.max(connections * MODEST_REACH_PER_CONNECTION);
-    LEAST_GREEDY_UPDATES.max(changes * for_each)
+fn most_modest_updates(changes: usize, reach: usize) -> usize {
+    LEAST_GREEDY_UPDATES.max(changes * MODEST_REACH.max(reach))
 }
 
 impl Counts {
@@ -88,6 +90,10 @@ impl Rations {
     }
 
     pub(super) fn forgive(&mut self) {
+        self.late_seconds = match std::mem::take(&mut self.was_late) {
+            true => self.late_seconds + 1,
+            false => 0,
+        };
         self.cleared_updates = 0;
         self.forgiven = self.suspect_updates();
         self.updated_changes = 0;
@@ -98,7 +104,7 @@ impl Rations {
 
     /// The updates by feed, and their changes, if there are enough for someone to have been greedy.
     fn suspect_updates(&self) -> Option<(Vec<usize>, usize)> {
-        let least = most_modest_updates(self.updated_changes, 1).max(2 * self.cleared_updates);
+        let least = most_modest_updates(self.updated_changes, 0).max(2 * self.cleared_updates);
         (self.updates.total > least).then(|| (self.updates.by_feed.clone(), self.updated_changes))
     }
 
@@ -194,13 +200,18 @@ impl OpenFeeds {
         let forgiven = rations.forgiven.take();
         let suspect = (rations.is_behind).then(|| forgiven.or_else(|| rations.suspect_updates()));
         rations.updated_changes += rations.batch.changes;
+        rations.was_late |= rations.is_behind;
+        let reach = match rations.late_seconds {
+            ..LASTING_LATE_SECONDS => PASSING_REACH_PER_CONNECTION,
+            _ => MODEST_REACH_PER_CONNECTION,
+        };
         let Some((mut costs, changes)) = suspect.flatten() else {
             return;
         };
         // One change may bring an honest player thousands of a join's rows.
         costs.iter_mut().for_each(|it| *it = changes.min(*it));
         costs.resize(self.id_count(), 0);
-        let enough = |connections| most_modest_updates(changes, connections);
+        let enough = |connections| most_modest_updates(changes, connections * reach);
         let costs = self.watchers.of_those_over(enough, &self.feeds, &costs);
         match costs.iter().any(|&it| it > 0) {
             true => self.blame(&costs),

@@ -166,6 +166,24 @@ fn one_late_batch_closes_no_school_whose_players_have_a_dozen_busy_queries_each(
     }
 }
 
+#[test]
+fn a_school_with_scores_of_busy_queries_each_is_closed_only_if_the_lateness_lasts() {
+    let closed_by = |players: u32, each: u32, is_late| {
+        let mut game = Game::new();
+        for n in 0..players * each {
+            let sql = format!("SELECT * FROM monster WHERE id < {}", 20 + n);
+            watch(&mut game, guest(n / each, 1), &sql);
+        }
+        closed(&mut game, 10, is_late).len()
+    };
+    for (players, each) in [(256, 17), (20, 250)] {
+        assert_eq!(closed_by(players, each, |turn| turn == 39), 0);
+        // A stall across the end of every third second.
+        assert_eq!(closed_by(players, each, |turn| turn % 30 / 5 % 5 == 0), 0);
+        assert!(closed_by(players, each, |turn| (39..=50).contains(&turn)) > 0);
+    }
+}
+
 /// Each change reaches only its player's queries, but brings each of them hundreds of rows.
 #[test]
 fn nor_one_whose_players_all_move_at_once_with_several_joins_each() {
