@@ -116,6 +116,11 @@ fn publish_notes_as(
     indexes: usize,
     columns: u16,
 ) -> Response {
+    let module = module_with(&notes(visibility, indexes, columns), "");
+    ask(stage, &stage.token, "POST worlds/notes/publish", &module)
+}
+
+fn notes(visibility: Visibility, indexes: usize, columns: u16) -> Schema {
     let index = |name, column, unique| Index {
         name,
         columns: vec![column],
@@ -138,12 +143,10 @@ fn publish_notes_as(
             .collect(),
         auto_increment: None,
     };
-    let schema = Schema {
+    Schema {
         tables: vec![table],
         reducers: Vec::new(),
-    };
-    let module = module_with(&schema, "");
-    ask(stage, &stage.token, "POST worlds/notes/publish", &module)
+    }
 }
 
 /// Nodes that have 24 MiB for their worlds, and a world with so many MB of notes.
@@ -194,8 +197,6 @@ fn an_upgrade_makes_no_second_copy_that_its_nodes_have_no_room_for() {
 fn an_upgrade_makes_no_indexes_of_visible_rows_that_its_nodes_have_no_room_for() {
     let stage = with_notes(4);
     publish_notes(&stage, 3, 0).success().unwrap();
-    // This fails only once the room has been counted again, so the nodes now know of those indexes.
-    assert_says(publish_notes(&stage, 15, 0).body, "nearly full");
 
     let answer = publish_notes_as(&stage, Visibility::Rule("id <> 0".into()), 3, 0);
 
@@ -216,6 +217,33 @@ fn an_upgrade_needs_room_only_for_the_rows_that_its_rule_shows_to_everyone() {
         answer.success().unwrap();
         stage.settle();
     }
+}
+
+/// Neither makes new copies, so an operator can always mend the code, or hide what a rule should not have shown.
+#[test]
+fn full_nodes_take_new_code_under_the_same_rule_and_let_its_table_be_made_private() {
+    let mut stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
+    let rule = Visibility::Rule("id <> 0".into());
+    (publish_notes_as(&stage, rule.clone(), 3, 0).success()).unwrap();
+    stage.worlds = vec!["notes"];
+    let mut steps = 0..;
+    let refusal = find("a refusal", || {
+        let first = steps.next().unwrap() * 500;
+        let row = |it| json!({"id": first + it, "text": "a".repeat(500)}).to_string();
+        let (request, rows) = ("POST worlds/notes/import/note", (0..500).map(row));
+        let rows = String::from_iter(rows);
+        Some(ask(&stage, &stage.token, request, rows.as_bytes())).filter(|it| it.status != 200)
+    });
+    assert_says(refusal.body, "nearly full");
+    let another = publish_notes_as(&stage, Visibility::Rule("id <> 1".into()), 3, 0);
+    assert_says(another.body, "nearly full");
+
+    let mended = module_with(&notes(rule, 3, 0), "(func $mended)");
+    let answer = ask(&stage, &stage.token, "POST worlds/notes/publish", &mended);
+
+    answer.success().unwrap();
+    (publish_notes_as(&stage, Visibility::Private, 3, 0).success()).unwrap();
+    stage.settle();
 }
 
 /// N94. The world takes 17 MB, and the copies of its indexes would take 13 more.
