@@ -10,6 +10,10 @@ and they replay on the threads that serve the players. In the four runs whose lo
 None came at the failover itself. We did not time the misses themselves. With half the worlds and under half the players, neither commit missed a call.
 
 **Tried.** Slower repair, with `--moves-per-node 1`. It missed 36 calls, where the usual 4 missed 12,504 on the same machine, and repair took 48 s against 44. That is one run of each, and there were still misses.
-It would also leave large worlds with two copies for up to four times as long, by calculation, so the default is unchanged. Not tried: letting a copy that has no clients yet replay only when its thread has nothing else to do.
+It would also leave large worlds with two copies for up to four times as long, by calculation, so the default is unchanged.
+
+**Not built.** Letting a copy that has no clients yet replay only when its thread has nothing else to do. Each of the twelve nodes has 32 threads for executors, and about 100 copies, so a node mostly has
+threads to spare. It is the machine's cores that run out, which a node's own queue does not show. To give way there takes threads of a lower priority. But a new copy must replay faster than its world runs,
+or it never catches up, so on a machine that stays busy the world would be left with two copies for as long as that lasts. That is worse than the misses. This is from reading the code, and was not measured.
 
 **Test.** `tests/known-bugs/full-size/f3_misses_during_repair.py`, which is expected to fail. It showed the bug in both of those runs. It needs the whole machine, so `./x test` skips it.

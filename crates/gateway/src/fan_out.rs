@@ -31,7 +31,8 @@ impl Gateway {
 
     fn note_delay(&mut self, world: WorldId, advance: &Advance) {
         let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        (venue.admission).on_advance(advance.waiting_since, tuning, self.now);
+        let in_flight = venue.all_in_flight();
+        (venue.admission).on_advance(advance.waiting_since, in_flight, tuning, self.now);
         venue.backlog.add(advance.waiting_since);
 
         let is_refusing = venue.admission.is_limiting();
