@@ -188,6 +188,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N93](bug-N93-switch-before-revision-5.md) | Before revision 5, a switch can still make a table's indexes of visible rows in one go |
 | [N94](bug-N94-visible-indexes-pass-the-room.md) | Indexes of visible rows can take more memory than a node has left |
 | [N96](bug-N96-a-growth-that-no-one-awake-knows.md) | A harmed founder and a read copy that both missed the growth let a loss be accepted |
+| [N98](bug-N98-a-newcomer-waits-for-anothers-debt.md) | A newcomer waited for another's debt, and could be throttled for it |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

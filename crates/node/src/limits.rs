@@ -71,6 +71,7 @@ pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
 /// The credit that a reducer's queue can spend at once.
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
 /// In a queue that is refusing calls, the longest that one may save up while its caller's next waits.
+/// An account whose price rises by more than this must take a new place.
 pub(crate) const MAX_HOLD_UP: Duration = Duration::from_millis(5);
 /// While the executor is further behind than this, accounts whose use is not light are held back...
 pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);

@@ -37,7 +37,7 @@ use self::queue::{Place, Queue};
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
     BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE,
-    LOOPING_SURCHARGE, MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES,
+    LOOPING_SURCHARGE, MAX_HOLD_UP, MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES,
     SWEEPS_PER_PATIENCE,
 };
 
@@ -200,6 +200,14 @@ impl<T: PartialEq> Scheduler<T> {
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
+        // A place that it took before this cost was known would have those behind it wait while it saves up.
+        if let Some((reducer, place)) = account.place()
+            && account.extra_price() > place.extra + MAX_HOLD_UP
+        {
+            let queue = (self.queues.get_mut(&reducer)).expect("it has a place there");
+            queue.remove(place);
+            account.leave_place(queue.work());
+        }
         if account.place().is_none() {
             self.enqueue(id, now);
         }

@@ -209,3 +209,28 @@ fn five_thousand_players_who_make_thirty_thousand_calls_a_second_do_not_wait() {
     model.assert_unharmed();
     assert_eq!(model.hostile.refused, 0);
 }
+
+/// An account's second call takes its place before the cost of its first is known.
+#[test]
+fn a_newcomer_does_not_wait_for_a_debt_that_was_run_up_after_the_debtor_took_its_place() {
+    let (mut refused, mut longest) = (0, Duration::ZERO);
+    for takes in (5..=40).map(|it| it * MILLISECOND) {
+        let mut model = Model::new();
+        // Each has connected, and the newcomer took a little longer over it.
+        model.send(payer(1, 1), Call::hostile(CHEAP));
+        model.send(payer(HONEST, 1), Call::honest(2 * CHEAP));
+        model.wait(1);
+
+        (0..100).for_each(|_| model.send(payer(1, 0), Call::hostile(takes)));
+        model.step();
+        model.send(payer(HONEST, 0), Call::honest(CHEAP));
+        model.wait(10);
+
+        refused += model.honest.refused;
+        assert_eq!(model.honest.waits.len() + model.honest.refused, 2);
+        let beyond_one_call = model.honest.waits.iter().map(|it| it.saturating_sub(takes));
+        longest = beyond_one_call.fold(longest, Duration::max);
+    }
+    assert_eq!(refused, 0, "and others waited up to {longest:?}");
+    assert!(longest < 10 * MILLISECOND, "{longest:?}");
+}
