@@ -12,7 +12,8 @@ So a queue must have shrunk by a quarter after half a second, and by half after 
 
 **Test.** `the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal`, in `admission.rs`, which fails without the fix. Two more beside it show that a queue that grows or barely shrinks
 is limited as soon as it was, that overload which begins during a drain is limited before the queue is back at its peak, and that the wait then settles under 150 ms with the world fully busy.
-**The fix is shown in that model only: `rush` and `overload` need an idle machine, and have not been run since.**
+**The fix is shown in that model only: `rush` needs an idle machine, and has not been run since.** A small `overload`, of a debug build at a load of 140, still refused the excess and answered as many calls as at its peak.
+It says nothing of latency: over 1% of its calls went unanswered, it did not recover within the run, and no run without the fix was made beside it.
 
 **Cost.** If a queue shrinks at first and then stops, refusals can begin up to 2 s after entries became late, where it was half a second.
 It makes nothing faster: `rush` took 1.25 s to recover, against a target of 1. A machine too slow to clear the queue in 2 s still refuses calls, as does one whose voters are
