@@ -137,9 +137,13 @@ impl<T: PartialEq> Scheduler<T> {
     /// The payer's next input is an arrival, which pays for the departures before it.
     pub(crate) fn note_arrival(&mut self, payer: &Payer, now: Moment) {
         let half_life = self.patience * HALF_LIFE_PATIENCES;
-        if let Some(account) = self.accounts.get_mut(&AccountId::of(payer)) {
+        let id = AccountId::of(payer);
+        if let Some(account) = self.accounts.get_mut(&id) {
             account.age(half_life, now);
             account.bill_departures(payer.reducer, half_life);
+            if self.vacate_if_dearer(id) {
+                self.enqueue(id, now);
+            }
         }
     }
 
@@ -200,17 +204,24 @@ impl<T: PartialEq> Scheduler<T> {
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
-        // A place that it took before this cost was known would have those behind it wait while it saves up.
-        if let Some((reducer, place)) = account.place()
-            && account.extra_price() > place.extra + MAX_HOLD_UP
-        {
-            let queue = (self.queues.get_mut(&reducer)).expect("it has a place there");
-            queue.remove(place);
-            account.leave_place(queue.work());
-        }
-        if account.place().is_none() {
+        if account.place().is_none() || self.vacate_if_dearer(id) {
             self.enqueue(id, now);
         }
+    }
+
+    /// Takes away a place that allowed for a much lower price, since those behind it would wait while
+    /// the account saves up. Returns whether it did.
+    fn vacate_if_dearer(&mut self, id: AccountId) -> bool {
+        let account = self.account(id);
+        let is_stale = |it: &(_, Place)| account.extra_price() > it.1.extra + MAX_HOLD_UP;
+        let Some((reducer, place)) = account.place().filter(is_stale) else {
+            return false;
+        };
+        let queue = (self.queues.get_mut(&reducer)).expect("it has a place there");
+        queue.remove(place);
+        let work = queue.work();
+        self.account(id).leave_place(work);
+        true
     }
 
     /// The thread has run an input. Those who stand aside have waited for it, whoever paid.

@@ -202,3 +202,28 @@ fn a_guests_inputs_keep_their_order_as_they_pass_probation_elsewhere_or_that_is_
         assert!(model.hostile.time >= 10 * MILLISECOND, "{has_passed}");
     }
 }
+
+/// Departures are billed to an account's first arrival, which may have its place already.
+#[test]
+fn a_newcomer_does_not_wait_for_departures_that_were_billed_after_an_address_took_its_place() {
+    let (mut refused, mut longest) = (0, Duration::ZERO);
+    for departures in (20..=200).step_by(10) {
+        let mut model = Model::new();
+        model.arrive(2, Call::hostile(CHEAP));
+        model.wait(1);
+        model.send_in_session(payer(HONEST, CONNECT), Call::honest(4 * CHEAP));
+        model.wait(1);
+
+        model.arrive(3, Call::hostile(CHEAP));
+        (0..departures).for_each(|_| model.leave(2, MILLISECOND, true));
+        model.arrive(4, Call::hostile(CHEAP));
+        model.send_in_session(payer(HONEST, CONNECT), Call::honest(CHEAP));
+        model.wait(10);
+
+        refused += model.honest.refused;
+        assert_eq!(model.honest.waits.len() + model.honest.refused, 2);
+        longest = (model.honest.waits.into_iter()).fold(longest, Duration::max);
+    }
+    assert_eq!(refused, 0, "and others waited up to {longest:?}");
+    assert!(longest < 10 * MILLISECOND, "{longest:?}");
+}
