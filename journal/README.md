@@ -70,7 +70,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [F1](bug-F1-memory-of-small-worlds.md) | Small worlds took 10 to 30 times the memory that the documents said to allow |
 | [F2](bug-F2-mended-world-had-the-bug.md) | The story of time travel ended with a "mended" world that still had the bug |
 | [F3](bug-F3-misses-during-a-repair.md) | A fleet that all but fills its machine misses calls while a lost node's copies are made again |
-| [N95](bug-N95-refusals-after-a-stall.md) | A few honest calls were refused after every disk had stalled |
+| [N95](bug-N95-refusals-after-a-stall.md) | A few honest calls are refused after every disk has stalled |
 | [K6](bug-K6-revoked-socket.md) | A revoked token's socket lived for as long as its node could not hear the directory |
 | [K8](bug-K8-rewind-past-a-removed-copy.md) | A rewind undid acknowledged calls if the copy that ran them had been removed |
 | [K13](bug-K13-a-tie-went-to-a-copy-that-would-not-stand.md) | A tie went to a copy that would not stand |

@@ -1,20 +1,22 @@
-# N95. A few honest calls were refused after every disk had stalled
+# N95. A few honest calls are refused after every disk has stalled
 
-**How it showed.** In `./x bench rush --seed 7`, on an idle machine of 32 cores, `a8dd1ed` refused 33 calls as `overloaded` after the stall of 2 s, where `dce1050` refused none.
-That is one run of each. No answer was wrong.
+**This is open. One fix was tried, and undone.**
 
-**Cause.** The stall leaves about 60,000 calls, which commit together. Each then waits longer than the one before, though the queue is shrinking fast, and a gateway began to limit calls
-once entries had been late for half a second (`gateway/src/admission.rs`). The rule is as old as `dce1050`, which stayed just inside it. The corrections made an action
-[17% dearer](../docs/PERFORMANCE.md#what-the-corrections-cost). In the tests' model of a world, the old rule refuses no call at 10 or 11 µs an action, 966 at 12.3, and 17,640 at 16.3.
+**How it showed.** In `./x bench rush --seed 7`, on an idle machine of 32 cores, `a8dd1ed` refused 33 calls as `overloaded` after the stall of 2 s, and took 1.25 s to recover. The targets are none, and 1 s.
+`dce1050` refused none, and took 0.75 s. That is one run of each. On a shared machine at a load of 80 to 140, they refused 20,473 and 10,187. No answer was wrong.
 
-**Fix.** A gateway does not begin to limit calls while those that it has in flight are below a straight line from their peak to none, 2 s after entries became late.
-So a queue must have shrunk by a quarter after half a second, and by half after one. Once limiting has begun it goes on as before, since a queue may then shrink only because of it.
+**Cause.** Shown in the tests' model of a world, and not in that run. The stall leaves about 60,000 calls, which commit together. Each then waits longer than the one before, though the queue is shrinking fast,
+and a gateway begins to limit calls once entries have been late for half a second (`gateway/src/admission.rs`). The rule is as old as `dce1050`, which stayed just inside it. The corrections made an action
+[17% dearer](../docs/PERFORMANCE.md#what-the-corrections-cost). In the model no call is refused at 10 or 11 µs an action, 966 are at 12.3, and 17,640 at 16.3.
 
-**Test.** `the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal`, in `admission.rs`, which fails without the fix. Two more beside it show that a queue that grows or barely shrinks
-is limited as soon as it was, that overload which begins during a drain is limited before the queue is back at its peak, and that the wait then settles under 150 ms with the world fully busy.
-**The fix is shown in that model only: `rush` needs an idle machine, and has not been run since.** A small `overload`, of a debug build at a load of 140, still refused the excess and answered as many calls as at its peak.
-It says nothing of latency: over 1% of its calls went unanswered, it did not recover within the run, and no run without the fix was made beside it.
+**Tried.** Not beginning to limit calls while those in flight are below a straight line from their peak to none, 2 s after entries became late. In the model, none of those calls was then refused. But:
 
-**Cost.** If a queue shrinks at first and then stops, refusals can begin up to 2 s after entries became late, where it was half a second.
-It makes nothing faster: `rush` took 1.25 s to recover, against a target of 1. A machine too slow to clear the queue in 2 s still refuses calls, as does one whose voters are
-[256 entries behind](../docs/LIMITS.md#overload). At a load of 80 to 140, `dce1050` refused 10,187 and `a8dd1ed` 20,473.
+- **A flood in bursts was never limited.** A burst drains just as what a stall leaves does. With 98,000 calls sent whenever the queue was gone, the model's entries waited 491 ms at the median and 968 ms at the p99,
+  for as long as the flood lasted. Under the present rule they wait 48 and 50 ms. That is worse than the bug.
+- **It loosened the [bound on overload](../docs/LIMITS.md#overload)** from half a second to as much as 2 s. When nine tenths of the calls in flight were dropped while the wait went on growing, limiting began after 1.8 s.
+- **`rush` did not show that it helped.** At a load of 71 to 186 it refused 76,721 calls after the stall, and `a8dd1ed` 27,343. Both also refused calls before it, so the machine was too busy to compare them.
+
+**Not tried.** Allowing for the queue only when its calls had waited long to be committed, which a caller cannot bring about as easily as a burst.
+
+**Test.** `the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal`, in `admission.rs`, which is expected to fail. It replaces a script that ran `rush`, and needed an idle machine.
+A fix must also pass `a_flood_that_comes_in_bursts_does_not_keep_the_world_late`, which that attempt fails, and be measured with `rush` and `overload`.

@@ -2,8 +2,7 @@
 //!
 //! The sign of overload is how long entries wait for the executor, a view actor and this gateway,
 //! after they are committed. That leaves out elections, the network and the disks, whose delays refusing
-//! calls would not cure. Only a wait that stays long counts, since a burst drains by itself. So does what a
-//! stall leaves, but that commits all at once, and its wait grows even as its queue shrinks.
+//! calls would not cure. Only a wait that stays long counts, since a burst drains by itself.
 //!
 //! The gateway then keeps as many calls in flight as it has lately seen answered in the time that
 //! one should take (Little's law). The world stays busy, and its queue stays short.
@@ -14,7 +13,7 @@ use reprise_actor::Tuning;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{DRAIN_DELAYS, PATIENCE_DELAYS, PROMPT_ONE_IN};
+use crate::limits::{PATIENCE_DELAYS, PROMPT_ONE_IN};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -22,8 +21,6 @@ pub(super) struct Admission {
     wait: Duration,
     /// Since when every wait has been too long.
     slow_since: Option<Moment>,
-    /// The most calls that have been in flight since then.
-    peak: usize,
     /// While calls are being limited, when that ends unless there is more cause for it.
     limited_until: Option<Moment>,
     period: Period,
@@ -49,35 +46,20 @@ impl Admission {
         self.limited_until.is_some()
     }
 
-    /// Entries that were committed at `since` have reached this gateway, which has so many calls in flight.
-    pub(super) fn on_advance(
-        &mut self,
-        since: Moment,
-        in_flight: usize,
-        tuning: &Tuning,
-        now: Moment,
-    ) {
+    /// Entries that were committed at `since` have reached this gateway.
+    pub(super) fn on_advance(&mut self, since: Moment, tuning: &Tuning, now: Moment) {
         self.wait = now.since(since);
         let is_slow = self.wait > tuning.queue_delay;
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
-        self.peak = if is_slow { self.peak.max(in_flight) } else { 0 };
-        self.limited_until.take_if(|until| *until <= now);
 
-        // A queue that shrinks while calls are being limited may do so only for that reason.
-        if let Some(slow_for) = self.slow_since.map(|since| now.since(since))
-            && slow_for >= patience(tuning)
-            && (self.is_limiting() || !self.is_draining(in_flight, slow_for, tuning))
+        if self
+            .slow_since
+            .is_some_and(|since| now >= since + patience(tuning))
         {
             self.limited_until = Some(now + patience(tuning));
         }
+        self.limited_until.take_if(|until| *until <= now);
         self.measure(tuning, now);
-    }
-
-    /// Whether the queue is below a straight line from its peak to nothing in `DRAIN_DELAYS`.
-    fn is_draining(&self, in_flight: usize, slow_for: Duration, tuning: &Tuning) -> bool {
-        let allowed = tuning.queue_delay * DRAIN_DELAYS;
-        let left = allowed.saturating_sub(slow_for);
-        in_flight as u128 * allowed.as_micros() < self.peak as u128 * left.as_micros()
     }
 
     /// A call that the latest entries answer was admitted this long ago.
@@ -187,12 +169,11 @@ mod tests {
         fn work(&mut self) {
             self.now = self.now + STEP;
             for _ in 0..CALLS_PER_STEP {
-                let in_flight = self.queue.len();
                 let commit = |at: Moment| self.stalled_until.max(at + self.transit);
                 let is_committed = |call: &mut (_, Moment)| commit(call.1) <= self.now;
                 if let Some((sender, at)) = self.queue.pop_front_if(is_committed) {
                     self.admission
-                        .on_advance(commit(at), in_flight, &self.tuning, self.now);
+                        .on_advance(commit(at), &self.tuning, self.now);
                     self.admission.on_answer(self.now.since(at));
                     self.own[sender] -= 1;
                     self.answered += 1;
@@ -207,15 +188,6 @@ mod tests {
                 (0..spread).for_each(|it| self.send(1 + (step * spread + it) % 99_999));
                 self.work();
             }
-        }
-
-        /// A second of this many calls a millisecond, and then two more in which no disk flushes.
-        fn after_a_stall(load: usize) -> Self {
-            let mut model = Self::new(5);
-            model.play(1000, load, 0);
-            model.stalled_until = model.now + STEP * 2000;
-            model.play(2000, load, 0);
-            model
         }
 
         fn refusals(&self) -> usize {
@@ -261,7 +233,7 @@ mod tests {
         let (admission, tuning) = (&mut model.admission, &model.tuning);
         let admitted = (1..=20).map(|tenth| {
             let now = model.now + STEP * 100 * tenth;
-            admission.on_advance(now, 30_000, tuning, now);
+            admission.on_advance(now, tuning, now);
             admission.admits(30_000, 0, tuning, now)
         });
         assert_eq!(Vec::from_iter(admitted)[10..], [true; 10]);
@@ -280,51 +252,39 @@ mod tests {
         assert_eq!(model.refusals(), 0);
     }
 
-    /// 30,000 calls a second are 30 of these 100 at 10 µs each, and 37 at 12.3 µs.
+    /// N95. 30,000 calls a second are 30 of these 100 at 10 µs each, and 37 at 12.3 µs.
     #[test]
+    #[should_panic = "calls were refused after the stall"]
     fn the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal() {
-        let loads = [30, 33, 37, 41, 45, 49];
-        let refusals = loads.map(|load| {
-            let mut model = Model::after_a_stall(load);
-            model.play(3000, load, 0);
-            assert!(model.admission.wait() < model.tuning.queue_delay);
-            model.refusals()
-        });
-        assert_eq!(refusals, [0; 6], "at loads of {loads:?}");
+        let mut model = Model::new(5);
+        model.play(1000, 37, 0);
+        model.stalled_until = model.now + STEP * 2000;
+        model.play(2000, 37, 0);
+        assert_eq!(model.refusals(), 0);
+
+        model.play(3000, 37, 0);
+        assert!(model.admission.wait() < model.tuning.queue_delay);
+        assert!(model.refusals() == 0, "calls were refused after the stall");
     }
 
+    /// Each burst drains just as what a stall leaves does, so a fix of N95 must tell them apart.
     #[test]
-    fn a_queue_that_grows_or_barely_shrinks_is_limited_after_half_a_second() {
-        for load in [90, 99, 100, 110, 200] {
-            let mut model = Model::after_a_stall(37);
-            model.play(560, load, 0);
-            assert!(model.admission.is_limiting(), "at {load}");
-
-            model.play(4000, load, 0);
-            model.answered = 0;
-            for _ in 0..3000 {
-                model.play(1, load, 0);
-                assert!(model.admission.wait() < 3 * model.tuning.queue_delay);
+    fn a_flood_that_comes_in_bursts_does_not_keep_the_world_late() {
+        let mut model = Model::new(5);
+        model.play(1000, 20, 0);
+        for step in 0..10_000 {
+            if model.own[0] == 0 && model.admission.wait() <= model.tuning.queue_delay {
+                (0..90_000).for_each(|_| model.send(0));
             }
-            assert!(model.answered >= 3000 * load.min(CALLS_PER_STEP));
+            (0..20).for_each(|it| model.send(1 + (step * 20 + it) % 99_999));
+            model.work();
+            let wait = model.admission.wait();
+            assert!(
+                step < 3000 || wait < 3 * model.tuning.queue_delay,
+                "{wait:?}"
+            );
         }
-    }
-
-    #[test]
-    fn overload_that_begins_while_a_queue_drains_is_limited_before_the_queue_is_back_at_its_peak() {
-        for (calm, load) in [(600, 110), (600, 500), (900, 100), (900, 200)] {
-            let mut model = Model::after_a_stall(37);
-            let (peak, stall_ended) = (model.queue.len(), model.now);
-            model.play(calm, 37, 0);
-            while !model.admission.is_limiting() {
-                model.play(1, load, 0);
-                assert!(model.queue.len() < peak);
-                assert!(model.now < stall_ended + STEP * 2060);
-            }
-            model.play(3000, load, 0);
-            assert!(model.refusals() > 0);
-            assert!(model.admission.wait() < 3 * model.tuning.queue_delay);
-        }
+        assert!(model.refused[0] > 0);
     }
 
     #[test]

@@ -31,8 +31,7 @@ impl Gateway {
 
     fn note_delay(&mut self, world: WorldId, advance: &Advance) {
         let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        let in_flight = venue.all_in_flight();
-        (venue.admission).on_advance(advance.waiting_since, in_flight, tuning, self.now);
+        (venue.admission).on_advance(advance.waiting_since, tuning, self.now);
         venue.backlog.add(advance.waiting_since);
 
         let is_refusing = venue.admission.is_limiting();

@@ -9,9 +9,7 @@ pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
 /// failover, a publish or a pause makes a queue too, but one that drains.
 pub(crate) const PATIENCE_DELAYS: u32 = 10;
-/// Refusals do not begin while the queue is on course to be gone within this many.
-pub(crate) const DRAIN_DELAYS: u32 = 40;
-/// A refusal does not prolong them while entries wait less than one part in this many of the delay.
+/// A refusal does not prolong that while entries wait less than one part in this many of the delay.
 pub(crate) const PROMPT_ONE_IN: u32 = 4;
 /// The bytes of one player's unanswered calls.
 pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;

@@ -112,11 +112,6 @@ impl Venue {
         Arc::strong_count(&self.requests) - 1
     }
 
-    /// The calls of sessions and of HTTP together.
-    pub(super) fn all_in_flight(&self) -> usize {
-        self.in_flight.calls + self.requests_in_flight()
-    }
-
     /// The payer, for an input that runs the module's reducer for `trigger` if it has one.
     pub(super) fn for_hook(&self, payer: Payer, trigger: Trigger) -> Payer {
         let schema = self.catalog.as_ref().map(|catalog| catalog.schema());
@@ -155,7 +150,7 @@ impl Venue {
         tuning: &Tuning,
         now: Moment,
     ) -> Result<(), Error> {
-        let in_flight = self.all_in_flight();
+        let in_flight = self.in_flight.calls + self.requests_in_flight();
         let is_outrun = self.status.as_ref().is_some_and(|status| status.is_outrun);
 
         // An owner who queues up work while no one else is waiting hurts no one.
