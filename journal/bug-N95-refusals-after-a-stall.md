@@ -16,6 +16,9 @@ and a gateway begins to limit calls once entries have been late for half a secon
 - **It loosened the [bound on overload](../docs/LIMITS.md#overload)** from half a second to as much as 2 s. When nine tenths of the calls in flight were dropped while the wait went on growing, limiting began after 1.8 s.
 - **`rush` did not show that it helped.** At a load of 71 to 186 it refused 76,721 calls after the stall, and `a8dd1ed` 27,343. Both also refused calls before it, so the machine was too busy to compare them.
 
+Steady overload seemed no worse. With `overload --seed 7 --players 500 --gb 0.02`, at a load of 80 to 220, the attempt answered 1.04 times as many calls as at its peak, and `a8dd1ed` 0.75.
+Both recovered in 4 s, and both left over 1% of the calls that they did not refuse unanswered. That is one run of each. With 5,000 players, neither could let them all in on that machine.
+
 **Not tried.** Allowing for the queue only when its calls had waited long to be committed, which a caller cannot bring about as easily as a burst.
 
 **Test.** `the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal`, in `admission.rs`, which is expected to fail. It replaces a script that ran `rush`, and needed an idle machine.
