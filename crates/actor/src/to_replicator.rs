@@ -80,6 +80,8 @@ pub enum ToReplicator {
         /// Whether to log the end, and not only to get ready.
         is_order: bool,
     },
+    /// The same as an order, which holds only for a world that is at this position and runs no reducer.
+    EndIfIdle(Ticket, Position),
     /// Asks the copies of a world that has not ended to take no more part in it. It is answered at once.
     Abandon {
         ticket: Ticket,
@@ -131,6 +133,8 @@ pub struct Progress {
     pub is_upgrade_short_of_room: bool,
     /// What its indexes of visible rows take, which no quota counts.
     pub sieved_bytes: u64,
+    /// The part of that which an upgrade has made.
+    pub draft_sieved_bytes: u64,
     /// What its keyed receipts weigh, and what they may come to.
     pub receipt_bytes: u64,
     pub receipt_loan_bytes: u64,
@@ -138,6 +142,7 @@ pub struct Progress {
     pub staged_bytes: Vec<(reprise_types::Identity, u64)>,
     /// Whether it has rules, and so is neither empty nor half restored.
     pub is_published: bool,
+    pub is_paused: bool,
     pub checks: CheckProgress,
     /// What the directory said when a majority last had its hashes.
     pub agreed_listing: Option<Listing>,

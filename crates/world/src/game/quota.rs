@@ -20,6 +20,8 @@ pub struct Room {
     pub used_bytes: u64,
     /// It has none until it has been given a default.
     pub quota_bytes: Option<u64>,
+    /// Whether only an import or a publish can change its rows.
+    pub is_paused: bool,
 }
 
 impl Game {
@@ -27,6 +29,7 @@ impl Game {
         Room {
             used_bytes: self.used_bytes(revision),
             quota_bytes: self.limits.quota_bytes(),
+            is_paused: self.is_paused(),
         }
     }
 
@@ -149,6 +152,8 @@ impl Game {
         let growth = converted_bytes.saturating_sub(self.used_bytes(revision));
         match self.limits.cap_bytes {
             Some(cap) if growth > 0 && converted_bytes > cap => Err(no_room().message),
+            // Its indexes of visible rows have taken it all, so it is short even if it has no drafts.
+            _ if room_bytes == Some(0) => Migration::check_drafts(1, room_bytes),
             _ => Migration::check_drafts(migration.draft_bytes().max(growth), room_bytes),
         }
     }
