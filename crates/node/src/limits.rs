@@ -63,6 +63,8 @@ pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
 pub(crate) const COST_SAMPLES: usize = 9;
 /// The most that a reducer's usual cost is taken to be, in `Tuning::call_patience`.
 pub(crate) const MAX_USUAL_PATIENCES: u32 = 2;
+/// The most that a call which uses up its budget costs an account that has not lately done so, in the same unit.
+pub(crate) const MAX_FIRST_LOOP_PATIENCES: u32 = 4;
 /// One who has looped before pays this many times the cost for each other reducer that loops. It is more
 /// than one so as to make up for everyone's first time, which has no surcharge.
 pub(crate) const LOOPING_SURCHARGE: u32 = 2;

@@ -37,8 +37,8 @@ use self::queue::{Place, Queue};
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
     BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE,
-    LOOPING_SURCHARGE, MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES,
-    SWEEPS_PER_PATIENCE,
+    LOOPING_SURCHARGE, MAX_FIRST_LOOP_PATIENCES, MAX_SCHEDULED_BYTES, MAX_SCHEDULED_LAG,
+    MAX_USUAL_PATIENCES, SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -189,6 +189,10 @@ impl<T: PartialEq> Scheduler<T> {
         if timing.is_some_and(|it| it.is_exhausted) {
             let (lately, memory) = (self.patience * MAX_USUAL_PATIENCES, self.memory());
             self.queue(payer.reducer, now).note_looping(now + lately);
+            // Once may be an accident, and those who share one pay in turn.
+            if !self.accounts[&id].has_looped(now) {
+                cost.total = cost.total.min(self.patience * MAX_FIRST_LOOP_PATIENCES);
+            }
             cost.total += self.surcharge(id, cost.total, now);
             self.account(id).note_looping(now + memory);
         }

@@ -6,8 +6,7 @@ const DEBTORS: u128 = 6;
 
 /// Each uses up a budget of 1 ms once, on a machine where that takes 28 ms and so costs 8 s. Then each repeats
 /// a cheap call until it has run. Returns how many of those run in time.
-fn through_within(seconds: u32) -> u128 {
-    let mut model = Model::new();
+fn through_within(mut model: Model, seconds: u32) -> u128 {
     let mut waiting = Vec::from_iter((0..DEBTORS).map(|it| payer(2 + it, 0)));
     (waiting.iter()).for_each(|&it| model.send(it, Call::looping(28 * MILLISECOND)));
     model.wait(1);
@@ -23,14 +22,44 @@ fn through_within(seconds: u32) -> u128 {
     DEBTORS - waiting.len() as u128
 }
 
-/// N97, which is expected to fail.
+/// Each has lately used up a budget already, which cost next to nothing.
+fn with_a_record() -> Model {
+    let mut model = Model::new();
+    (0..DEBTORS).for_each(|it| model.send(payer(2 + it, 0), Call::looping(CHEAP)));
+    model.wait(1);
+    model.hostile = Tally::default();
+    model
+}
+
+#[test]
+fn six_callers_who_each_used_up_one_budget_get_through_within_twenty_seconds() {
+    assert_eq!(through_within(Model::new(), 20), DEBTORS);
+}
+
+/// What is left of N97, which is expected to fail.
 #[test]
 #[should_panic = "some are still throttled"]
-fn six_callers_who_each_used_up_one_budget_get_through_within_twenty_seconds() {
-    assert_eq!(through_within(20), DEBTORS, "some are still throttled");
+fn six_callers_who_each_used_up_two_budgets_get_through_within_twenty_seconds() {
+    let through = through_within(with_a_record(), 20);
+    assert_eq!(through, DEBTORS, "some are still throttled");
 }
 
 #[test]
 fn they_all_get_through_in_the_end() {
-    assert_eq!(through_within(35), DEBTORS);
+    assert_eq!(through_within(Model::new(), 35), DEBTORS);
+    assert_eq!(through_within(with_a_record(), 35), DEBTORS);
+}
+
+#[test]
+fn callers_who_go_on_looping_gain_at_most_a_call_each_by_the_cap_on_a_first_debt() {
+    let calls = |mut model: Model| {
+        for step in 0..120 * STEPS_PER_SECOND {
+            for vandal in (0..DEBTORS).filter(|_| step % 500 == 0) {
+                model.send(payer(2 + vandal, 0), Call::looping(28 * MILLISECOND));
+            }
+            model.step();
+        }
+        model.hostile.waits.len() as u128
+    };
+    assert!(calls(Model::new()) <= calls(with_a_record()) + DEBTORS);
 }
