@@ -215,6 +215,24 @@ fn a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began() {
 }
 
 #[test]
+fn a_replica_of_an_idle_world_follows_a_new_primary_to_a_later_life() {
+    let (folder, _operator, mut stage) = with_folder("mischief");
+    let last = write(&stage, "first", 1);
+    let archive = |stage: &Stage, node| stage.copy(node, "mischief")["archive"].take();
+    wait_until("every copy to have looked", || {
+        (NODES.iter()).all(|&node| archive(&stage, node)["position"].as_u64() >= Some(last))
+    });
+
+    let later = format!("{}1", life(&stage).strip_suffix('0').unwrap());
+    fs::create_dir(folder.path().join("mischief").join(&later)).unwrap();
+    stage.kill(stage.leader()).unwrap();
+
+    for node in stage.running() {
+        wait_until("it to follow", || archive(&stage, node)["life"] == later);
+    }
+}
+
+#[test]
 fn neither_a_position_of_an_earlier_life_nor_damage_to_the_latest_gives_another_state() {
     let (folder, operator, mut stage) = with_folder("mischief");
     // Beyond the steps of the restore, which take the new life's first positions.

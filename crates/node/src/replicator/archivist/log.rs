@@ -8,7 +8,7 @@ use reprise_archive::{Coverage, Life, Stretch, Survey};
 use reprise_disk::Archived;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{LogIndex, Moment, Position};
+use reprise_types::{Epoch, LogIndex, Moment, Position};
 
 use super::errand::Errand;
 use super::look::{Answer, Finding, Question, has_overtaken};
@@ -51,6 +51,8 @@ pub(super) struct LogSender {
     has_lost: bool,
     /// The rounds that may pass before the next thorough look.
     rounds_to_survey: u32,
+    /// The epoch in which it last looked thoroughly because the world was idle.
+    idle_epoch: Epoch,
     /// How far an earlier branch had this copy's history, until this one has been found to have it.
     elsewhere: LogIndex,
     /// For the archivist to take.
@@ -234,14 +236,16 @@ impl LogSender {
     }
 
     /// A primary whose world has fallen idle makes sure once more, since no later round will.
+    /// A replica does so once for each primary, which may have begun a new life.
     fn is_last_survey_due(&mut self, brief: &Brief<'_>, turn: &mut Turn<'_>) -> bool {
         let wait = brief.settings.interval * ARCHIVE_ROUNDS_PER_SURVEY;
-        let is_due = brief.copy.is_primary
-            && self.is_checked()
-            && self.rounds_to_survey < ARCHIVE_ROUNDS_PER_SURVEY
-            && turn.has_come(self.idle_since + wait);
+        let is_unsure = match brief.copy.is_primary {
+            true => self.rounds_to_survey < ARCHIVE_ROUNDS_PER_SURVEY,
+            false => self.idle_epoch != brief.copy.epoch,
+        };
+        let is_due = is_unsure && self.is_checked() && turn.has_come(self.idle_since + wait);
         if is_due {
-            self.rounds_to_survey = 0;
+            (self.rounds_to_survey, self.idle_epoch) = (0, brief.copy.epoch);
         }
         is_due
     }
