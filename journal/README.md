@@ -69,8 +69,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [D26](bug-D26-too-many-open-files.md) | `rewind` and `--data` could run out of open files on a large world |
 | [F1](bug-F1-memory-of-small-worlds.md) | Small worlds took 10 to 30 times the memory that the documents said to allow |
 | [F2](bug-F2-mended-world-had-the-bug.md) | The story of time travel ended with a "mended" world that still had the bug |
-| [F3](bug-F3-misses-during-a-repair.md) | A fleet that all but fills its machine misses calls while a lost node's copies are made again |
-| [N95](bug-N95-refusals-after-a-stall.md) | A few honest calls are refused after every disk has stalled |
+| [F3](bug-F3-misses-during-a-repair.md) | The fleet misses calls while a lost node's copies are made again |
 | [K6](bug-K6-revoked-socket.md) | A revoked token's socket lived for as long as its node could not hear the directory |
 | [K8](bug-K8-rewind-past-a-removed-copy.md) | A rewind undid acknowledged calls if the copy that ran them had been removed |
 | [K13](bug-K13-a-tie-went-to-a-copy-that-would-not-stand.md) | A tie went to a copy that would not stand |
@@ -185,11 +184,14 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N90](bug-N90-rewind-deletes-a-namesake.md) | A rewind deleted someone's world that had the name of its spare |
 | [N91](bug-N91-live-answer-for-the-past.md) | `sql` and `export` gave the live world when another was asked for |
 | [N92](bug-N92-a-seed-hardly-ends.md) | The simulator's check of nested subqueries hardly ended |
-| [N101](bug-N101-operator-speaks-too-soon.md) | The simulator's operator declared a machine lost while its last message was fresh |
-| [N97](bug-N97-debtors-pay-in-turn.md) | Callers who owe one reducer pay in turn, so the last can be throttled for over 20 s |
 | [N93](bug-N93-switch-before-revision-5.md) | Before revision 5, a switch can still make a table's indexes of visible rows in one go |
 | [N94](bug-N94-visible-indexes-pass-the-room.md) | Indexes of visible rows can take more memory than a node has left |
+| [N95](bug-N95-refusals-after-a-stall.md) | A few honest calls are refused after every disk has stalled |
 | [N96](bug-N96-a-growth-that-no-one-awake-knows.md) | A harmed founder and a read copy that both missed the growth let a loss be accepted |
+| [N97](bug-N97-debtors-pay-in-turn.md) | Callers who owe one reducer pay in turn, so the last can be throttled for over 20 s |
+| [N99](bug-N99-page-before-a-wrong-step.md) | A page of history that ends just before a wrong step is refused |
+| [N100](bug-N100-archived-entries-fill-the-backlog.md) | Entries that were archived already filled the backlog, and the archive got a gap |
+| [N101](bug-N101-operator-speaks-too-soon.md) | The simulator's operator declared a machine lost while its last message was fresh |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |
