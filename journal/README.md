@@ -189,6 +189,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N95](bug-N95-refusals-after-a-stall.md) | A few honest calls are refused after every disk has stalled |
 | [N96](bug-N96-a-growth-that-no-one-awake-knows.md) | A harmed founder and a read copy that both missed the growth let a loss be accepted |
 | [N97](bug-N97-debtors-pay-in-turn.md) | Callers who owe one reducer pay in turn, so the last can be throttled for over 20 s |
+| [N98](bug-N98-a-newcomer-waits-for-anothers-debt.md) | A newcomer waited for another's debt, and could be throttled for it |
 | [N99](bug-N99-page-before-a-wrong-step.md) | A page of history that ends just before a wrong step is refused |
 | [N100](bug-N100-archived-entries-fill-the-backlog.md) | Entries that were archived already filled the backlog, and the archive got a gap |
 | [N101](bug-N101-operator-speaks-too-soon.md) | The simulator's operator declared a machine lost while its last message was fresh |

@@ -129,6 +129,8 @@ mod tests {
         tuning: Tuning,
         now: Moment,
         transit: Duration,
+        /// No call is committed before this.
+        stalled_until: Moment,
         /// Who sent each call, and when.
         queue: VecDeque<(usize, Moment)>,
         own: Vec<usize>,
@@ -143,6 +145,7 @@ mod tests {
                 tuning: Tuning::default(),
                 now: Moment(0),
                 transit: Duration::from_millis(transit_ms),
+                stalled_until: Moment(0),
                 queue: VecDeque::new(),
                 own: vec![0; 100_000],
                 refused: vec![0; 100_000],
@@ -166,10 +169,11 @@ mod tests {
         fn work(&mut self) {
             self.now = self.now + STEP;
             for _ in 0..CALLS_PER_STEP {
-                let is_committed = |call: &mut (_, Moment)| call.1 + self.transit <= self.now;
+                let commit = |at: Moment| self.stalled_until.max(at + self.transit);
+                let is_committed = |call: &mut (_, Moment)| commit(call.1) <= self.now;
                 if let Some((sender, at)) = self.queue.pop_front_if(is_committed) {
                     self.admission
-                        .on_advance(at + self.transit, &self.tuning, self.now);
+                        .on_advance(commit(at), &self.tuning, self.now);
                     self.admission.on_answer(self.now.since(at));
                     self.own[sender] -= 1;
                     self.answered += 1;
@@ -246,6 +250,41 @@ mod tests {
         model.play(2000, 30, 0);
 
         assert_eq!(model.refusals(), 0);
+    }
+
+    /// N95. 30,000 calls a second are 30 of these 100 at 10 µs each, and 37 at 12.3 µs.
+    #[test]
+    #[should_panic = "calls were refused after the stall"]
+    fn the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal() {
+        let mut model = Model::new(5);
+        model.play(1000, 37, 0);
+        model.stalled_until = model.now + STEP * 2000;
+        model.play(2000, 37, 0);
+        assert_eq!(model.refusals(), 0);
+
+        model.play(3000, 37, 0);
+        assert!(model.admission.wait() < model.tuning.queue_delay);
+        assert!(model.refusals() == 0, "calls were refused after the stall");
+    }
+
+    /// Each burst drains just as what a stall leaves does, so a fix of N95 must tell them apart.
+    #[test]
+    fn a_flood_that_comes_in_bursts_does_not_keep_the_world_late() {
+        let mut model = Model::new(5);
+        model.play(1000, 20, 0);
+        for step in 0..10_000 {
+            if model.own[0] == 0 && model.admission.wait() <= model.tuning.queue_delay {
+                (0..90_000).for_each(|_| model.send(0));
+            }
+            (0..20).for_each(|it| model.send(1 + (step * 20 + it) % 99_999));
+            model.work();
+            let wait = model.admission.wait();
+            assert!(
+                step < 3000 || wait < 3 * model.tuning.queue_delay,
+                "{wait:?}"
+            );
+        }
+        assert!(model.refused[0] > 0);
     }
 
     #[test]
