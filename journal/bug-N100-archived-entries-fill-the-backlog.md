@@ -13,3 +13,6 @@ Their setup now gives the archive what the killed node would have sent in its ne
 **Test.** `entries_that_are_archived_already_do_not_fill_the_backlog` in `cluster/backups.rs`.
 
 **Cost.** A log that is to be given up is held until its archived part has been trimmed, which goes at 512 entries in 4 ms. That is calculated, and not measured.
+
+**Attacks.** A log that is not counted is being trimmed as fast as it can be, so to give it up would free nothing sooner. With the archive away, and a third node dead, too old, restarted again and again, or with a disk
+that stalled now and then, the running nodes still gave their entries up. Logs grew longer only while nothing waited for the archive, as when a snapshot was on loan to a peer.
