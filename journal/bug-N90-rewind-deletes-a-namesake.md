@@ -22,3 +22,6 @@ The tests are `rewinds::a_write_between_the_check_of_a_spare_and_its_deletion_is
 
 That adds a peer message, and `paused` to the status. A spare with no primary is now left, with a note, where its copies used to be told to abandon it. One that is written to at the last moment is kept, but goes back to the nodes' quota.
 A node of an earlier release knows neither the field nor the condition, so through one only the check of the hash holds.
+
+**Fourth reading.** A refusal was heard by every deletion of that world on the node that asked. With the archive down, one that named the right position was told `superseded` along with one that named an old one, although it had ended the world.
+A refusal now says which position it is for. The test is `rewinds::a_deletion_is_not_refused_for_the_position_that_another_named`.

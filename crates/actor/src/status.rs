@@ -85,8 +85,8 @@ pub enum Ending {
     Unarchived(String),
     /// It will never run anything again, and its copies may go.
     Complete,
-    /// It was to end only if idle at some position, and is not.
-    InUse,
+    /// It was to end only if idle at this position, and is not. All of a node's deletions of the world hear it.
+    InUse(Position),
 }
 
 /// Why a copy that knows of its world's end turns clients away.

@@ -414,3 +414,25 @@ fn a_rewind_spares_a_namesake_that_has_just_the_state_to_go_back_to() {
     assert!(names(stage).contains(&json!(trial)), "it is gone");
     assert_says(rewound.unwrap_err(), &format!("needs the name {trial},"));
 }
+
+/// It might otherwise be told that nothing was done, with the world's end already in the log.
+#[test]
+fn a_deletion_is_not_refused_for_the_position_that_another_named() {
+    let stage = Stage::with("mischief");
+    stage.order("world create empty");
+    let delete = |position: u64| {
+        let path = format!("worlds/empty?force=true&idle_at={position}");
+        let answer = stage.http(0, "DELETE", &path, &stage.token, b"");
+        answer.map_or(0, |it| it.status)
+    };
+    wait_until("a refusal", || delete(0) == 409);
+
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| delete(u64::MAX));
+        while !waiting.is_finished() {
+            assert_ne!(delete(0), 200);
+        }
+        assert_ne!(waiting.join().unwrap(), 409);
+    });
+    assert!(names(&stage).contains(&json!("empty")));
+}

@@ -54,7 +54,7 @@ impl Gateway {
             return Ok(Step::Respond(json!({"deleted": errand.name})));
         }
 
-        if let (Some(position), Some(Ending::InUse)) = (idle_at, &deletion.heard) {
+        if let Some(position) = idle_at.filter(|&it| deletion.heard == Some(Ending::InUse(it))) {
             let problem = format!("`{}` is not idle at position {position}", errand.name);
             return Err(ErrorCode::Superseded.because(problem));
         }

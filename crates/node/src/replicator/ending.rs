@@ -156,7 +156,7 @@ impl Finisher {
         let has_run_all = progress.index == group.last_index();
         let is_in_use = progress.position > position || is_running;
         if is_in_use && group.is_primary() {
-            return tell(from, Ending::InUse, progress.position, turn);
+            return tell(from, Ending::InUse(position), progress.position, turn);
         }
         self.on_asked(
             from,
