@@ -194,6 +194,7 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N100](bug-N100-archived-entries-fill-the-backlog.md) | Entries that were archived already filled the backlog, and the archive got a gap |
 | [N101](bug-N101-operator-speaks-too-soon.md) | The simulator's operator declared a machine lost while its last message was fresh |
 | [N102](bug-N102-idle-replica-stays-in-a-left-life.md) | A replica of an idle world stayed in a life that the primary had left |
+| [N103](bug-N103-check-blames-a-refused-restore.md) | The simulator blames a restore that is rightly refused after an accepted loss |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

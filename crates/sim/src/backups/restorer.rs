@@ -62,6 +62,11 @@ impl Simulation {
         (name == NAME).then_some(restorer.source)
     }
 
+    #[cfg(test)]
+    pub(crate) fn restore_steps_left(&self) -> Option<usize> {
+        Some(self.backups.as_ref()?.restorer.as_ref()?.steps.left.len())
+    }
+
     fn plan_restore(&mut self) -> Option<Restorer> {
         let realm = self.dice.within(1..=self.settings.worlds);
         let archive = self
