@@ -7,6 +7,9 @@ It lost its place a moment later, and its successor began another. The fork and 
 
 **Fix.** When its world has fallen idle, a replica too looks thoroughly, once for each primary (`is_last_survey_due`). If a primary leaves a life later than that, an idle replica still hears only when play goes on.
 
-**Test.** `lives::a_replica_of_an_idle_world_follows_a_new_primary_to_a_later_life`. The test that failed is unchanged.
+**Test.** `lives::a_replica_of_an_idle_world_follows_a_new_primary_to_a_later_life`. It fails on a build from before the fix.
+
+The test that first failed also had a race of its own, in 4 runs of 41. It stopped every node once the branch had its log, which can be before it has the snapshot that the log follows, and later read that branch.
+It now waits until the branch can be read before leaving it, and its assertions are the same. It then passed 38 runs of 38, in one of which it had to wait.
 
 **Cost.** One more listing of the archive by each replica, after each start or change of primary.

@@ -28,3 +28,5 @@ No more honest calls were refused.
 | 1 | 20, 21 | 4, 5 |
 | 6 | 47, 49 | 24, 30 |
 | 100 | 68, 68 | 337, 362 |
+
+An account that is used only once gains nothing. The most that was found is for 36 accounts that take turns, and each rest for over 100 s: 90 looping calls in 220 s, and not 68.

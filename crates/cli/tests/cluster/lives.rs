@@ -196,7 +196,7 @@ fn a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began() {
     crowd.disperse();
     let later = take_images(&mut stage);
 
-    let [(branch, its_notes), _] = [earlier, later].map(|images| {
+    let [(branch, its_notes), _] = [(earlier, true), (later, false)].map(|(images, is_left)| {
         stage.kill_together(&NODES);
         for node in NODES {
             stage.restore(node, &images[node]).unwrap();
@@ -206,6 +206,11 @@ fn a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began() {
         write(&stage, "new", 3);
         stage.settle();
         stage.wait_for_archive();
+        // A new life may get its log before the snapshot that it follows, and no one sends that afterwards.
+        wait_until("the branch to have a snapshot", || {
+            let query = ["sql", NOTES, "--at=latest", "--life", &life(&stage)];
+            !is_left || operator.reads(&query).is_ok()
+        });
         (life(&stage), stage.rows(NOTES))
     });
 
