@@ -150,6 +150,10 @@ fn an_era_that_comes_again_after_every_disk_has_gone_back_gets_a_life_of_its_own
     let images = NODES.map(|node| stage.back_up(node).unwrap());
     stage.restart_all(&NODES);
     lose(&mut stage, "given up");
+    wait_until("that life to have a snapshot", || {
+        let query = ["sql", NOTES, "--at=latest", "--life", &life(&stage)];
+        operator.reads(&query).is_ok()
+    });
     let (old_life, old_notes) = (life(&stage), stage.rows(NOTES));
 
     stage.kill_together(&NODES);
