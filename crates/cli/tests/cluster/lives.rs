@@ -150,6 +150,10 @@ fn an_era_that_comes_again_after_every_disk_has_gone_back_gets_a_life_of_its_own
     let images = NODES.map(|node| stage.back_up(node).unwrap());
     stage.restart_all(&NODES);
     lose(&mut stage, "given up");
+    wait_until("that life to have a snapshot", || {
+        let query = ["sql", NOTES, "--at=latest", "--life", &life(&stage)];
+        operator.reads(&query).is_ok()
+    });
     let (old_life, old_notes) = (life(&stage), stage.rows(NOTES));
 
     stage.kill_together(&NODES);
@@ -196,7 +200,7 @@ fn a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began() {
     crowd.disperse();
     let later = take_images(&mut stage);
 
-    let [(branch, its_notes), _] = [earlier, later].map(|images| {
+    let [(branch, its_notes), _] = [(earlier, true), (later, false)].map(|(images, is_left)| {
         stage.kill_together(&NODES);
         for node in NODES {
             stage.restore(node, &images[node]).unwrap();
@@ -206,6 +210,11 @@ fn a_later_image_does_not_go_on_in_the_life_that_an_earlier_one_began() {
         write(&stage, "new", 3);
         stage.settle();
         stage.wait_for_archive();
+        // A new life may get its log before the snapshot that it follows, and no one sends that afterwards.
+        wait_until("the branch to have a snapshot", || {
+            let query = ["sql", NOTES, "--at=latest", "--life", &life(&stage)];
+            !is_left || operator.reads(&query).is_ok()
+        });
         (life(&stage), stage.rows(NOTES))
     });
 
