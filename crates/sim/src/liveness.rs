@@ -111,6 +111,7 @@ impl Simulation {
                 .or_else(|| self.owed_to_views(&finish_line))
                 .or_else(|| self.owed_by_forfeit_worlds())
                 .or_else(|| self.owed_in_sequels())
+                .or_else(|| self.owed_to_restorer())
                 .or_else(|| self.owed_to_games())
                 .or_else(|| self.owed_in_room())
                 .or_else(|| self.owed_to_timers())

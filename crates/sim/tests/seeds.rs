@@ -198,3 +198,20 @@ fn the_operator_waits_while_a_late_message_keeps_a_dead_machine_within_reach() {
     let probe = "sim: an operator waits for a dead machine's last message to fade";
     assert!(summary.reached.contains_key(probe));
 }
+
+#[test]
+fn a_restore_that_lost_rows_to_an_accepted_loss_is_refused_and_then_begun_again() {
+    for name in ["restore_outlasts_a_loss", "restore_loses_its_last_rows"] {
+        let scenario = (SCENARIOS.iter()).find(|it| it.name == name);
+        let game = workloads::named("bank", &RUNTIME).unwrap();
+        let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+
+        for seed in 0..4 {
+            let summary = run(&simulator, seed..seed + 1);
+
+            assert_all_pass(&summary);
+            let probe = "sim: a restore is begun again after a loss, and opens";
+            assert!(summary.reached.contains_key(probe), "{name}, seed {seed}");
+        }
+    }
+}

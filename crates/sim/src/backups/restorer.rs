@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reprise_node::{GatewayEvent, GatewayId, Request};
 use reprise_past::Point;
+use reprise_types::input::Restoration;
 use reprise_types::probe::reached;
 use reprise_types::{Error, Moment, RequestId};
 use serde_json::Value as Json;
@@ -16,34 +17,38 @@ use crate::settings::ADMIN_TOKEN;
 use crate::simulation::{Event, Simulation};
 
 const NAME: &str = "restored";
-/// A request's id is this, less the number of steps that are left.
+/// A request's id is this, less the number of steps that are left, and less `IDS_OF_A_TRY` in a second try.
 const LAST_REQUEST: u64 = 1 << 48;
 /// About how many steps the rows are cut into, at most.
 const MOST_STEPS: u64 = 12;
 const MOST_TABLES: u64 = reprise_types::limits::MAX_TABLES as u64;
+const IDS_OF_A_TRY: u64 = 2 * MOST_TABLES;
 /// A step that has not been answered is sent again, to any node.
 const PATIENCE: Duration = Duration::from_millis(400);
 
 pub(super) struct Restorer {
     source: Realm,
     steps: Steps,
+    /// The steps as they were before the first was sent.
+    plan: Steps,
     retry_at: Moment,
 }
 
 impl Restorer {
     fn request(&self) -> RequestId {
-        RequestId(LAST_REQUEST - self.steps.left.len() as u64)
+        let earlier = IDS_OF_A_TRY * u64::from(self.steps.is_second_try);
+        RequestId(LAST_REQUEST - earlier - self.steps.left.len() as u64)
     }
 }
 
 pub(crate) fn is_restorers(request: RequestId) -> bool {
-    (LAST_REQUEST - 2 * MOST_TABLES..LAST_REQUEST).contains(&request.0)
+    (LAST_REQUEST - 2 * IDS_OF_A_TRY..LAST_REQUEST).contains(&request.0)
 }
 
 impl Simulation {
-    /// Begins once the archive has something to restore, and gives up when the storm ends.
+    /// Begins once the archive has something to restore, and gives up when the storm ends, unless on a second try.
     pub(crate) fn restore(&mut self) {
-        if self.is_calm() {
+        if self.has_restorer_gone() {
             return;
         }
         self.agenda.after(PATIENCE, Event::Restore);
@@ -62,7 +67,22 @@ impl Simulation {
         (name == NAME).then_some(restorer.source)
     }
 
-    #[cfg(test)]
+    pub(crate) fn next_restore_step(&self) -> Option<&Restoration> {
+        self.backups.as_ref()?.restorer.as_ref()?.steps.left.front()
+    }
+
+    /// A second try is seen through to its end.
+    pub(crate) fn owed_to_restorer(&self) -> Option<String> {
+        let steps = &self.backups.as_ref()?.restorer.as_ref()?.steps;
+        let left = steps.left.len();
+        (steps.is_second_try && left > 0)
+            .then(|| format!("a restore that was begun again has {left} steps left"))
+    }
+
+    fn has_restorer_gone(&self) -> bool {
+        self.is_calm() && self.owed_to_restorer().is_none()
+    }
+
     pub(crate) fn restore_steps_left(&self) -> Option<usize> {
         Some(self.backups.as_ref()?.restorer.as_ref()?.steps.left.len())
     }
@@ -75,13 +95,12 @@ impl Simulation {
             .archive_of(&self.checker.histories[realm])?;
         let world = self.past(archive).state_at(Point::End).ok()?.world;
         let step_bytes = world.tables().logical_bytes() / self.dice.within(1..=MOST_STEPS) + 1;
+        let steps = world.restoration(step_bytes as usize)?.collect();
+        let plan = Steps::new(NAME, &world, steps);
         Some(Restorer {
             source: realm,
-            steps: Steps::new(
-                NAME,
-                &world,
-                world.restoration(step_bytes as usize)?.collect(),
-            ),
+            steps: plan.clone(),
+            plan,
             retry_at: self.now(),
         })
     }
@@ -114,8 +133,20 @@ impl Simulation {
         let Some(restorer) = restorer.filter(|it| it.request() == id) else {
             return Ok(());
         };
+        if (answer.as_ref()).is_err_and(|it| restorer.steps.is_undone_by_a_loss(it, &self.checker))
+        {
+            restorer.steps = restorer.plan.clone();
+            restorer.steps.is_second_try = true;
+            self.agenda.after(PATIENCE, Event::Restore);
+            self.send_step();
+            return Ok(());
+        }
+        let is_second_try = restorer.steps.is_second_try;
         match restorer.steps.on_answer(answer, &self.checker)? {
-            Headway::Step if !self.is_calm() => self.send_step(),
+            Headway::Step if !self.has_restorer_gone() => self.send_step(),
+            Headway::Opened if is_second_try => {
+                reached("sim: a restore is begun again after a loss, and opens")
+            }
             Headway::Opened => reached("sim: a world is restored during the storm"),
             Headway::Step | Headway::None => {}
         }

@@ -9,8 +9,9 @@ use reprise_types::{Digest, Error, ErrorCode, Position};
 use reprise_world::World;
 use serde_json::Value as Json;
 
-use crate::checks::{Checked, Checker, Promise, require};
+use crate::checks::{Checked, Checker, History, Promise, require};
 
+#[derive(Clone)]
 pub(crate) struct Steps {
     /// The new world's.
     pub(crate) name: &'static str,
@@ -19,6 +20,7 @@ pub(crate) struct Steps {
     /// That state's rows and indexes.
     bytes: u64,
     pub(crate) left: VecDeque<Restoration>,
+    pub(crate) is_second_try: bool,
 }
 
 pub(crate) enum Headway {
@@ -36,16 +38,36 @@ impl Steps {
             hash: state.hashes().state,
             bytes: state.tables().logical_bytes() + state.tables().index_bytes(),
             left,
+            is_second_try: false,
         }
     }
 
-    /// A repeat of a step has the same key.
+    /// A repeat of a step has the same key, and a second try has new ones.
     pub(crate) fn next(&self) -> Option<RequestKind> {
-        let (step, key) = (
-            self.left.front()?.clone(),
-            Some(self.left.len().to_string()),
-        );
+        let step = self.left.front()?.clone();
+        let prefix = if self.is_second_try { "again-" } else { "" };
+        let key = Some(format!("{prefix}{}", self.left.len()));
         Some(RequestKind::Restore { step, key })
+    }
+
+    /// Whether this refuses a step of the first try for its hash, in a world that has given up inputs.
+    pub(crate) fn is_undone_by_a_loss(&self, error: &Error, checker: &Checker) -> bool {
+        !self.is_second_try
+            && error.message.contains("its hash came out as")
+            && self.history_after_a_loss(checker).is_some()
+    }
+
+    /// The new world's, if an accepted loss has taken inputs from it. They can only be of this restore's time,
+    /// since the restore made the world.
+    fn history_after_a_loss<'a>(&self, checker: &'a Checker) -> Option<&'a History> {
+        let is_new_world = |it: &(_, usize)| checker.histories[it.1].name == self.name;
+        let (world, realm) = checker
+            .worlds()
+            .filter(is_new_world)
+            .max_by_key(|it| it.1)?;
+        let revived = checker.sequels(realm).next()?;
+        let has_lost = revived.sequel.as_ref()?.inherits < checker.histories[realm].position();
+        (checker.ledger.is_forfeit(world) && has_lost).then_some(revived)
     }
 
     /// Takes the answer to the [next](Self::next) step.
@@ -55,7 +77,11 @@ impl Steps {
         checker: &Checker,
     ) -> Checked<Headway> {
         let Self { name, hash, .. } = *self;
-        let mut histories = checker.histories.iter().filter(|it| it.name == name);
+        let histories = match self.is_second_try {
+            true => Vec::from_iter(self.history_after_a_loss(checker)),
+            false => Vec::from_iter(checker.histories.iter().filter(|it| it.name == name)),
+        };
+        let mut histories = histories.into_iter();
         let position = match answer {
             Ok(answer) => Position(answer["position"].as_u64().unwrap_or_default()),
             Err(error) if error.code.is_transient() || error.code == ErrorCode::Unknown => {

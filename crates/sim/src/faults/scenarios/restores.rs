@@ -1,20 +1,27 @@
-//! Scenarios that are expected to fail.
+//! A restore that is under way when its world loses entries.
 
-use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::Moment;
+use reprise_types::input::Restoration;
 use reprise_world::directory;
 
-use super::Scenario;
 use super::script::ms;
 use crate::backups::Backups;
 use crate::checks::Checked;
 use crate::faults::{Fault, FaultEvent};
 use crate::simulation::{Event, Simulation};
-use crate::{Simulator, workloads};
 
 impl Simulation {
     /// Two voters take a restore's rows and are wiped. The third is then asked to open the world.
-    fn restore_outlasts_a_loss(&mut self) -> Checked {
+    pub(super) fn restore_outlasts_a_loss(&mut self) -> Checked {
+        self.lose_steps_before(|it| matches!(it, Restoration::Open { .. }))
+    }
+
+    /// The same, but the third is asked to take the receipts, which are also tied to the hash.
+    pub(super) fn restore_loses_its_last_rows(&mut self) -> Checked {
+        self.lose_steps_before(|it| matches!(it, Restoration::Carry { .. }))
+    }
+
+    fn lose_steps_before(&mut self, is_next: fn(&Restoration) -> bool) -> Checked {
         self.settings.has_quotas = false;
         let never = self.now()..self.now();
         self.backups = Some(Backups::unreliable(never, self.dice.fork()));
@@ -26,7 +33,7 @@ impl Simulation {
         let world = directory::find(self.directory(), "restored").expect("it has begun");
         let [a, b, behind] = self.cast(world.id);
         self.sever(behind, &[a, b]);
-        while self.restore_steps_left() > Some(1) {
+        while self.next_restore_step().is_some_and(|it| !is_next(it)) {
             self.take_restore_step()?;
         }
         self.harm_regardless(Fault::Wipe, a);
@@ -38,7 +45,7 @@ impl Simulation {
         self.finish()
     }
 
-    /// The restorer sends nothing in the calm, which thus holds it to one step.
+    /// The restorer sends nothing in the calm, which thus holds its first try to one step.
     fn take_restore_step(&mut self) -> Checked {
         let mut before = self.restore_steps_left();
         for _ in 0..100 {
@@ -52,23 +59,5 @@ impl Simulation {
             }
         }
         panic!("a step is never answered");
-    }
-}
-
-/// N103, which is expected to fail.
-#[test]
-#[should_panic = "a step of a restore fails: its hash came out as"]
-fn a_restore_that_lost_rows_to_an_accepted_loss_may_be_refused() {
-    let scenario = Scenario {
-        name: "restore_outlasts_a_loss",
-        nodes: 3,
-        script: Simulation::restore_outlasts_a_loss,
-    };
-    let runtime = Runtime::new(Compilation::Serial).unwrap();
-    let bank = workloads::named("bank", &runtime).unwrap();
-    let simulator = Simulator::new(runtime, vec![bank]).playing(Some(scenario));
-
-    if let Some(failure) = simulator.run_all(0..4, 1, 1).failures.first() {
-        panic!("{}", failure.violation);
     }
 }
