@@ -195,6 +195,9 @@ One file for each: how it showed, its cause, its fix, its test and what it cost.
 | [N101](bug-N101-operator-speaks-too-soon.md) | The simulator's operator declared a machine lost while its last message was fresh |
 | [N102](bug-N102-idle-replica-stays-in-a-left-life.md) | A replica of an idle world stayed in a life that the primary had left |
 | [N103](bug-N103-check-blames-a-refused-restore.md) | The simulator blames a restore that is rightly refused after an accepted loss |
+| [N104](bug-N104-owed-a-publish-that-is-held-back.md) | The simulator demands a publish that a dead node rightly holds back |
+| [N105](bug-N105-barred-player-cannot-watch-less.md) | A player whose view was closed for its cost cannot watch less |
+| [N106](bug-N106-revision-by-a-wrong-directory.md) | A wrong copy of the directory can raise a world's revision too soon |
 | [P1](bug-P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](bug-P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](bug-P7-two-full-disks.md) | Two full disks gave the wrong error |

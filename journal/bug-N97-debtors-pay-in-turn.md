@@ -1,6 +1,6 @@
 # N97. Callers who owe one reducer pay in turn, so the last can be throttled for over 20 s
 
-**This is fixed for callers who use up a budget once. It is open for those who do so again within 100 s.**
+**This is fixed for callers who use up a budget once, in a quiet reducer. It is open for those who do so again within 100 s, and in a reducer that others keep calling.**
 
 **How it showed.** Seed 1100003098 broke `liveness`: 20 s after the storm, one player had yet to get a call through. All five players had used up a budget of one reducer, on a machine that the simulator had made slow.
 Each owed about 7 s. Four got through after 8, 12, 15 and 19 s, and the fifth had 0.6 s left to wait. Seeds 1236779 and 1300560 in [the list of the simulator's findings](simulator-bugs.md) read the same.
@@ -16,6 +16,9 @@ A cap of 2 s was built first. An idle queue's savings paid such a debt almost at
 
 **What is left.** Later calls cost what they did, so six callers who each use up two budgets can still wait for over 20 s, and a fresh seed can still fail in this way.
 The scheduler cannot tell whether a debtor's next call is cheap until it has run. So a cap on every debt would let all who loop on purpose run that much more often. That was not built.
+
+And any cheap call resets a queue's savings (`Queue::pay_for_first`), so beside such calls even one capped debt must fade before it is paid, which takes about 20 s by calculation.
+At `0eb7221f`, seed 1300001633 fails so. We infer that the cheap calls there are the simulator's own repeats, by the callers of a deleted world.
 
 **Test.** `six_callers_who_each_used_up_one_budget_get_through_within_twenty_seconds` failed before. `six_callers_who_each_used_up_two_budgets_get_through_within_twenty_seconds` is expected to fail, and needs no seed.
 `they_all_get_through_in_the_end` shows that they do within 35 s, and `callers_who_go_on_looping_gain_at_most_a_call_each_by_the_cap_on_a_first_debt` bounds the cost.
