@@ -354,3 +354,50 @@ fn the_query_that_has_grown_too_large_is_named_and_not_the_one_that_the_budget_r
     });
     assert_eq!(answer, ServerMessage::Spoilt(QueryId(7)));
 }
+
+/// Whether a change of view is refused for what the player has read. There is no telling if it fails otherwise.
+fn is_barred_from(socket: &mut Socket, request: u32, add: &[u32], remove: &[u32]) -> Option<bool> {
+    let query = |&id| (QueryId(id), one_account(id));
+    socket.send(wire::encode(&ClientMessage::Subscribe(Subscribe {
+        request: RequestId(request.into()),
+        add: add.iter().map(query).collect(),
+        remove: remove.iter().copied().map(QueryId).collect(),
+        resume_from: None,
+    })));
+    next(socket, |it| match it {
+        ServerMessage::Subscribed { result, .. } => Some(match result {
+            Ok(_) => Some(false),
+            Err(error) => error.message.contains("reading too much").then_some(true),
+        }),
+        ServerMessage::Closing(_) => Some(None),
+        _ => None,
+    })
+}
+
+fn one_account(id: u32) -> String {
+    format!("SELECT * FROM account WHERE id = {id}")
+}
+
+/// N104. A change of view needs leave to read even if it adds nothing.
+#[test]
+#[should_panic = "a barred player cannot drop a query"]
+fn a_player_who_is_barred_from_reading_may_still_drop_a_query() {
+    let stage = Stage::of_size(1, "bank", &["bank"], &[]);
+    stage.run("open", json!({"first": 1, "count": 2, "balance": 1}));
+
+    // The bar is short, so a round counts only if it is seen to hold.
+    find("a drop while the bar holds", || {
+        set_balance(&stage, 1, 1);
+        let token = guest(&stage);
+        let player = (&stage, &token[..]);
+        let mut cheap = watch(player, 2, one_account).ok()?;
+        let mut sum = watch(player, 1, |_| "SELECT SUM(balance) FROM account".to_owned()).ok()?;
+        set_balance(&stage, 1, i64::MAX);
+        verdict(&mut sum)?;
+
+        is_barred_from(&mut cheap, 2, &[2], &[])?.then_some(())?;
+        let is_refused = is_barred_from(&mut cheap, 3, &[], &[0])?;
+        assert!(!is_refused, "a barred player cannot drop a query");
+        is_barred_from(&mut cheap, 4, &[3], &[])?.then_some(())
+    });
+}
