@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_archive::{Bucket, Policy};
+use reprise_directory::Machine;
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{ClusterId, NodeId, Revision};
-use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
 use crate::ViewActorId;

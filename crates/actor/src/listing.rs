@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use reprise_archive::Life;
+use reprise_directory as directory;
 use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Revision;
 use reprise_types::{Error, ErrorCode, NodeId, Position, WorldId};
-use reprise_world::{World, directory};
+use reprise_world::World;
 
 use crate::{Config, Member};
 
@@ -170,11 +171,11 @@ pub fn unknown_world(name: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use reprise_directory::calls;
     use reprise_sandbox::{Compilation, Runtime};
     use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
     use reprise_types::{BootId, Identity};
     use reprise_world::Output;
-    use reprise_world::directory::calls;
 
     use super::*;
 

@@ -2,11 +2,11 @@
 
 use std::net::IpAddr;
 
+use reprise_directory::{Grant, Newcomer};
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
-use reprise_world::directory::{Grant, Newcomer};
 
 use crate::Need;
 

@@ -1,11 +1,12 @@
 //! The JSON of the HTTP API's answers.
 
+use reprise_directory as directory;
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
     WorldId, WorldNonce, json,
 };
-use reprise_world::{Hashes, Room, directory};
+use reprise_world::{Hashes, Room};
 use serde_json::{Value as Json, json};
 
 use super::Gateway;

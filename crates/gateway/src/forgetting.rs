@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use reprise_directory as directory;
 use reprise_types::WorldId;
-use reprise_world::directory;
 
 use super::Gateway;
 

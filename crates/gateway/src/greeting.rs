@@ -9,11 +9,11 @@ use rand::Rng;
 use reprise_actor::{
     Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world,
 };
+use reprise_directory as directory;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
 use reprise_types::protocol::{MINOR, ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
-use reprise_world::directory;
 use reprise_world::limits::EXPIRY_STEP;
 
 use super::Gateway;

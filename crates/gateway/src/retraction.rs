@@ -1,9 +1,9 @@
 //! Ceasing to build on what a copy said, once it has been found wrong.
 
 use reprise_actor::{Done, Incarnation, Listing, ToGateway, ToReplicator};
+use reprise_directory as directory;
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Identity, WorldId};
-use reprise_world::directory;
 
 use super::Gateway;
 

@@ -3,11 +3,11 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use reprise_actor::{GatewayId, Listing};
+use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Keyed};
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, ErrorCode, Identity, WorldId};
-use reprise_world::directory;
 
 use super::Gateway;
 

@@ -33,11 +33,11 @@ pub use reprise_actor::{
     Signer, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
     WaitingWrites, metrics, survey,
 };
+pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
 pub use reprise_query::Outline;
 pub use reprise_views::{ViewActor, ViewActors};
-pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {

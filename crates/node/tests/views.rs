@@ -14,6 +14,7 @@ use reprise_actor::{
     Incarnation, Now, Party, Pending, Process, Purpose, ReplicatorEvent, Room, State, Ticket,
     ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
+use reprise_directory::{Duty, Newcomer, calls};
 use reprise_disk::Entry;
 use reprise_executor::Executor;
 use reprise_query::{Catalog, FeedId};
@@ -25,7 +26,6 @@ use reprise_types::{
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
-use reprise_world::directory::{Duty, Newcomer, calls};
 
 use self::rig::process;
 

@@ -1,10 +1,8 @@
 //! The bounds on a module and on a call. All but those of the last group decide outcomes, so
 //! changing one makes a new version of the metering rules.
 
-/// The budget of a reducer that declares none, in nominal microseconds.
-pub const DEFAULT_BUDGET_US: u32 = 1_000;
-/// The largest budget that a reducer may declare, unless the world's owner sets another.
-pub const DEFAULT_CEILING_US: u32 = 10_000;
+pub use reprise_types::budget::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US};
+
 /// The budget for preparing a module, and again for describing it.
 pub(crate) const LOAD_BUDGET_US: u32 = 200_000;
 

@@ -6,12 +6,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use reprise_directory as directory;
 use reprise_disk::{Doubt, Log, Recovered, WorldLog};
 use reprise_node::{Verified, Verifier};
 use reprise_past::{KeptLog, Recording};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, WorldId, WorldNonce, whereabouts};
-use reprise_world::directory;
 use serde::Serialize;
 use std::io;
 

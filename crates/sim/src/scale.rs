@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::directory;
 use serde::Serialize;
 
 use crate::checks::{Checked, Promise, require};

@@ -4,6 +4,7 @@
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
 pub mod abi;
+pub mod budget;
 pub mod cursor;
 mod data;
 mod decoder;

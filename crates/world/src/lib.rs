@@ -10,7 +10,6 @@
 
 mod audit;
 mod clock;
-pub mod directory;
 mod fingerprint;
 mod flips;
 mod frozen;

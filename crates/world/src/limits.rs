@@ -3,10 +3,6 @@
 
 use std::time::Duration;
 
-use crate::directory::Weight;
-
-/// The highest that the owner may set the ceiling on budgets, in nominal microseconds.
-pub const MAX_CEILING_US: u32 = 10_000_000;
 /// A transaction that does more work than this has its [`Cost`](crate::Cost) reported.
 pub const NOTABLE_WORK_US: u32 = 100;
 /// A timer that loops or breeds pauses its reducer's timers for this many times its work.
@@ -117,42 +113,6 @@ pub(crate) const MAX_DESCRIBED_BYTES: usize = 4 << 10;
 /// no outcome.
 pub const MAX_PART_BYTES: usize = 4 << 20;
 
-/// A node's URL, or its peer address, in the directory.
-pub const MAX_ADDRESS_BYTES: usize = 256;
-/// The administrators' tokens of one cluster, and the worlds that each may name.
-pub(crate) const MAX_TOKENS: usize = 4096;
-pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
-
-/// The rows in which the directory remembers how far deleted worlds had come.
-pub(crate) const PREDECESSOR_ROWS: u64 = 1024;
-/// Names share those rows. A position beyond this has a row of its own, so that no tenant's claim can make
-/// another's world begin anywhere near [`MAX_LEAP_POSITION`].
-pub(crate) const MAX_SHARED_POSITION: u64 = 3 << 50;
-
-/// A new world is placed so that no node shares votes with more than this many others...
-pub(crate) const USUAL_PARTNERS: usize = 12;
-/// ...and no move that only evens the load gives a node more than this many.
-pub(crate) const MOST_PARTNERS: usize = 24;
-/// If more of a world's copies than this are stuck at once, the fault is not in their nodes.
-pub(crate) const MOST_STUCK_COPIES: usize = 3;
-/// How many of the rows that earlier revisions kept for deleted worlds one call gathers into runs.
-pub(crate) const DELETIONS_PER_CALL: usize = 1000;
-/// A node whose worlds would take more of its memory than this is given no more, if another will do.
-pub(crate) const FULL_PERCENT: f64 = 70.0;
-/// What a world is expected to weigh when it is created.
-pub(crate) const NEW_WORLD: Weight = Weight {
-    bytes: 64 << 20,
-    work_us_per_s: 2_000,
-};
-/// A change in a world's weight that is less than this is not worth logging.
-pub(crate) const LEAST_NEWS: Weight = Weight {
-    bytes: 16 << 20,
-    work_us_per_s: 5_000,
-};
-/// Nor is a change in a node's overhead of up to one part in this many of its memory.
-pub(crate) const OVERHEAD_NEWS_ONE_IN: u64 = 100;
-/// The weights that the steward logs at once.
-pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
 /// What a world keeps of the forms that its reducers have had, encoded.
 pub(crate) const MAX_FORMER_BYTES: usize = 256 << 10;
 /// How many of those one call is held against. With more, it is taken to fit.

@@ -54,7 +54,7 @@ impl World {
         Self::empty(Game::unpublished(runtime))
     }
 
-    /// An empty [directory](crate::directory).
+    /// An empty [directory](reprise_directory).
     pub fn directory(runtime: Arc<Runtime>) -> Self {
         Self::empty(Game::directory(runtime))
     }

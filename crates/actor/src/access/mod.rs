@@ -52,7 +52,7 @@ pub struct Account {
     pub issuer: String,
     /// Which of its players they are.
     pub subject: String,
-    /// The worlds that they may enter, named as in a [`Grant`](reprise_world::directory::Grant).
+    /// The worlds that they may enter, named as in a [`Grant`](reprise_directory::Grant).
     pub worlds: Vec<String>,
 }
 

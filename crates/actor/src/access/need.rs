@@ -1,7 +1,7 @@
 //! What each request needs, and whether a bearer has it.
 
+use reprise_directory::{self as directory, covers};
 use reprise_types::{Error, ErrorCode, Identity};
-use reprise_world::directory::{self, covers};
 
 use super::Bearer;
 use crate::{FleetRequest, Listing, RequestKind};

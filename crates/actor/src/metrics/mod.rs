@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use reprise_archive::Life;
+use reprise_directory as directory;
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
-use reprise_world::directory;
 
 pub use self::cells::{Count, Histogram};
 pub use self::copy::{CopyMeter, Headway};

@@ -1,10 +1,11 @@
 //! What snapshots cost, and that a real world comes back from one.
 
+use reprise_directory as directory;
 use reprise_disk::snapshot::*;
 use reprise_store::Store;
 use reprise_types::input::{Action, Batch, Input, Keyed, Origin};
 use reprise_types::{BootId, Identity, NodeId, Timestamp, WorldId};
-use reprise_world::{Output, World, directory};
+use reprise_world::{Output, World};
 
 use crate::disk::Disk;
 use crate::rig::*;

@@ -3,10 +3,10 @@
 //! forced, the end need not be archived, and if there is none the copies are asked to abandon the world.
 
 use reprise_actor::{Ending, Ticket, ToReplicator};
+use reprise_directory::{self as directory, calls};
 use reprise_types::input::Action;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Error, ErrorCode, Position, Type, WorldId};
-use reprise_world::directory::{self, calls};
 use serde_json::json;
 
 use super::steps::Stepped;

@@ -5,9 +5,11 @@
 
 use rand::Rng;
 use reprise_actor::{FleetRequest, RequestKind, Ticket, ToReplicator};
+use reprise_directory::{
+    self as directory, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls,
+};
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId, WorldNonce};
-use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
 use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;

@@ -1,10 +1,10 @@
 //! The errands that put rows into a world without a reducer: an import, and a step of a restore.
 
 use reprise_actor::{RequestKind, Ticket};
+use reprise_directory::{self as directory, Duty};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Import, Packing, Restoration, Staging};
 use reprise_types::{ErrorCode, Field, Identity, TableKind, Type, WorldId, json};
-use reprise_world::directory::{self, Duty};
 
 use super::Errand;
 use super::by_name::Packed;

@@ -3,8 +3,8 @@
 
 use reprise_actor::survey::DIRECTORY_NAME;
 use reprise_actor::{Effect, Loss, RecoveryRequest, ReplicatorEvent, Ticket, ToReplicator};
+use reprise_directory as directory;
 use reprise_types::{ErrorCode, WorldId};
-use reprise_world::directory;
 use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;

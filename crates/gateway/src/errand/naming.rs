@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 
 use reprise_actor::{FleetRequest, Listing, Need, Pulse, RequestKind, Until, unknown_world};
+use reprise_directory::{self as directory, WorldRow};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
-use reprise_world::directory::{self, WorldRow};
 
 use super::{Asker, Errand, Wait};
 use crate::Gateway;

@@ -4,9 +4,9 @@
 //! and is told it before it takes a first module.
 
 use reprise_actor::{RequestKind, Ticket, revoked};
+use reprise_directory::{self as directory, Grant};
 use reprise_types::input::{Action, Input};
 use reprise_types::{Error, ErrorCode, Type, WorldId};
-use reprise_world::directory::{self, Grant};
 
 use super::steps::Stepped;
 use super::{Errand, Wait};

@@ -10,11 +10,11 @@ use reprise_actor::{
     Admit, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
     ToReplicator, Until, unknown_world,
 };
+use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Trigger, Type, WorldId};
-use reprise_world::directory;
 use serde_json::json;
 
 use super::{Asker, Errand, Step, Wait};

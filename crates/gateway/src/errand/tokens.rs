@@ -3,9 +3,9 @@
 
 use rand::Rng;
 use reprise_actor::{RequestKind, Ticket, TokenRequest, revoked};
+use reprise_directory::{self as directory, Grant};
 use reprise_types::input::Action;
 use reprise_types::{Error, ErrorCode, Identity, Type, WorldId, probe};
-use reprise_world::directory::{self, Grant};
 use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;

@@ -11,9 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::{Effect, Ending, Now};
+use reprise_directory::{self as directory, Placement, calls};
 use reprise_types::membership::Life;
 use reprise_types::{DiskId, Moment, NodeId, Position, WorldId};
-use reprise_world::directory::{self, Placement, calls};
 use serde::{Deserialize, Serialize};
 
 use super::Replicator;

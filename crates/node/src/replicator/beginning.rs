@@ -1,10 +1,10 @@
 //! The input that begins a history, which a primary logs before any other in a new world or a new era.
 //! The directory has no clients that hold positions, and so needs none.
 
+use reprise_directory as directory;
 use reprise_replication::{Group, rules};
 use reprise_types::input::{Beginning, Input};
 use reprise_types::{Epoch, LogIndex, Position, WorldId};
-use reprise_world::directory;
 
 use super::delivery::Delivery;
 use super::intake::stamp;

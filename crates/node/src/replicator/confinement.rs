@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_actor::{Effect, Now, Proposal};
+use reprise_directory::{self as directory, Duty, calls};
 use reprise_types::input::{Action, Check, Input};
 use reprise_types::membership::Life;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
-use reprise_world::directory::{self, Duty, calls};
 
 use super::Replicator;
 use super::message::{Body, Envelope, Message, SnapshotMessage};

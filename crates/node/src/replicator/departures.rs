@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
+use reprise_directory::{self as directory, Departure, calls};
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, Revision, WorldId};
-use reprise_world::directory::{self, Departure, calls};
 
 use super::delivery::Delivery;
 use super::intake::stamp;

@@ -15,12 +15,12 @@
 use std::collections::BTreeMap;
 
 use reprise_actor::{Done, Effect, Ending, Now, Progress, Ticket};
+use reprise_directory::calls;
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Stop;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
-use reprise_world::directory::calls;
 
 use super::Replicator;
 use super::archivist::Archivist;

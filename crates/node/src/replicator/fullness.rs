@@ -8,11 +8,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use reprise_actor::Progress;
+use reprise_directory::{self as directory, Duty, WORLDS_MEMORY_PERCENT};
 use reprise_types::input::Input;
 use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::probe::planted;
 use reprise_types::{Identity, Moment, Revision, WorldId};
-use reprise_world::directory::{self, Duty, WORLDS_MEMORY_PERCENT};
 use serde::{Deserialize, Serialize};
 
 use super::Replicator;

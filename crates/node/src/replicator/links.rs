@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use reprise_actor::{Effect, Now, Report};
+use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, WorldId, wire};
-use reprise_world::directory;
 
 use super::Replicator;
 use super::message::{Body, Envelope, Message, SnapshotMessage};

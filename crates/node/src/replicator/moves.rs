@@ -9,11 +9,11 @@
 use std::collections::BTreeMap;
 
 use rand::seq::IteratorRandom;
+use reprise_directory::{self as directory, Duty, Placement, calls};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, Life};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
-use reprise_world::directory::{self, Duty, Placement, calls};
 
 use super::message::Message;
 use super::peers::Peers;

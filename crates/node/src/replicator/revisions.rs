@@ -8,10 +8,10 @@
 //!
 //! None of this bears on safety. A copy that meets a revision beyond its node's refuses the world.
 
+use reprise_directory as directory;
 use reprise_types::input::Input;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Pledge, Revision, WorldId};
-use reprise_world::directory;
 
 use super::turn::Turn;
 

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Config, Effect, ExecutorEvent, Listing, Now, Pending, Process, Report, ToExecutor, Tuning,
 };
+use reprise_directory as directory;
 use reprise_disk::aside::Aside;
 use reprise_disk::{Folder, Owner, RecordBody};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
@@ -16,7 +17,6 @@ use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{
     BootId, DiskId, Epoch, Identity, LogIndex, Moment, NodeId, Timestamp, WorldId,
 };
-use reprise_world::directory;
 
 use super::abandoning::Abandonments;
 use super::archivist::Backlog;

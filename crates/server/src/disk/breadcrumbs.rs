@@ -13,10 +13,10 @@ use std::{env, mem, ptr};
 
 use libc::{c_int, c_void, sigaction, siginfo_t};
 use memmap2::{MmapMut, MmapOptions};
+use reprise_directory::IDS_PER_ERA;
 use reprise_node::{Breadcrumbs, Reach};
 use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, Position, WorldId};
-use reprise_world::directory::IDS_PER_ERA;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::{REACH_SLOTS, REACH_SLOTS_BETWEEN_ERAS};

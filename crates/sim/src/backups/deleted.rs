@@ -1,8 +1,8 @@
 //! What the archive of a deleted world must have.
 
+use reprise_directory as directory;
 use reprise_past::Reach;
 use reprise_types::probe::reached;
-use reprise_world::directory;
 
 use crate::checks::{Checked, Promise, require};
 use crate::simulation::Simulation;

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use reprise_directory as directory;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
@@ -15,7 +16,7 @@ use reprise_types::membership::Life;
 use reprise_types::{
     Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
-use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
+use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
 use super::admissions::Admissions;

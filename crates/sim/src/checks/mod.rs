@@ -25,12 +25,12 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
+use reprise_directory::{CopyRow, WorldRow};
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::Change;
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Data, Field, LogIndex, Malformed, NodeId, Position, Type, Value, WorldId};
-use reprise_world::directory::{CopyRow, WorldRow};
 
 pub(crate) use self::answers::{Asked, KeyedCalls, SessionCalls};
 pub(crate) use self::history::History;

@@ -153,9 +153,8 @@ impl Checker {
 
     /// Nothing is promised of a world that was listed only in what the directory has given up.
     fn forget_lost_worlds(&mut self, revived: Realm) {
-        let is_listed = |&it: &WorldId| {
-            reprise_world::directory::world(self.directory().tables(), it).is_some()
-        };
+        let is_listed =
+            |&it: &WorldId| reprise_directory::world(self.directory().tables(), it).is_some();
         let worlds = self.worlds().skip(1).map(|it| it.0);
         for world in Vec::from_iter(worlds.filter(|it| revived == 0 && !is_listed(it))) {
             self.ledger.delete(world);

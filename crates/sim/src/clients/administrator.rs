@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_node::{
     FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
 };
 use reprise_types::{Error, ErrorCode, Moment, NodeId, Position, RequestId};
-use reprise_world::directory;
 use serde_json::Value as Json;
 
 use crate::checks::{Checked, Promise, require};

@@ -1,9 +1,9 @@
 //! Players, and what drives their clients: sockets, alarms, pauses and crashes.
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
+use reprise_directory as directory;
 use reprise_node::{ConnectionId, Tuning};
 use reprise_types::{Bytes, Identity, Moment, NodeId, Position, SessionId, probe};
-use reprise_world::directory;
 
 use super::SocketEvent;
 use super::client::Client;

@@ -26,10 +26,7 @@ impl Simulation {
         let (histories, latest) = (&self.checker.histories, self.checker.sequels(realm).last()?);
         let is_serving = match histories.iter().rposition(|it| it.name == latest.name)? {
             successor if successor > realm => self.owes_service(successor),
-            _ => !reprise_world::directory::is_deleted(
-                self.directory(),
-                self.checker.world(realm).ok()?,
-            ),
+            _ => !reprise_directory::is_deleted(self.directory(), self.checker.world(realm).ok()?),
         };
         (is_serving && latest.is_open()).then_some(latest)
     }

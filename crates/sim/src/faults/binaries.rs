@@ -3,11 +3,11 @@
 //! The operator is careless: a node may be rolled back after the switch. Once the storm is over every
 //! node has the newest binary, and the worlds owe the newest revision.
 
+use reprise_directory as directory;
 use reprise_node::Shortfall;
 use reprise_types::membership::Life;
 use reprise_types::probe::reached;
 use reprise_types::{NodeId, Revision, WorldId};
-use reprise_world::directory;
 
 use super::{Fault, FaultEvent};
 use crate::checks::{Checked, Promise, require};

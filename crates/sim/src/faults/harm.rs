@@ -1,8 +1,8 @@
 //! Disks that lose what they held. The fault model allows one such copy of a world at a time, until it
 //! has caught up.
 
+use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, WorldId, probe};
-use reprise_world::directory;
 
 use super::{Blow, Fault};
 use crate::cluster::{Ending, Machine};

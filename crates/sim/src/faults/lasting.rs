@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{Moment, NodeId, WorldId, probe};
-use reprise_world::directory;
 
 use super::{Fault, FaultEvent};
 use crate::checks::Checked;

@@ -1,10 +1,10 @@
 //! Faults that only a fleet can have: in the middle of a move, a machine lost for good, and the end of
 //! the directory.
 
+use reprise_directory as directory;
 use reprise_node::FleetRequest;
 use reprise_types::membership::Configuration;
 use reprise_types::{NodeId, WorldId, probe};
-use reprise_world::directory;
 
 use super::lasting::NEVER;
 use super::{Blow, Fault};

@@ -5,11 +5,11 @@
 //! even then. Otherwise the world's history has forked, and it is *forfeit*: its copies must come to agree
 //! and to commit, and its players to follow what [comes after](crate::checks::Checker::sequels).
 
+use reprise_directory as directory;
 use reprise_disk::Mark;
 use reprise_node::survey::{Survey, Verdict};
 use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{NodeId, WorldId, probe};
-use reprise_world::directory;
 
 use super::lasting::NEVER;
 use super::{Fault, FaultEvent};

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use reprise_directory::{self as directory, WorldRow};
 use reprise_node::{FleetRequest, Report, RequestKind};
 use reprise_types::{NodeId, WorldId, WorldNonce};
-use reprise_world::directory::{self, WorldRow};
 
 use crate::checks::{Checked, Promise, require};
 use crate::simulation::Simulation;

@@ -6,9 +6,9 @@ mod upkeep;
 
 use std::collections::BTreeSet;
 
+use reprise_directory as directory;
 use reprise_store::Tables;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::directory;
 
 pub(crate) use self::operator::OPERATOR;
 use crate::checks::{Checked, Promise, Realm, require};

@@ -4,9 +4,9 @@
 //! The operator waits for no answer, so orders overtake each other, and some are carried out long
 //! after. What counts is what the directory has committed: in the end every node must match it.
 
+use reprise_directory::{self as directory, Duty, Newcomer};
 use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Request, RequestKind};
 use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, WorldNonce};
-use reprise_world::directory::{self, Duty, Newcomer};
 
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Mail;

@@ -1,9 +1,9 @@
 //! What the fleet owes its operator once the storm is over: repairs, drains and removals all end.
 
+use reprise_directory::{self as directory, Duty, NodeRow};
 use reprise_disk::snapshot;
 use reprise_types::{NodeId, WorldId};
 use reprise_world::World;
-use reprise_world::directory::{self, Duty, NodeRow};
 
 use crate::checks::describe_seats;
 use crate::simulation::Simulation;

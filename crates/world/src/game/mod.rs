@@ -48,7 +48,8 @@ use self::upgrade::Upgrades;
 use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
-use crate::{Cost, Footprint, Output, Run, Transaction, directory};
+use crate::{Cost, Footprint, Output, Run, Transaction};
+use reprise_directory as directory;
 
 pub(crate) struct Game {
     runtime: Arc<Runtime>,

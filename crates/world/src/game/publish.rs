@@ -12,9 +12,10 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::restoring::load_closed;
 use super::{Candidate, FrozenRules, Game, Live, Rules, Signed, Terms, TimerTable, never_runs};
+use crate::Output;
 use crate::clock::Clock;
-use crate::limits::MAX_CEILING_US;
-use crate::{Output, directory};
+use reprise_directory as directory;
+use reprise_types::budget::MAX_CEILING_US;
 
 impl Game {
     /// Makes `wasm` the game's first module, or begins an upgrade to it, or says why not.

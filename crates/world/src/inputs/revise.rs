@@ -4,7 +4,8 @@ use reprise_sandbox::HostFault;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Pledge, Revision};
 
-use crate::{World, directory};
+use crate::World;
+use reprise_directory as directory;
 
 impl World {
     /// The revision that the next input runs under.

@@ -1,9 +1,9 @@
 //! The world that lists the others.
 
+use reprise_directory::{self as directory, Duty, Newcomer, calls};
 use reprise_types::input::{Action, Input};
 use reprise_types::{Data, ErrorCode, Identity, NodeId, Pledge, Position, Revision, WorldId};
 use reprise_world::World;
-use reprise_world::directory::{self, Duty, Newcomer, calls};
 
 use crate::recorder;
 use crate::stage::*;

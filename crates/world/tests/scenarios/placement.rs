@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use reprise_directory::{
+    self as directory, Duty, Headway, Machine, Observed, Placement, Plan, Sighting, Survey, Weight,
+    calls,
+};
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::{Identity, NodeId, Revision, WorldId};
-use reprise_world::directory::{
-    self, Duty, Headway, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
-};
 
 use crate::directory::{founded, founded_by, join_after};
 use crate::revisions::revise;

@@ -2,6 +2,7 @@
 //! world goes on without it.
 
 use reprise_actor::survey::{Condition, Holding};
+use reprise_directory::{self as directory, calls};
 use reprise_disk::aside::Aside;
 use reprise_disk::snapshot::Label;
 use reprise_disk::{RecordBody, Run, WorldLog};
@@ -10,7 +11,6 @@ use reprise_replication::{Group, Log};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId};
-use reprise_world::directory::{self, calls};
 
 use super::WorldCopy;
 use crate::replicator::intake::stamp;

@@ -2,9 +2,9 @@
 //! it is fit to take on.
 
 use reprise_actor::Listing;
+use reprise_directory::{Departure, Placement, Weight};
 use reprise_types::membership::{Configuration, Growth, Life};
 use reprise_types::{LogIndex, Moment, NodeId, Position};
-use reprise_world::directory::{Departure, Placement, Weight};
 
 use super::WorldCopy;
 use crate::limits::HOPELESS_SKIPS;

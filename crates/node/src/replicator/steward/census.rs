@@ -1,8 +1,8 @@
 //! What each node tells the steward: one message a round, however many worlds it has.
 
 use reprise_actor::{Effect, Progress};
+use reprise_directory::{self as directory, Machine, Weight};
 use reprise_types::{Moment, NodeId, WorldId};
-use reprise_world::directory::{self, Machine, Weight};
 use serde::{Deserialize, Serialize};
 
 use super::Hitch;

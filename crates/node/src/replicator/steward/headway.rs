@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reprise_actor::{Effect, Now};
+use reprise_directory::Headway;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, Position, WorldId};
-use reprise_world::directory::Headway;
 use serde::{Deserialize, Serialize};
 
 use super::Reign;
@@ -143,7 +143,7 @@ impl Replicator {
 
 #[cfg(test)]
 mod tests {
-    use reprise_world::directory::{Observed, Weight};
+    use reprise_directory::{Observed, Weight};
 
     use super::*;
 

@@ -10,11 +10,11 @@ mod headway;
 use std::collections::BTreeMap;
 
 use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
+use reprise_directory::{
+    self as directory, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
+};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, Revision, WorldId};
-use reprise_world::directory::{
-    self, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
-};
 
 pub(super) use self::census::{Census, Scale};
 pub(super) use self::headway::Hitch;

@@ -1,9 +1,9 @@
 //! Scenarios in which a node must keep to a bound: of its memory, of a wait, or of a token's life.
 
+use reprise_directory as directory;
 use reprise_node::{FleetRequest, Publication, RequestKind, Until};
 use reprise_types::limits::MAX_SQL_BYTES;
 use reprise_types::{NodeId, Revision, WorldId};
-use reprise_world::directory;
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};

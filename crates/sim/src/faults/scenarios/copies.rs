@@ -1,9 +1,9 @@
 //! Scenarios in which a node must act on the directory, and has little to go by.
 
+use reprise_directory as directory;
 use reprise_node::FleetRequest;
 use reprise_store::Tables;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::directory;
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};

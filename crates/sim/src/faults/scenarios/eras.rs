@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use reprise_directory::{self as directory, calls};
 use reprise_node::{ReplicatorEvent, ToReplicator};
 use reprise_types::input::{Action, Input, Keyed, Origin};
 use reprise_types::{BootId, Identity, NodeId, WorldId};
-use reprise_world::directory::{self, calls};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};

@@ -2,12 +2,13 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use reprise_directory as directory;
 use reprise_node::{FleetRequest, RequestKind};
 use reprise_store::Tables;
 use reprise_types::input::Input;
 use reprise_types::protocol::Freshness;
 use reprise_types::{NodeId, Position, TableId, Type, Value, WorldId};
-use reprise_world::{Part, directory};
+use reprise_world::Part;
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};

@@ -1,7 +1,7 @@
 //! Scenarios in which seats change hands.
 
+use reprise_directory as directory;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::directory;
 
 use super::script::ms;
 use crate::checks::Checked;

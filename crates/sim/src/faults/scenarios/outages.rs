@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_disk::Folder;
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::directory;
 
 use super::script::ms;
 use crate::backups::Backups;

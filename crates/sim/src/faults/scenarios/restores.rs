@@ -1,8 +1,8 @@
 //! A restore that is under way when its world loses entries.
 
+use reprise_directory as directory;
 use reprise_types::Moment;
 use reprise_types::input::Restoration;
-use reprise_world::directory;
 
 use super::script::ms;
 use crate::backups::Backups;

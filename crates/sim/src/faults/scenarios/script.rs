@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::directory;
 
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Ending;

@@ -1,9 +1,10 @@
 //! Scenarios in which a history is broken off, and clients, keys and tokens meet what follows it.
 
+use reprise_directory as directory;
 use reprise_node::{FleetRequest, RequestKind};
 use reprise_past::Point;
 use reprise_types::{NodeId, WorldId};
-use reprise_world::{World, directory};
+use reprise_world::World;
 
 use super::script::ms;
 use crate::backups::Backups;

@@ -12,7 +12,7 @@ use super::schema;
 const FIRST_TABLES: u16 = 8;
 
 /// The hash of the directory's tables.
-pub(crate) fn hash(tables: &Tables) -> u128 {
+pub fn hash(tables: &Tables) -> u128 {
     let counts = |&table: &TableId| {
         table.0 < FIRST_TABLES || tables.len(table) > 0 || tables.counter(table) > 0
     };
@@ -21,7 +21,7 @@ pub(crate) fn hash(tables: &Tables) -> u128 {
 }
 
 /// Gives a snapshot's tables the whole schema. It fails if theirs is not an earlier one.
-pub(crate) fn grow(tables: Tables) -> Option<Tables> {
+pub fn grow(tables: Tables) -> Option<Tables> {
     let (old, whole) = (tables.schema(), schema());
     if *old == whole {
         return Some(tables);
@@ -52,8 +52,8 @@ mod tests {
     use reprise_types::{Data, Schema, WorldId};
 
     use super::*;
-    use crate::directory::schema::WORLDS;
-    use crate::directory::{self, WorldRow};
+    use crate::WorldRow;
+    use crate::schema::WORLDS;
 
     #[test]
     fn a_directory_of_format_4_keeps_its_rows_its_counters_and_its_hash() {
@@ -72,7 +72,7 @@ mod tests {
         let grown = grow(old.freeze()).unwrap();
 
         assert_eq!(hash(&grown), old.tables().hash().0);
-        assert_eq!(directory::world(&grown, WorldId(3)), Some(row));
-        assert_eq!(directory::last_position(&grown, "vale"), None);
+        assert_eq!(crate::world(&grown, WorldId(3)), Some(row));
+        assert_eq!(crate::last_position(&grown, "vale"), None);
     }
 }

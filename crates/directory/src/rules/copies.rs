@@ -4,17 +4,14 @@ use reprise_store::Store;
 use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, worlds};
-use crate::directory::schema::{COPIES, DEPARTURES};
-use crate::directory::{self, CopyRow, Departure, get, key, unpack};
+use crate::schema::{COPIES, DEPARTURES};
+use crate::{CopyRow, Departure, get, key, unpack};
 
 type Place = (WorldId, NodeId);
 
 pub(super) fn add(store: &mut Store, (world, node): Place) -> Ruled {
     let tables = store.tables();
-    let (Some(_), Some(holder)) = (
-        directory::world(tables, world),
-        directory::node(tables, node),
-    ) else {
+    let (Some(_), Some(holder)) = (crate::world(tables, world), crate::node(tables, node)) else {
         return Err(Refusal("the world or the node is not listed".into()));
     };
     if holder.is_draining {
@@ -24,7 +21,7 @@ pub(super) fn add(store: &mut Store, (world, node): Place) -> Ruled {
         world,
         node,
         is_read_copy: true,
-        is_ready: directory::copy(tables, world, node).is_some_and(|copy| copy.is_ready),
+        is_ready: crate::copy(tables, world, node).is_some_and(|copy| copy.is_ready),
     };
     store.upsert(COPIES, &copy.to_packed())?;
     Ok(())
@@ -46,7 +43,7 @@ pub(super) fn note_departures(store: &mut Store) -> Ruled {
     let removals = (store.pending().iter()).filter(|it| it.table == COPIES && it.after.is_none());
     let removed = removals.filter_map(|it| Some(unpack(it.before.as_ref()?)));
     for CopyRow { world, node, .. } in removed.collect::<Vec<_>>() {
-        if directory::world(store.tables(), world).is_none() {
+        if crate::world(store.tables(), world).is_none() {
             store.delete(DEPARTURES, &key(&world.0));
             continue;
         }
@@ -63,7 +60,7 @@ pub(super) fn note_departures(store: &mut Store) -> Ruled {
 }
 
 pub(super) fn clear_departure(store: &mut Store, (world, number): (WorldId, u64)) -> Ruled {
-    let departure = directory::departure(store.tables(), world);
+    let departure = crate::departure(store.tables(), world);
     if let Some(mut departure) = departure.filter(|it| it.number == number) {
         departure.is_cleared = true;
         store.update(DEPARTURES, &departure.to_packed())?;
@@ -72,7 +69,7 @@ pub(super) fn clear_departure(store: &mut Store, (world, number): (WorldId, u64)
 }
 
 fn amend(store: &mut Store, (world, node): Place, change: impl FnOnce(&mut CopyRow)) -> Ruled {
-    if let Some(mut copy) = directory::copy(store.tables(), world, node) {
+    if let Some(mut copy) = crate::copy(store.tables(), world, node) {
         change(&mut copy);
         store.update(COPIES, &copy.to_packed())?;
     }

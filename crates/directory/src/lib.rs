@@ -1,6 +1,6 @@
 //! The world that lists the others, the nodes, and which of those holds what.
 //!
-//! It is an ordinary [`World`](crate::World), with a log, receipts and hashes like any other. Only
+//! It is an ordinary world, with a log, receipts and hashes like any other. Only
 //! its rules differ: they are native code, so a new cluster has nothing to compile. Every reducer
 //! is the owner's, and calling one twice in a row has the effect of calling it once.
 //!
@@ -11,6 +11,7 @@ pub mod calls;
 mod chart;
 mod deletions;
 mod growth;
+mod limits;
 mod overheads;
 mod plan;
 mod rows;
@@ -24,12 +25,12 @@ use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::deletions::{deletion_runs, is_deleted};
-pub(crate) use self::growth::{grow, hash};
+pub use self::growth::{grow, hash};
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::rows::*;
-pub(crate) use self::rules::run;
-pub(crate) use self::schema::schema;
+pub use self::rules::run;
+pub use self::schema::schema;
 use self::schema::{
     BURDENS, BY_NAME, BY_NODE, COPIES, DEPARTURES, NODES, PLACEMENTS, PREDECESSORS, RETIREES,
     WORLDS,

@@ -3,13 +3,13 @@
 use reprise_store::Store;
 use reprise_types::probe::planted;
 
-use crate::directory::schema::{NODES, TOKENS, WORLDS};
-use crate::directory::{self, IDS_PER_ERA, key};
+use crate::schema::{NODES, TOKENS, WORLDS};
+use crate::{IDS_PER_ERA, key};
 
 /// Those entries may have given out ids, whose worlds and nodes are still about. They may also have revoked
 /// tokens, and nothing says which.
 pub(super) fn begin(store: &mut Store, era: u32) {
-    if u64::from(era) <= directory::era(store.tables()) {
+    if u64::from(era) <= crate::era(store.tables()) {
         return;
     }
     for table in [WORLDS, NODES]
@@ -21,7 +21,7 @@ pub(super) fn begin(store: &mut Store, era: u32) {
     if planted("era-keeps-its-tokens") {
         return;
     }
-    let holders = directory::grants(store.tables()).filter_map(|it| it.0.administrator_number());
+    let holders = crate::grants(store.tables()).filter_map(|it| it.0.administrator_number());
     for number in holders.collect::<Vec<_>>() {
         store.delete(TOKENS, &key(&number));
     }

@@ -3,15 +3,16 @@
 //!
 //! The quotas that the owner has set are here too. They go by name, so they outlive their worlds.
 
-use reprise_sandbox::DEFAULT_BUDGET_US;
 use reprise_store::{Store, Tables};
+use reprise_types::budget::DEFAULT_BUDGET_US;
 use reprise_types::input::Invocation;
 use reprise_types::{Data, Identity};
 
 use super::rules::{Refusal, check_name};
 use super::schema::{BY_NAME, QUOTAS, Rule, TOKENS};
 use super::{key, unpack, worlds};
-use crate::limits::{MAX_CEILING_US, MAX_TOKEN_WORLDS, MAX_TOKENS};
+use crate::limits::{MAX_TOKEN_WORLDS, MAX_TOKENS};
+use reprise_types::budget::MAX_CEILING_US;
 
 /// What one token allows.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -168,7 +168,8 @@ impl Rule {
     }
 }
 
-pub(crate) fn schema() -> Arc<Schema> {
+/// The tables and reducers of the directory.
+pub fn schema() -> Arc<Schema> {
     static SCHEMA: LazyLock<Arc<Schema>> = LazyLock::new(|| {
         let both_ways = vec![
             unique("world_and_node", &[0, 1]),

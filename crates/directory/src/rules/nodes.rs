@@ -5,14 +5,12 @@ use reprise_types::membership::MAX_SEATS;
 use reprise_types::{Data, NodeId, Revision, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies, worlds};
-use crate::directory::schema::{BURDENS, NODES, RETIREES};
-use crate::directory::{
-    self, Duty, MAX_FOUNDERS, Newcomer, NodeLife, NodeRow, Retiree, Sighting, key,
-};
 use crate::limits::MAX_ADDRESS_BYTES;
+use crate::schema::{BURDENS, NODES, RETIREES};
+use crate::{Duty, MAX_FOUNDERS, Newcomer, NodeLife, NodeRow, Retiree, Sighting, key};
 
 pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> Ruled {
-    if directory::is_founded(store.tables()) {
+    if crate::is_founded(store.tables()) {
         return Ok(());
     }
     let ids: Vec<_> = (1..=MAX_FOUNDERS)
@@ -27,13 +25,13 @@ pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> R
 
 pub(super) fn join_after(store: &mut Store, (newcomer, retirements): (Newcomer, u64)) -> Ruled {
     let tables = store.tables();
-    let is_listed = directory::find_node(tables, &newcomer.name).is_some();
-    if !is_listed && retirements != directory::retirements(tables) {
+    let is_listed = crate::find_node(tables, &newcomer.name).is_some();
+    if !is_listed && retirements != crate::retirements(tables) {
         return Err(Refusal(
             "a node has been retired since this request to join was made; ask again".into(),
         ));
     }
-    let replaced = directory::retirees(tables).filter(|it| it.peer == newcomer.peer);
+    let replaced = crate::retirees(tables).filter(|it| it.peer == newcomer.peer);
     for retiree in Vec::from_iter(replaced) {
         store.delete(RETIREES, &key(&retiree.node.0));
     }
@@ -51,7 +49,7 @@ pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
              {MAX_ADDRESS_BYTES} bytes"
         )));
     }
-    if let Some(listed) = directory::find_node(store.tables(), name) {
+    if let Some(listed) = crate::find_node(store.tables(), name) {
         return match (&listed.url, &listed.peer) == (url, peer) {
             true => Ok(()),
             false => Err(Refusal(format!(
@@ -70,7 +68,7 @@ pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
     };
     list(store, unseen, newcomer)?;
     if duty == Duty::ReadsEveryWorld {
-        for world in directory::worlds(store.tables()).collect::<Vec<_>>() {
+        for world in crate::worlds(store.tables()).collect::<Vec<_>>() {
             copies::add(store, (world.id, id))?;
         }
     }
@@ -95,7 +93,7 @@ fn list(store: &mut Store, life: NodeLife, newcomer: Newcomer) -> Ruled {
 }
 
 pub(super) fn sight(store: &mut Store, (node, sighting): (NodeId, Sighting)) -> Ruled {
-    if let Some(row) = directory::node(store.tables(), node) {
+    if let Some(row) = crate::node(store.tables(), node) {
         store.update(NODES, &NodeRow { sighting, ..row }.to_packed())?;
     }
     Ok(())
@@ -106,7 +104,7 @@ pub(super) fn drain(
     (node, is_draining): (NodeId, bool),
     revision: Revision,
 ) -> Ruled {
-    let Some(row) = directory::node(store.tables(), node) else {
+    let Some(row) = crate::node(store.tables(), node) else {
         return Ok(());
     };
     if is_draining {
@@ -116,7 +114,7 @@ pub(super) fn drain(
             true => MAX_SEATS,
             false => worlds::seats(store.tables())?,
         };
-        if directory::nodes(store.tables()).filter(can_vote).count() < seats {
+        if crate::nodes(store.tables()).filter(can_vote).count() < seats {
             return Err(Refusal(format!(
                 "a world needs {seats} nodes to vote in it; have another join before `{}` goes",
                 row.name
@@ -129,21 +127,21 @@ pub(super) fn drain(
 }
 
 pub(super) fn retire_and_call(store: &mut Store, node: NodeId) -> Ruled {
-    let Some(NodeRow { peer, .. }) = directory::node(store.tables(), node) else {
+    let Some(NodeRow { peer, .. }) = crate::node(store.tables(), node) else {
         return Ok(());
     };
     retire(store, node)?;
-    if directory::nodes(store.tables()).all(|it| it.peer != peer) {
+    if crate::nodes(store.tables()).all(|it| it.peer != peer) {
         store.insert(RETIREES, &Retiree { node, peer }.to_packed())?;
     }
     Ok(())
 }
 
 pub(super) fn retire(store: &mut Store, node: NodeId) -> Ruled {
-    let Some(row) = directory::node(store.tables(), node) else {
+    let Some(row) = crate::node(store.tables(), node) else {
         return Ok(());
     };
-    let votes = directory::votes_of(store.tables(), node).len();
+    let votes = crate::votes_of(store.tables(), node).len();
     if votes > 0 {
         return Err(Refusal(format!(
             "node `{0}` votes in {votes} worlds, the directory included; run `reprise node drain {0}`",
@@ -153,11 +151,11 @@ pub(super) fn retire(store: &mut Store, node: NodeId) -> Ruled {
     remove_read_copies(store, node)?;
     store.delete(NODES, &key(&node.0));
     store.delete(BURDENS, &key(&node.0));
-    directory::overheads::note(store, (node, 0))?;
+    crate::overheads::note(store, (node, 0))?;
     Ok(())
 }
 
 fn remove_read_copies(store: &mut Store, node: NodeId) -> Ruled {
-    let mut held = directory::copies_on(store.tables(), node).into_iter();
+    let mut held = crate::copies_on(store.tables(), node).into_iter();
     held.try_for_each(|copy| copies::remove(store, (copy.world, node)))
 }

@@ -24,7 +24,7 @@ impl From<WriteError> for Refusal {
 }
 
 /// Runs a reducer, on arguments that have been checked.
-pub(crate) fn run(
+pub fn run(
     store: &mut Store,
     reducer: ReducerId,
     arguments: &[u8],

@@ -8,17 +8,17 @@ use reprise_types::probe::planted;
 use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies};
-use crate::directory::chart::Chart;
-use crate::directory::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
-use crate::directory::{
-    self, Burden, CRAMMED, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight,
-    WorldRow, copy_key, key, tokens,
-};
+use crate::chart::Chart;
 use crate::limits::MAX_SHARED_POSITION;
+use crate::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
+use crate::{
+    Burden, CRAMMED, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
+    copy_key, key, tokens,
+};
 
 /// The most voters that any world is meant to have. That is the directory's number, unless the cluster is growing.
 pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
-    let mut seats = directory::placements(tables).map(|placement| placement.goal.len());
+    let mut seats = crate::placements(tables).map(|placement| placement.goal.len());
     let most = match seats.next() {
         Some(MAX_SEATS) => Some(MAX_SEATS),
         own => own.max(seats.max()),
@@ -42,14 +42,14 @@ pub(super) fn create(
 ) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
-    if let Some(world) = directory::find(tables, &name) {
+    if let Some(world) = crate::find(tables, &name) {
         return Ok(world.id);
     }
     if let Some(token) = token {
         tokens::check_room_for_world(tables, token)?;
     }
     let voters = choose(&Chart::of(tables), seats(tables)?)?;
-    let rows = voters.iter().filter_map(|&it| directory::node(tables, it));
+    let rows = voters.iter().filter_map(|&it| crate::node(tables, it));
     let founders = rows.map(|row| row.sighting.life).collect();
 
     let id = WorldId(tables.counter(WORLDS) + 1);
@@ -75,7 +75,7 @@ pub(super) fn create(
         )?;
     }
 
-    let nodes = directory::nodes(store.tables());
+    let nodes = crate::nodes(store.tables());
     let readers = nodes.filter(|node| node.duty == Duty::ReadsEveryWorld && !node.is_draining);
     for reader in readers.collect::<Vec<_>>() {
         copies::add(store, (id, reader.id))?;
@@ -97,12 +97,12 @@ pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> R
 }
 
 pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Ruled {
-    if let Some(row) = directory::world(store.tables(), world) {
+    if let Some(row) = crate::world(store.tables(), world) {
         let names = match last <= MAX_SHARED_POSITION {
-            true => directory::shared_row(&row.name),
-            false => directory::own_row(&row.name),
+            true => crate::shared_row(&row.name),
+            false => crate::own_row(&row.name),
         };
-        let before = directory::position_in(store.tables(), names);
+        let before = crate::position_in(store.tables(), names);
         let predecessor = Predecessor {
             names,
             position: last.max(before.unwrap_or_default()),
@@ -116,7 +116,7 @@ pub(super) fn delete_unmoved(
     store: &mut Store,
     (world, last, order): (WorldId, u64, u64),
 ) -> Ruled {
-    match directory::placement(store.tables(), world) {
+    match crate::placement(store.tables(), world) {
         Some(placement) if placement.order == order => delete_at(store, (world, last)),
         _ => Ok(()),
     }
@@ -128,7 +128,7 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
     }
     store.insert(DELETIONS, &Deletion { world }.to_packed())?;
     take(store, world)?;
-    for copy in directory::copies_of(store.tables(), world) {
+    for copy in crate::copies_of(store.tables(), world) {
         store.delete(COPIES, &copy_key(world, copy.node));
     }
     Ok(())
@@ -137,13 +137,13 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
 /// The steward plans on a view that may be old, so an order that no longer fits is passed over.
 pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<NodeId>)) -> Ruled {
     let tables = store.tables();
-    let Some(old) = directory::placement(tables, world) else {
+    let Some(old) = crate::placement(tables, world) else {
         return Ok(());
     };
     // A new seat must not take the node that one which is draining needs in its place.
     let may_stay = |node: &NodeId| old.goal.contains(node) && goal.len() == old.goal.len();
     let is_open = |&node: &&NodeId| {
-        let row = directory::node(tables, *node).filter(|it| it.duty == Duty::Votes);
+        let row = crate::node(tables, *node).filter(|it| it.duty == Duty::Votes);
         row.is_some_and(|row| !row.is_draining || may_stay(node))
     };
     let open: BTreeSet<_> = goal.iter().filter(is_open).collect();
@@ -155,14 +155,14 @@ pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<
 }
 
 pub(super) fn seat(store: &mut Store, (world, seating): (WorldId, Seating)) -> Ruled {
-    match directory::placement(store.tables(), world) {
+    match crate::placement(store.tables(), world) {
         Some(old) if seating.at() > old.seating.at() => put(store, &Placement { seating, ..old }),
         _ => Ok(()),
     }
 }
 
 pub(super) fn weigh(store: &mut Store, (world, weight): (WorldId, Weight)) -> Ruled {
-    match directory::placement(store.tables(), world) {
+    match crate::placement(store.tables(), world) {
         Some(old) => put(store, &Placement { weight, ..old }),
         None => Ok(()),
     }
@@ -180,7 +180,7 @@ fn put(store: &mut Store, placement: &Placement) -> Ruled {
 
     let voters = &placement.seating.voters;
     for &node in placement.goal.iter().chain(voters) {
-        let mut copy = directory::copy(store.tables(), world, node).unwrap_or(CopyRow {
+        let mut copy = crate::copy(store.tables(), world, node).unwrap_or(CopyRow {
             world,
             node,
             ..CopyRow::default()
@@ -193,7 +193,7 @@ fn put(store: &mut Store, placement: &Placement) -> Ruled {
 }
 
 fn take(store: &mut Store, world: WorldId) -> Ruled {
-    if let Some(old) = directory::placement(store.tables(), world) {
+    if let Some(old) = crate::placement(store.tables(), world) {
         store.delete(PLACEMENTS, &key(&world.0));
         account(store, &old, Burden::put_down)?;
     }
@@ -202,7 +202,7 @@ fn take(store: &mut Store, world: WorldId) -> Ruled {
 
 fn account(store: &mut Store, placement: &Placement, change: fn(&mut Burden, &Placement)) -> Ruled {
     for &node in &placement.goal {
-        let mut burden = directory::burden(store.tables(), node);
+        let mut burden = crate::burden(store.tables(), node);
         change(&mut burden, placement);
         store.upsert(BURDENS, &burden.to_packed())?;
     }
@@ -213,16 +213,15 @@ fn account(store: &mut Store, placement: &Placement, change: fn(&mut Burden, &Pl
 /// carrying out an earlier one, and so any node that could vote keeps its copy.
 pub(super) fn release_copies(store: &mut Store, world: WorldId) {
     let tables = store.tables();
-    let Some(placement) = directory::placement(tables, world) else {
+    let Some(placement) = crate::placement(tables, world) else {
         return;
     };
     let is_settled = placement.is_settled() || planted("release-before-settled");
     let is_needed = |copy: &CopyRow| {
-        let can_vote =
-            || directory::node(tables, copy.node).is_some_and(|it| it.duty == Duty::Votes);
+        let can_vote = || crate::node(tables, copy.node).is_some_and(|it| it.duty == Duty::Votes);
         copy.is_read_copy || placement.involves(copy.node) || !is_settled && can_vote()
     };
-    let mut idle = directory::copies_of(tables, world);
+    let mut idle = crate::copies_of(tables, world);
     idle.retain(|copy| !is_needed(copy));
     for copy in idle {
         store.delete(COPIES, &copy_key(world, copy.node));

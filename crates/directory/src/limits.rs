@@ -1,0 +1,40 @@
+//! The bounds of the directory and of its planner.
+
+use crate::Weight;
+
+/// A node's URL, or its peer address, in the directory.
+pub(crate) const MAX_ADDRESS_BYTES: usize = 256;
+/// The administrators' tokens of one cluster, and the worlds that each may name.
+pub(crate) const MAX_TOKENS: usize = 4096;
+pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
+
+/// The rows in which the directory remembers how far deleted worlds had come.
+pub(crate) const PREDECESSOR_ROWS: u64 = 1024;
+/// Names share those rows. A position beyond this has a row of its own, so that no tenant's claim can make
+/// another's world begin anywhere near the highest position to which a world may leap.
+pub(crate) const MAX_SHARED_POSITION: u64 = 3 << 50;
+
+/// A new world is placed so that no node shares votes with more than this many others...
+pub(crate) const USUAL_PARTNERS: usize = 12;
+/// ...and no move that only evens the load gives a node more than this many.
+pub(crate) const MOST_PARTNERS: usize = 24;
+/// If more of a world's copies than this are stuck at once, the fault is not in their nodes.
+pub(crate) const MOST_STUCK_COPIES: usize = 3;
+/// How many of the rows that earlier revisions kept for deleted worlds one call gathers into runs.
+pub(crate) const DELETIONS_PER_CALL: usize = 1000;
+/// A node whose worlds would take more of its memory than this is given no more, if another will do.
+pub(crate) const FULL_PERCENT: f64 = 70.0;
+/// What a world is expected to weigh when it is created.
+pub(crate) const NEW_WORLD: Weight = Weight {
+    bytes: 64 << 20,
+    work_us_per_s: 2_000,
+};
+/// A change in a world's weight that is less than this is not worth logging.
+pub(crate) const LEAST_NEWS: Weight = Weight {
+    bytes: 16 << 20,
+    work_us_per_s: 5_000,
+};
+/// Nor is a change in a node's overhead of up to one part in this many of its memory.
+pub(crate) const OVERHEAD_NEWS_ONE_IN: u64 = 100;
+/// The weights that the steward logs at once.
+pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
