@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reprise_archive::{Bucket, Policy};
 use reprise_directory::Machine;
-use reprise_disk::snapshot::SnapshotOptions;
+use reprise_snapshot::SnapshotOptions;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{ClusterId, NodeId, Revision};
 use serde::{Deserialize, Serialize};

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use reprise_disk::Record;
 use reprise_types::protocol::Rows;
 use reprise_types::{
     Bytes, Error, Identity, Moment, NodeId, Position, RequestId, Timestamp, Type, WorldId,
 };
+use reprise_wal::Record;
 
 use crate::{ExecutorEvent, GatewayEvent, Party, Process, ReplicatorEvent, Report, ViewEvent};
 

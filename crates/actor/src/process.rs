@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use reprise_disk::Folder;
 use reprise_sandbox::Runtime;
 use reprise_types::membership::Life;
 use reprise_types::{BootId, DiskId, Identity, NodeId, WorldId};
+use reprise_wal::Folder;
 use reprise_world::World;
 
 use crate::metrics::Metrics;

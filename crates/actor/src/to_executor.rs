@@ -5,11 +5,11 @@
     reason = "most fields of a message are what their types say"
 )]
 
-use reprise_disk::Entry;
-use reprise_disk::snapshot::{Label, Proof};
 use reprise_query::Query;
+use reprise_snapshot::{Label, Proof};
 use reprise_types::membership::{Configuration, Seats};
 use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
+use reprise_wal::Entry;
 use reprise_world::{Audit, Frozen, World};
 
 use crate::{Divergence, Party, Promise, Recipient, Ticket, ViewActorId};

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use reprise_disk::snapshot::SnapshotError;
+use reprise_snapshot::SnapshotError;
 
 /// Why an archive could not be written or read.
 #[derive(Debug, thiserror::Error)]

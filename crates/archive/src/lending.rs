@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use reprise_disk::snapshot::Snapshot;
-use reprise_disk::{Archived, Entry, Folder};
+use reprise_snapshot::Snapshot;
 use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
+use reprise_wal::{Archived, Entry, Folder};
 
 use crate::{Archive, ArchiveError, Result};
 

@@ -1,7 +1,7 @@
 //! The archived log: segments of committed entries, which may overlap.
 
-use reprise_disk::{CORRUPT_ENTRY, Entry};
 use reprise_types::{LogIndex, wire};
+use reprise_wal::{CORRUPT_ENTRY, Entry};
 use serde::{Deserialize, Serialize};
 
 use crate::error::at;

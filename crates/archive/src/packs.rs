@@ -8,9 +8,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use reprise_disk::snapshot::{Proof, Snapshot};
-use reprise_disk::{File, Folder};
+use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::Bytes;
+use reprise_wal::{File, Folder};
 
 use crate::limits::CACHED_PIECES;
 use crate::names::{Period, PieceName, SNAPSHOTS, SnapshotName};

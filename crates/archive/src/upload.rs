@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use reprise_disk::Folder;
-use reprise_disk::snapshot::Snapshot;
+use reprise_snapshot::Snapshot;
 use reprise_types::probe::{planted, reached};
+use reprise_wal::Folder;
 
 use crate::names::{PieceName, SnapshotName};
 use crate::{Archive, ArchiveError, Policy, Result};

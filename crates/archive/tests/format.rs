@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use reprise_archive::{Archive, ArchiveError, Bucket, Life, MemoryBucket, Stretch};
-use reprise_disk::Entry;
 use reprise_types::{Bytes, Epoch, LogIndex};
+use reprise_wal::Entry;
 use xxhash_rust::xxh3::xxh3_128;
 
 const PATH: &str = "ember/0000000000000007/log/00000000000000000002_0";

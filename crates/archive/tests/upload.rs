@@ -1,7 +1,7 @@
 //! Sending a snapshot to an archive whose files go.
 
 #[expect(dead_code, reason = "some of it is only for the log's tests")]
-#[path = "../../disk/tests/log/disk.rs"]
+#[path = "../../wal/tests/log/disk.rs"]
 mod disk;
 
 use std::fs;
@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_archive::{Archive, ArchiveError, Life, MemoryBucket, Policy, Upload};
-use reprise_disk::Folder;
-use reprise_disk::snapshot::Snapshot;
+use reprise_snapshot::Snapshot;
 use reprise_types::WorldId;
+use reprise_wal::Folder;
 
 fn plan(archive: &Archive, is_sequel: bool) -> Upload {
     let disk = disk::Disk::default();
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../disk/tests/snapshot/fixture");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../snapshot/tests/snapshot/fixture");
     for entry in fs::read_dir(fixture).unwrap().map(Result::unwrap) {
         let file = disk.create(entry.file_name().to_str().unwrap()).unwrap();
         file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use reprise_disk::snapshot::Label;
+use reprise_snapshot::Label;
 use reprise_types::probe::planted;
 use reprise_world::{Frozen, World};
 

@@ -5,11 +5,11 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use reprise_actor::{Process, quarantine_reason, quarantines};
-use reprise_disk::Entry;
-use reprise_disk::snapshot::Label;
+use reprise_snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::membership::Seats;
 use reprise_types::{LogIndex, NodeId, whereabouts};
+use reprise_wal::Entry;
 use reprise_world::{Frozen, Output, World};
 
 use crate::candidates::Candidates;

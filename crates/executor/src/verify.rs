@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use reprise_actor::{quarantine_reason, quarantines};
-use reprise_disk::snapshot::{self, Load, Snapshot};
-use reprise_disk::{Entry, Folder, WorldLog};
 use reprise_sandbox::Runtime;
+use reprise_snapshot::{self as snapshot, Load, Snapshot};
 use reprise_store::Audit;
 use reprise_types::input::Batch;
 use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, NodeId, Position, WorldId};
+use reprise_wal::{Entry, Folder, WorldLog};
 use reprise_world::{Output, World};
 
 use crate::{Checks, Jury};

@@ -20,9 +20,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::metrics::Metrics;
 use reprise_actor::{Process, Refusals};
-use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
 use reprise_types::BootId;
+use reprise_wal::{Folder, Recovered};
 
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{

@@ -9,13 +9,13 @@ use reprise_actor::{
     Actor, Effect, ExecutorEvent, Incarnation, Now, Process, ReplicatorEvent, State, ToReplicator,
     Tuning,
 };
-use reprise_disk::Entry;
 use reprise_executor::Executor;
 use reprise_sandbox::METERING_VERSION;
 use reprise_store::Audit;
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::*;
+use reprise_wal::Entry;
 use reprise_world::World;
 
 const NOW: Now = Now {

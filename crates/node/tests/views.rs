@@ -15,7 +15,6 @@ use reprise_actor::{
     ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_directory::{Duty, Newcomer, calls};
-use reprise_disk::Entry;
 use reprise_executor::Executor;
 use reprise_query::{Catalog, FeedId};
 use reprise_sandbox::METERING_VERSION;
@@ -25,6 +24,7 @@ use reprise_types::{
     WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
+use reprise_wal::Entry;
 use reprise_world::World;
 
 use self::rig::process;

@@ -20,8 +20,8 @@ mod witness;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use reprise_disk::snapshot::{Load, ShardJob, ShardRead, SnapshotError};
 use reprise_sandbox::Runtime;
+use reprise_snapshot::{Load, ShardJob, ShardRead, SnapshotError};
 use reprise_types::{Position, Timestamp};
 use reprise_world::World;
 

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use reprise_disk::Entry;
 use reprise_types::input::{Attestation, Batch, Check, Input};
 use reprise_types::{LogIndex, Position, Timestamp};
+use reprise_wal::Entry;
 use reprise_world::{Output, World};
 
 use crate::Point;

@@ -4,9 +4,9 @@ use std::io::ErrorKind;
 
 use anyhow::Result;
 use reprise_archive::{Archive, ArchiveError, Coverage, SegmentName};
-use reprise_disk::Entry;
 use reprise_types::input::{Action, Input, Restoration};
 use reprise_types::{LogIndex, Timestamp};
+use reprise_wal::Entry;
 
 use crate::limits::RECENT_SEGMENTS;
 use crate::recording::batch_of;

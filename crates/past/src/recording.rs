@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Coverage, Stretch};
-use reprise_disk::snapshot::{self, Proof, Snapshot};
-use reprise_disk::{Entry, Folder, WorldLog};
+use reprise_snapshot::{self as snapshot, Proof, Snapshot};
 use reprise_types::input::Batch;
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
+use reprise_wal::{Entry, Folder, WorldLog};
 
 /// A place that a replay can begin: a snapshot, or the empty world before the first entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,8 +4,8 @@
 //! elect two primaries. So nothing that follows from them is written or sent unless it was also heard here.
 
 use raft::eraftpb::{self, MessageType};
-use reprise_disk::HardState;
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::HardState;
 
 use crate::Group;
 

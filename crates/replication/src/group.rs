@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
-use reprise_disk::{Entry, HardState, RecordBody, WorldLog};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, NodeId};
+use reprise_wal::{Entry, HardState, RecordBody, WorldLog};
 
 use crate::counts::Counts;
 use crate::election::Election;

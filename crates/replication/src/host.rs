@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use reprise_disk::RecordBody;
 use reprise_types::membership::EntryId;
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
+use reprise_wal::RecordBody;
 
 use crate::Message;
 

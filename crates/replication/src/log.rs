@@ -8,10 +8,10 @@
 
 use std::ops::Range;
 
-use reprise_disk::{CORRUPT_ENTRY, Entry, Run};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::planted;
 use reprise_types::{Guarded, LogIndex, seal};
+use reprise_wal::{CORRUPT_ENTRY, Entry, Run};
 
 use crate::block_queue::BlockQueue;
 

@@ -14,9 +14,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::INVALID_ID;
-use reprise_disk::RecordBody;
 use reprise_types::membership::{Configuration, EntryId, Growth, Life};
 use reprise_types::{LogIndex, seal};
+use reprise_wal::RecordBody;
 
 use crate::message::{Body, Lone};
 use crate::rules::{self, era};

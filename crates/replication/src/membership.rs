@@ -11,10 +11,10 @@ use raft::eraftpb::{
     EntryType,
 };
 use raft::{Changer, ProgressTracker};
-use reprise_disk::{Entry, WorldLog};
 use reprise_types::membership::{Configuration, EntryId, Life, Seats};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
+use reprise_wal::{Entry, WorldLog};
 
 use crate::primary::Follower;
 use crate::{Group, Host, rules};

@@ -1,9 +1,9 @@
 //! What the copies of a world say to each other about its log.
 
 use raft::eraftpb::{self, MessageType};
-use reprise_disk::Entry;
 use reprise_types::membership::{EntryId, Growth, Life};
 use reprise_types::{Bytes, Epoch, LogIndex, NodeId, seal};
+use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::Obstacle;

@@ -2,10 +2,10 @@
 
 use raft::eraftpb::{self, MessageType};
 use raft::{RaftState, RawNode};
-use reprise_disk::HardState;
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::planted;
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::HardState;
 
 use crate::membership::conf_state;
 use crate::storage::Storage;

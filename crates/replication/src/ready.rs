@@ -1,10 +1,10 @@
 //! What Raft has ready: writes and messages out, in a safe order.
 
 use raft::eraftpb::{self, MessageType};
-use reprise_disk::{HardState, RecordBody};
 use reprise_types::membership::Life;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
+use reprise_wal::{HardState, RecordBody};
 
 use crate::message::{Body, RaftMessage, asks_for_vote};
 use crate::raw::speaks_for_disk;

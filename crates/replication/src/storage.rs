@@ -2,9 +2,9 @@
 
 use raft::eraftpb::{self, EntryType};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use reprise_disk::Entry;
 use reprise_types::membership::Configuration;
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::Entry;
 
 use crate::{Group, Log};
 

@@ -2,9 +2,9 @@
 //! would take down every world on the node. A peer that lies plausibly is beyond this, and the fault model.
 
 use raft::eraftpb::MessageType;
-use reprise_disk::Entry;
 use reprise_types::membership::{Configuration, EntryId, Seats};
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::Entry;
 
 use crate::message::{Body, RaftMessage};
 use crate::{Group, Message};

@@ -7,8 +7,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use reprise_disk::{Log, LogOptions, Mark, Owner, Recovered};
 use reprise_node::{Config, Node};
+use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::clients::GatewayThread;

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_directory as directory;
-use reprise_disk::{Doubt, Log, Recovered, WorldLog};
 use reprise_node::{Verified, Verifier};
 use reprise_past::{KeptLog, Recording};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, WorldId, WorldNonce, whereabouts};
+use reprise_wal::{Doubt, Log, Recovered, WorldLog};
 use serde::Serialize;
 use std::io;
 

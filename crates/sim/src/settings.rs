@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use reprise_disk::snapshot::SnapshotOptions;
 use reprise_node::{Config, Machine, Member, Tuning};
+use reprise_snapshot::SnapshotOptions;
 use reprise_types::{ClusterId, NodeId, Revision};
 
 use crate::dice::Dice;

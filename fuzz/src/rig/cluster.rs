@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_disk::{Record, Recovered};
 use reprise_node::*;
 use reprise_types::membership::Life;
 use reprise_types::whereabouts::Place;
@@ -12,6 +11,7 @@ use reprise_types::{
     ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
 };
 use serde_json::Value as Json;
+use reprise_wal::{Record, Recovered};
 
 use super::folder::Memory;
 use super::game::{MODULE, RUNTIME, START};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
 
-use reprise_disk::{File, Folder};
+use reprise_wal::{File, Folder};
 
 const MAX_FILE_BYTES: u64 = 8 << 20;
 

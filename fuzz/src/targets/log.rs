@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use reprise_disk::{Entry, Folder, Log, LogOptions, Owner, Record, RecordBody};
 use reprise_node::Tuning;
 use reprise_types::{Bytes, ClusterId, Epoch, LogIndex, NodeId, WorldId, seal};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use reprise_wal::{Entry, Folder, Log, LogOptions, Owner, Record, RecordBody};
 
 use crate::rig::cluster::Cluster;
 use crate::rig::folder::Memory;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use reprise_archive::{Archive, Stretch};
-use reprise_disk::WorldLog;
+use reprise_wal::WorldLog;
 use serde_json::json;
 use tempfile::TempDir;
 

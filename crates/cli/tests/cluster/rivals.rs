@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use reprise_disk::{Entry, File, Folder, Log, LogOptions, Record, RecordBody};
 use reprise_harness::Cluster;
 use reprise_types::membership::{Configuration, EntryId, Growth};
 use reprise_types::{LogIndex, WorldId};
+use reprise_wal::{Entry, File, Folder, Log, LogOptions, Record, RecordBody};
 use serde_json::{Value as Json, json};
 
 use crate::rig::{Newcomer, Stage, assert_says, output, wait_until};

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use reprise_disk::{Log, LogOptions, WorldLog};
 use reprise_harness::Servers;
 use reprise_types::WorldId;
+use reprise_wal::{Log, LogOptions, WorldLog};
 
 use crate::rig::files::files;
 use crate::rig::{Newcomer, Stage, output, wait_until};

@@ -3,7 +3,7 @@
 use reprise_actor::{
     Effect, Fault, Listing, Progress, ReplicatorEvent, ToGateway, ToReplicator, UnauditedListing,
 };
-use reprise_disk::snapshot::Label;
+use reprise_snapshot::Label;
 use reprise_types::probe::reached;
 use reprise_types::{Guarded, LogLevel, Moment, Revision, WorldId};
 

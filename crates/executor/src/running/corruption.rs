@@ -1,10 +1,10 @@
 //! The executor's part in keeping a flipped bit from doing lasting harm.
 
 use reprise_actor::{Effect, Fault, FromExecutor, Promise};
-use reprise_disk::{CORRUPT_ENTRY, Entry};
 use reprise_types::LogIndex;
 use reprise_types::input::{Batch, Input};
 use reprise_types::whereabouts;
+use reprise_wal::{CORRUPT_ENTRY, Entry};
 use reprise_world::Audit;
 
 use super::Running;

@@ -16,12 +16,12 @@ use reprise_actor::{
     Departures, Divergence, Edition, Effect, Effort, Fault, Incarnation, Listing, Offenders,
     Process, Promise, Quotas, Report, State, Stopwatch, Timings,
 };
-use reprise_disk::Entry;
-use reprise_disk::snapshot::Label;
 use reprise_query::Event;
+use reprise_snapshot::Label;
 use reprise_types::input::{Batch, Input};
 use reprise_types::upgrade::Standing;
 use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, Position, WorldId, whereabouts};
+use reprise_wal::Entry;
 use reprise_world::limits::MAX_PART_BYTES;
 use reprise_world::{Frozen, GuestBytes, Output, World};
 

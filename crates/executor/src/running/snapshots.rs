@@ -1,7 +1,7 @@
 //! Answering the replicator's request for a state to write as a snapshot.
 
 use reprise_actor::{Effect, Promise};
-use reprise_disk::snapshot::{Label, Proof};
+use reprise_snapshot::{Label, Proof};
 use reprise_world::Frozen;
 
 use super::Running;

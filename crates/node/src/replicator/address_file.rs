@@ -7,8 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use reprise_actor::{Effect, Pending};
-use reprise_disk::Folder;
 use reprise_types::{NodeId, WorldId};
+use reprise_wal::Folder;
 
 const NAME: &str = "directory-voters";
 const NEW_NAME: &str = "directory-voters.new";

@@ -164,7 +164,7 @@ impl Reach {
 
 #[cfg(test)]
 mod tests {
-    use reprise_disk::snapshot::Proof;
+    use reprise_snapshot::Proof;
     use reprise_types::input::{Invocation, Keyed, Origin};
     use reprise_types::membership::{EntryId, Growth, Life};
     use reprise_types::{BootId, Identity, LogIndex};

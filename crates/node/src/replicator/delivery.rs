@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use reprise_actor::{Divergence, Effect, ExecutorEvent, Incarnation, Progress, State};
-use reprise_disk::snapshot::{Proof, Snapshot};
 use reprise_replication::Log;
+use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 

@@ -7,9 +7,9 @@
 
 use rand::Rng;
 use reprise_actor::{Effect, Report};
-use reprise_disk::{RecordBody, Recovered};
 use reprise_types::probe::reached;
 use reprise_types::{FoundingId, Moment, NodeId, WorldId};
+use reprise_wal::{RecordBody, Recovered};
 
 use super::Replicator;
 use super::turn::Host;

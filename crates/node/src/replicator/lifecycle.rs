@@ -10,11 +10,11 @@ use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot;
-use reprise_disk::{RecordBody, aside};
 use reprise_replication::Group;
+use reprise_snapshot::{self as snapshot, aside};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
+use reprise_wal::RecordBody;
 
 use crate::replicator::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
 use crate::replicator::turn::Turn;

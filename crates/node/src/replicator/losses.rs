@@ -3,10 +3,10 @@
 use reprise_actor::survey::Inventory;
 use reprise_actor::{Effect, Loss, Now, Report};
 use reprise_directory as directory;
-use reprise_disk::RecordBody;
 use reprise_types::membership::Life;
 use reprise_types::probe::reached;
 use reprise_types::{DiskId, Error, ErrorCode, NodeId, WorldId};
+use reprise_wal::RecordBody;
 
 use super::Replicator;
 use super::turn::Host;

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use reprise_disk::Entry;
-use reprise_disk::snapshot::Proof;
+use reprise_snapshot::Proof;
 use reprise_types::input::Check;
 use reprise_types::membership::{EntryId, Growth, Life};
 use reprise_types::{
     BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Position, Revision, Timestamp,
     WorldId, wire,
 };
+use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::fullness::Memory;

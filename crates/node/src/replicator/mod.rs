@@ -53,9 +53,9 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, Done, Effect, Listing, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
-use reprise_disk::{Deleted, Entry, Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
+use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
 use self::abandoning::Abandonments;
 use self::address_file::AddressFile;

@@ -7,9 +7,10 @@
 use rand::seq::IteratorRandom;
 use reprise_actor::{Effect, Listing, Now, Pending, Report};
 use reprise_directory as directory;
-use reprise_disk::{DeletedRun, RecordBody, WorldLog, snapshot};
+use reprise_snapshot as snapshot;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position, WorldId};
+use reprise_wal::{DeletedRun, RecordBody, WorldLog};
 
 use super::Replicator;
 use super::copy::WorldCopy;

@@ -10,13 +10,13 @@ use reprise_actor::{
     Config, Effect, ExecutorEvent, Listing, Now, Pending, Process, Report, ToExecutor, Tuning,
 };
 use reprise_directory as directory;
-use reprise_disk::aside::Aside;
-use reprise_disk::{Folder, Owner, RecordBody};
+use reprise_snapshot::aside::Aside;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{
     BootId, DiskId, Epoch, Identity, LogIndex, Moment, NodeId, Timestamp, WorldId,
 };
+use reprise_wal::{Folder, Owner, RecordBody};
 
 use super::abandoning::Abandonments;
 use super::archivist::Backlog;

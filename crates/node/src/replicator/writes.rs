@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::Effect;
-use reprise_disk::{Record, RecordBody};
 use reprise_types::{Moment, WorldId};
+use reprise_wal::{Record, RecordBody};
 
 /// A disk is far behind another when it takes this many times as long.
 const FAR_BEHIND: u32 = 4;

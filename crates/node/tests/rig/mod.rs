@@ -4,11 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use reprise_actor::{Actor, Breadcrumbs, Config, Effect, Now, Process, Reach, Tuning};
-use reprise_disk::{File, Folder};
 use reprise_node::Node;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::whereabouts::Place;
 use reprise_types::{ClusterId, NodeId, Revision, WorldId};
+use reprise_wal::{File, Folder};
 
 /// Starts a node, for what it gives to its first executor.
 pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {

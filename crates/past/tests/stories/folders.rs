@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use reprise_disk::WorldLog;
-use reprise_disk::snapshot::{Label, SnapshotOptions, Writer};
 use reprise_past::{KeptLog, Past, Point, Recording};
+use reprise_snapshot::{Label, SnapshotOptions, Writer};
 use reprise_types::{Epoch, LogIndex, WorldId, json};
+use reprise_wal::WorldLog;
 
 use crate::disk::Disk;
 use crate::studio::Studio;

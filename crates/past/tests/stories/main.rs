@@ -2,7 +2,7 @@
 
 mod bisecting;
 #[expect(dead_code, reason = "these stories need none of its faults")]
-#[path = "../../../disk/tests/log/disk.rs"]
+#[path = "../../../wal/tests/log/disk.rs"]
 mod disk;
 mod folders;
 mod reading;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use reprise_archive::{Archive, Life, MemoryBucket, Stretch};
 use reprise_builder::bundled_module;
-use reprise_disk::Entry;
 use reprise_past::{Past, Point, Span};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::{
     BootId, Bytes, Data, Epoch, Identity, LogIndex, NodeId, Position, Timestamp, wire,
 };
+use reprise_wal::Entry;
 use reprise_world::{Output, World};
 
 pub(crate) const ALL: Span = Span {

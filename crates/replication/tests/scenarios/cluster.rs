@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use reprise_disk::{Entry, WorldLog};
 use reprise_replication::{Group, Message, Obstacle};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, seal};
+use reprise_wal::{Entry, WorldLog};
 
 use crate::machine::Machine;
 

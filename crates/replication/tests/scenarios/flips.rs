@@ -1,8 +1,8 @@
 //! A bit that flips beside an entry's bytes, where its seal is not looked at or is of no help, or in what Raft counts.
 
-use reprise_disk::Entry;
 use reprise_replication::Log;
 use reprise_types::LogIndex;
+use reprise_wal::Entry;
 
 use crate::cluster::{Cluster, node};
 use crate::losses::accept_loss;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use reprise_disk::WorldLog;
 use reprise_replication::Need;
 use reprise_types::membership::EntryId;
+use reprise_wal::WorldLog;
 
 use crate::cluster::{Cluster, node};
 use crate::losses::accept_loss;

@@ -1,9 +1,9 @@
 //! A founder's time alone is not taken for the present, nor for another life's time alone.
 
-use reprise_disk::{Entry, WorldLog};
 use reprise_replication::{Need, Obstacle, rules};
 use reprise_types::membership::{Configuration, EntryId, Growth, Life};
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::{Entry, WorldLog};
 
 use crate::cluster::{Cluster, node};
 use crate::growth::parted_after;

@@ -1,9 +1,9 @@
 //! When a world that has, or once had, one seat advises accepting a loss.
 
-use reprise_disk::WorldLog;
 use reprise_replication::{Need, Obstacle};
 use reprise_types::membership::Configuration;
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::WorldLog;
 
 use crate::cluster::{Cluster, node};
 use crate::lone::{join, trim};

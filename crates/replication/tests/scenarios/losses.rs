@@ -1,8 +1,8 @@
 //! What needs an operator.
 
-use reprise_disk::WorldLog;
 use reprise_replication::{Need, Obstacle};
 use reprise_types::membership::{Configuration, Life};
+use reprise_wal::WorldLog;
 
 use crate::cluster::{Cluster, node};
 

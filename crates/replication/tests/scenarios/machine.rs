@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use reprise_disk::{RecordBody, WorldLog};
 use reprise_replication::{Group, Host, Message, Need, Settings};
 use reprise_types::membership::Life;
 use reprise_types::{DiskId, LogIndex, Moment, NodeId};
+use reprise_wal::{RecordBody, WorldLog};
 
 const SETTINGS: Settings = Settings {
     retry: Duration::from_millis(40),

@@ -5,7 +5,7 @@ use reprise_replication::Obstacle;
 use crate::cluster::{Cluster, node};
 
 /// `a` and `b` have committed "ore" while `c` was away. Also returns the disk that `a` had before.
-fn with_c_behind() -> (Cluster, reprise_disk::WorldLog) {
+fn with_c_behind() -> (Cluster, reprise_wal::WorldLog) {
     let mut cluster = Cluster::founded_by("abc");
     let yesterday = cluster.image('a');
     cluster.connect("ab");
@@ -15,7 +15,7 @@ fn with_c_behind() -> (Cluster, reprise_disk::WorldLog) {
 
 /// `c` has been replaced by `d` without hearing of it, and "ore" committed since. Also returns the disks
 /// that `a` and `b` had before.
-fn with_c_left_behind(c_leads: bool) -> (Cluster, [reprise_disk::WorldLog; 2]) {
+fn with_c_left_behind(c_leads: bool) -> (Cluster, [reprise_wal::WorldLog; 2]) {
     let mut cluster = Cluster::founded_by("abc");
     if c_leads {
         let a = &mut cluster['a'];
@@ -31,7 +31,7 @@ fn with_c_left_behind(c_leads: bool) -> (Cluster, [reprise_disk::WorldLog; 2]) {
 }
 
 /// The same, but `c` had begun to stand. Its requests wait for its disk, and it never gives up.
-fn with_a_candidate_left_behind() -> (Cluster, [reprise_disk::WorldLog; 2]) {
+fn with_a_candidate_left_behind() -> (Cluster, [reprise_wal::WorldLog; 2]) {
     let mut cluster = Cluster::founded_by("abc");
     let images = ['a', 'b'].map(|name| cluster.image(name));
     let epoch = cluster['c'].group.epoch();
@@ -49,7 +49,7 @@ fn with_a_candidate_left_behind() -> (Cluster, [reprise_disk::WorldLog; 2]) {
 }
 
 /// A copy is rolled back, votes for that candidate, and is then repaired by the real voters.
-fn vote_for_c_while_rolled_back(cluster: &mut Cluster, name: char, image: reprise_disk::WorldLog) {
+fn vote_for_c_while_rolled_back(cluster: &mut Cluster, name: char, image: reprise_wal::WorldLog) {
     cluster.roll_back(name, image);
     cluster.connect(&format!("{name}c"));
     cluster['c'].node.is_stalled = false;

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use reprise_disk::{File, Folder};
+use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
 

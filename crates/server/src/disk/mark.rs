@@ -9,8 +9,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use reprise_disk::Mark;
 use reprise_types::{ClusterId, NodeId};
+use reprise_wal::Mark;
 use rustix::fs::fstatfs;
 use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;

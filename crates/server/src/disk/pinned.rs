@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
-use reprise_disk::{File, Folder, snapshot};
+use reprise_snapshot as snapshot;
 use reprise_types::WorldId;
+use reprise_wal::{File, Folder};
 
 use super::folder::{DataFile, DataFolder};
 

@@ -3,7 +3,7 @@
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, thread};
 
-use reprise_disk::{Flaw, Log, Scrub};
+use reprise_wal::{Flaw, Log, Scrub};
 
 use crate::limits;
 use crate::supervisor::Supervisor;

@@ -4,8 +4,8 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::{iter, thread};
 
 use anyhow::{Context, Result};
-use reprise_disk::{Log, LogError, Record};
 use reprise_node::ReplicatorEvent;
+use reprise_wal::{Log, LogError, Record};
 
 use super::Scrubber;
 use crate::limits;

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use reprise_directory as directory;
-use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
@@ -16,6 +15,7 @@ use reprise_types::membership::Life;
 use reprise_types::{
     Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
+use reprise_wal::Entry;
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};

@@ -26,11 +26,11 @@ use std::mem;
 use std::sync::Arc;
 
 use reprise_directory::{CopyRow, WorldRow};
-use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::Change;
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Data, Field, LogIndex, Malformed, NodeId, Position, Type, Value, WorldId};
+use reprise_wal::Entry;
 
 pub(crate) use self::answers::{Asked, KeyedCalls, SessionCalls};
 pub(crate) use self::history::History;

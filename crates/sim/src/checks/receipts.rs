@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_disk::Entry;
 use reprise_types::input::{Batch, Input};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{LogIndex, Moment, Timestamp, probe};
+use reprise_wal::Entry;
 
 use super::{Checked, Promise, require};
 

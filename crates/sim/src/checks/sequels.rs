@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use reprise_disk::Entry;
 use reprise_store::Tables;
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::{
     Epoch, ErrorCode, LogIndex, NodeId, Outcome, Position, Sequence, SessionId, WorldId,
 };
+use reprise_wal::Entry;
 use reprise_world::{NoticeBody, Output};
 
 use super::{Checked, Checker, History, Promise, Realm, require};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reprise_disk::snapshot::{self, Load, Proof, Snapshot};
+use reprise_snapshot::{self as snapshot, Load, Proof, Snapshot};
 use reprise_types::{LogIndex, NodeId, Position, WorldId};
 use reprise_world::World;
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_disk::{Log, LogOptions, Mark, OpenError, Owner, Recovered};
 use reprise_node::Node;
 use reprise_types::{Moment, NodeId, probe};
+use reprise_wal::{Log, LogOptions, Mark, OpenError, Owner, Recovered};
 
 use super::{Internal, Process};
 use crate::backups::Backups;

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use reprise_disk::Log;
 use reprise_node::{
     Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
     Replicator, ReplicatorEvent, Room, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
 use reprise_types::{Moment, NodeId, WorldId};
+use reprise_wal::Log;
 
 use super::writer::Writer;
 use crate::agenda::Fifo;

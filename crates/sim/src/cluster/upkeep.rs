@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use reprise_disk::LogError;
 use reprise_types::{NodeId, probe};
+use reprise_wal::LogError;
 
 use super::Internal;
 use crate::checks::{Checked, Promise, require};

@@ -3,9 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
-use reprise_disk::{Log, LogError, Record, RecordBody, Scrub};
 use reprise_node::ReplicatorEvent;
 use reprise_types::{Moment, NodeId};
+use reprise_wal::{Log, LogError, Record, RecordBody, Scrub};
 
 use super::{Ending, Internal, Mail};
 use crate::checks::{Checked, Promise, describe_seats, require};

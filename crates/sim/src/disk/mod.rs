@@ -1,4 +1,4 @@
-//! A disk that does the worst that `reprise_disk::Folder` allows, and the mark that sits beside it.
+//! A disk that does the worst that `reprise_wal::Folder` allows, and the mark that sits beside it.
 
 mod contents;
 #[cfg(test)]
@@ -7,8 +7,8 @@ mod tests;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use reprise_disk::{File, Folder, Mark};
 use reprise_types::probe;
+use reprise_wal::{File, Folder, Mark};
 
 use self::contents::{Contents, Inode, Naming};
 use crate::dice::Dice;

@@ -2,10 +2,10 @@
 //!
 //! Nothing is excused but that the process exits. No copy may run such a thing, and the archive may not get it.
 
-use reprise_disk::Entry;
 use reprise_node::{ReplicatorEvent, ToReplicator};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::{NodeId, WorldId, probe};
+use reprise_wal::Entry;
 
 use super::Blow;
 use super::memory::alter_input;

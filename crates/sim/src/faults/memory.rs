@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use reprise_disk::Entry;
 use reprise_node::{ReplicatorEvent, ViewActorId};
 use reprise_store::Tables;
 use reprise_types::input::{Action, Batch, Input, Invocation, Packing};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId, probe, wire};
+use reprise_wal::Entry;
 use reprise_world::Part;
 
 use super::{Blow, Fault};

@@ -6,10 +6,10 @@
 //! and to commit, and its players to follow what [comes after](crate::checks::Checker::sequels).
 
 use reprise_directory as directory;
-use reprise_disk::Mark;
 use reprise_node::survey::{Survey, Verdict};
 use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{NodeId, WorldId, probe};
+use reprise_wal::Mark;
 
 use super::lasting::NEVER;
 use super::{Fault, FaultEvent};

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use reprise_disk::Entry;
 use reprise_node::{Breadcrumbs, ExecutorEvent, Reach, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe};
+use reprise_wal::Entry;
 
 use super::Blow;
 use super::rewind::Rewinder;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use reprise_disk::{Log, Recovered};
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId, probe};
+use reprise_wal::{Log, Recovered};
 
 use super::Blow;
 use crate::dice::Dice;

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use reprise_disk::Folder;
 use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_wal::Folder;
 
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::proven_snapshots;

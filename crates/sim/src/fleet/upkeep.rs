@@ -1,7 +1,7 @@
 //! What the fleet owes its operator once the storm is over: repairs, drains and removals all end.
 
 use reprise_directory::{self as directory, Duty, NodeRow};
-use reprise_disk::snapshot;
+use reprise_snapshot as snapshot;
 use reprise_types::{NodeId, WorldId};
 use reprise_world::World;
 

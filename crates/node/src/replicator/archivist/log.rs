@@ -5,10 +5,10 @@
 //! Every few rounds each makes sure that the world could be restored, and sends again whatever has gone.
 
 use reprise_archive::{Coverage, Life, Stretch, Survey};
-use reprise_disk::Archived;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, Position};
+use reprise_wal::Archived;
 
 use super::errand::Errand;
 use super::look::{Answer, Finding, Question, has_overtaken};

@@ -21,12 +21,12 @@ mod snapshots;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
 use reprise_archive::{Archive, Life};
-use reprise_disk::snapshot::{Snapshot, SnapshotError};
-use reprise_disk::{Archived, RecordBody};
 use reprise_replication::Log;
 use reprise_replication::rules::era;
+use reprise_snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, WorldId};
+use reprise_wal::{Archived, RecordBody};
 
 use self::alarm::Alarm;
 pub(super) use self::backlog::{Backlog, Share};

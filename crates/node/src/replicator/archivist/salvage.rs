@@ -108,8 +108,8 @@ mod tests {
     use std::time::Duration;
 
     use reprise_archive::MemoryBucket;
-    use reprise_disk::Entry;
     use reprise_types::Epoch;
+    use reprise_wal::Entry;
 
     use super::*;
 

@@ -1,7 +1,7 @@
 //! Offering the archive each proven snapshot of the primary's. It takes only those that it needs.
 
 use reprise_archive::{ArchiveError, Upload};
-use reprise_disk::snapshot::{Snapshot, SnapshotError};
+use reprise_snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment};
 

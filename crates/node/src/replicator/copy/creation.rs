@@ -2,11 +2,11 @@
 
 use reprise_actor::Report;
 use reprise_directory as directory;
-use reprise_disk::{HardState, RecordBody, Run, WorldLog};
 use reprise_replication::{Group, Settings};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, WorldId};
+use reprise_wal::{HardState, RecordBody, Run, WorldLog};
 
 use super::WorldCopy;
 use crate::replicator::archivist::Archivist;

@@ -1,8 +1,8 @@
 //! What a copy's parts know of its world's [end](crate::replicator::ending).
 
 use reprise_directory as directory;
-use reprise_disk::RecordBody;
 use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_wal::RecordBody;
 
 use super::WorldCopy;
 use crate::replicator::abandoning::Answer;

@@ -3,14 +3,14 @@
 
 use reprise_actor::survey::{Condition, Holding};
 use reprise_directory::{self as directory, calls};
-use reprise_disk::aside::Aside;
-use reprise_disk::snapshot::Label;
-use reprise_disk::{RecordBody, Run, WorldLog};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
+use reprise_snapshot::Label;
+use reprise_snapshot::aside::Aside;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId};
+use reprise_wal::{RecordBody, Run, WorldLog};
 
 use super::WorldCopy;
 use crate::replicator::intake::stamp;

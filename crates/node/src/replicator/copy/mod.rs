@@ -7,12 +7,12 @@ mod messages;
 mod seat;
 
 use reprise_actor::{Effect, Fault, ToReplicator};
-use reprise_disk::{Entry, WorldLog};
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
+use reprise_wal::{Entry, WorldLog};
 
 use super::archivist::{Archivist, Holdings};
 use super::beginning::Beginner;

@@ -15,11 +15,11 @@ use std::sync::Arc;
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Effect, Pending, Report};
 use reprise_archive::{Archive, Origin};
-use reprise_disk::snapshot::{Proof, Receiver, Snapshot, SnapshotError};
-use reprise_disk::{Archived, Entry, Folder};
+use reprise_snapshot::{Proof, Receiver, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment};
+use reprise_wal::{Archived, Entry, Folder};
 
 use super::fetch::{Stored, store};
 use super::remaking::{Remaking, UNPROVEN};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot::{Need, Proof, Receiver, Snapshot, SnapshotError};
+use reprise_snapshot::{Need, Proof, Receiver, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};

@@ -4,8 +4,8 @@
 //! loaded again as soon as the attempt fails, or the world could go on without it.
 
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot::{Check, SnapshotError};
 use reprise_replication::Host;
+use reprise_snapshot::{Check, SnapshotError};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Position};
 

@@ -1,8 +1,8 @@
 //! The snapshots that peers are fetching, and reading their pieces.
 
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_replication::History;
+use reprise_snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};

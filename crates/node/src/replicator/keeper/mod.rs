@@ -31,9 +31,9 @@ mod transfer;
 
 use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Report};
-use reprise_disk::snapshot::{Label, Proof, Snapshot, SnapshotError};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, History, Log};
+use reprise_snapshot::{Label, Proof, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;

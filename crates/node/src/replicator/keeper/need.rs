@@ -1,7 +1,7 @@
 //! Which snapshots will do for a copy that needs a state.
 
-use reprise_disk::snapshot::{Proof, Snapshot};
 use reprise_replication::Log;
+use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::probe::planted;
 use reprise_types::{LogIndex, Position};
 

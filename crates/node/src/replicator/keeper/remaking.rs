@@ -9,13 +9,13 @@ use std::sync::Arc;
 use rand::Rng;
 use reprise_actor::Process;
 use reprise_archive::{Archive, Origin};
-use reprise_disk::snapshot::{
+use reprise_executor::Rerun;
+use reprise_snapshot::{
     Check, Label, Load, ShardJob, ShardRead, Snapshot, SnapshotError, Step as Written, Writer,
 };
-use reprise_disk::{Archived, Entry, Folder};
-use reprise_executor::Rerun;
 use reprise_types::membership::Configuration;
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::{Archived, Entry, Folder};
 use reprise_world::{Frozen, World};
 
 use super::Sources;

@@ -10,11 +10,13 @@ use std::io;
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::survey::Gap;
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
-use reprise_disk::{Folder, aside};
+use reprise_snapshot::{
+    self as snapshot, Label, Load, Proof, ShardRead, Snapshot, SnapshotError, aside,
+};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId, Revision, WorldId};
+use reprise_wal::Folder;
 use reprise_world::World;
 
 use super::Sources;

@@ -6,10 +6,10 @@
 //! A doubt that is owed is noted in an empty file, so that the next process asks for it if this one ends.
 
 use reprise_actor::{Fault, Pending, ToGateway};
-use reprise_disk::Folder;
 use reprise_types::input::Input;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, Position, WorldId};
+use reprise_wal::Folder;
 
 use crate::replicator::delivery::Delivery;
 use crate::replicator::turn::Turn;

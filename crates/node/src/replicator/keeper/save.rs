@@ -3,8 +3,8 @@
 use rand::Rng;
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
-use reprise_disk::snapshot::{
-    self, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
+use reprise_snapshot::{
+    self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
 };
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};

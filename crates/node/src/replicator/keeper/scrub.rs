@@ -4,7 +4,7 @@
 //! untouched until a restart or a peer needs it, and by then another copy's may have rotted too.
 
 use reprise_actor::Pending;
-use reprise_disk::snapshot::{Snapshot, SnapshotError};
+use reprise_snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 

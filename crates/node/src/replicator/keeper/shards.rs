@@ -1,7 +1,7 @@
 //! Reading a snapshot's shards, a few at a time.
 
 use reprise_actor::Pending;
-use reprise_disk::snapshot::{ShardJob, ShardRead, SnapshotError};
+use reprise_snapshot::{ShardJob, ShardRead, SnapshotError};
 
 use crate::replicator::turn::Turn;
 

@@ -6,7 +6,7 @@
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Progress, Report};
-use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
+use reprise_snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
 

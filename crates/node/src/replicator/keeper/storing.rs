@@ -5,7 +5,7 @@
 //! It does the same when it is too far behind for the primary's log, since it could otherwise never log again.
 
 use reprise_actor::{Pending, Report};
-use reprise_disk::snapshot::{self, Label, Proof, SnapshotError};
+use reprise_snapshot::{self as snapshot, Label, Proof, SnapshotError};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, NodeId};
 

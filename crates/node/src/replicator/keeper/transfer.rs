@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use reprise_disk::snapshot::Receiver;
+use reprise_snapshot::Receiver;
 use reprise_types::probe::reached;
 use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 

@@ -1,7 +1,7 @@
 //! Votes and primaries: promise 6.
 
-use reprise_disk::{Entry, HardState};
 use reprise_types::{Epoch, NodeId, WorldId};
+use reprise_wal::{Entry, HardState};
 
 use super::Ledger;
 use super::quorum::{describe, describe_seats, is_forced, is_quorum};

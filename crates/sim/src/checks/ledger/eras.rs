@@ -1,9 +1,9 @@
 //! After an accepted loss the directory must raise its counters and revoke its tokens before it does anything else.
 
 use reprise_directory::calls;
-use reprise_disk::RecordBody;
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::{NodeId, WorldId};
+use reprise_wal::RecordBody;
 
 use super::Ledger;
 use crate::checks::Promise::Revocation;

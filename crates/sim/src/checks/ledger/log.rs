@@ -1,8 +1,8 @@
 //! One world's log on one machine, as its records describe it. Only the entries' epochs are kept.
 
-use reprise_disk::{Entry, HardState, RecordBody, WorldLog};
 use reprise_types::membership::EntryId;
 use reprise_types::{Epoch, LogIndex};
+use reprise_wal::{Entry, HardState, RecordBody, WorldLog};
 
 #[derive(Clone, Default)]
 pub(super) struct Log {

@@ -15,9 +15,9 @@ mod restarts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_disk::{Record, RecordBody};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
+use reprise_wal::{Record, RecordBody};
 
 use self::group::Group;
 use self::log::Log;

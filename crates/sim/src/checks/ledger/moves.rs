@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use reprise_disk::Entry;
 use reprise_types::membership::{Configuration, EntryId, Life, Seats};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
+use reprise_wal::Entry;
 
 use super::Ledger;
 use super::group::Group;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use reprise_disk::{DeletedRun, HardState, RecordBody, Recovered, WorldLog};
 use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_wal::{DeletedRun, HardState, RecordBody, Recovered, WorldLog};
 
 use super::Ledger;
 use super::log::Log;

@@ -1,8 +1,8 @@
 //! Scenarios in which logs are damaged, and nothing may be lost.
 
-use reprise_disk::Folder;
-use reprise_disk::snapshot::{self, Snapshot};
+use reprise_snapshot::{self as snapshot, Snapshot};
 use reprise_types::WorldId;
+use reprise_wal::Folder;
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};

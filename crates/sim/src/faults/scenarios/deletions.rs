@@ -1,9 +1,9 @@
 //! Scenarios in which a world is deleted at a bad time.
 
 use reprise_directory as directory;
-use reprise_disk::{DeletedRun, Record, RecordBody};
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
+use reprise_wal::{DeletedRun, Record, RecordBody};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};

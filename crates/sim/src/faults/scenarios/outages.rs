@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use reprise_directory as directory;
-use reprise_disk::Folder;
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
+use reprise_wal::Folder;
 
 use super::script::ms;
 use crate::backups::Backups;

@@ -1,0 +1,16 @@
+//! The log that a node keeps on disk for all its worlds, and how it gets it back after a crash.
+//!
+//! Files are reached only through [`Folder`], so the simulator can cut the power under the code
+//! that ships. `docs/FORMATS.md` gives the byte layouts.
+
+mod deleted;
+mod log;
+mod record;
+mod seam;
+pub mod sectors;
+
+pub use deleted::{Deleted, DeletedRun};
+pub use log::{Flaw, Log, LogError, LogOptions, OpenError, Scrub};
+pub use record::{Archived, Recovered, Run, WorldLog};
+pub use record::{CORRUPT_ENTRY, Damage, Doubt, Entry, HardState, Owner, Record, RecordBody};
+pub use seam::{File, Folder, Mark};
