@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_archive::{Bucket, Policy};
+use reprise_auth::Authenticator;
 use reprise_directory::Machine;
 use reprise_snapshot::SnapshotOptions;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{ClusterId, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::ViewActorId;
-use crate::{GatewayId, SignIn};
+use crate::{GatewayId, ViewActorId};
 
 /// Who a node is, and who its peers are.
 #[derive(Clone)]
@@ -32,15 +32,8 @@ pub struct Config {
     pub objection_to_founding: Option<String>,
     /// What the steward is told, and which revisions it runs.
     pub machine: Machine,
-    /// Proves it to its peers, and makes tokens. It is the same on every node but a confined reader, whose
-    /// own only proves it.
-    pub secret: [u8; 32],
-    /// Whoever presents this is the owner of every world. A confined reader has none, and never looks here.
-    pub admin_token: String,
-    /// Another secret and admin token that are good too, while they are being rotated.
-    pub also_accepted: Option<OtherSecrets>,
-    /// Which players are let in.
-    pub sign_in: SignIn,
+    /// Its secrets, and which players it lets in.
+    pub auth: Authenticator,
     /// How many gateways share the clients; at least one.
     pub gateways: u8,
     /// How many view actors of each world share the gateways; at least one, and no more than those.
@@ -49,15 +42,6 @@ pub struct Config {
     pub archiving: Option<Archiving>,
     /// Intervals and sizes. None but the receipts' lifetime and the tokens' lease bears on safety.
     pub tuning: Tuning,
-}
-
-/// The secrets that a cluster is about to use, or has just stopped using.
-#[derive(Clone)]
-pub struct OtherSecrets {
-    /// What it signed is accepted, but it signs nothing.
-    pub secret: [u8; 32],
-    /// Whoever presents this is the owner too.
-    pub admin_token: String,
 }
 
 /// A node of the cluster.

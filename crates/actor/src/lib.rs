@@ -5,7 +5,6 @@
 //! other, so this one holds their messages, their configuration and their metrics. It knows nothing
 //! of how any actor works.
 
-mod access;
 mod addresses;
 mod breadcrumbs;
 mod calendar;
@@ -38,13 +37,10 @@ mod to_replicator;
 mod to_views;
 mod waiting_writes;
 
-pub use access::{
-    Account, Bearer, Checker, Issuer, Keys, Need, Seal, SignIn, Signer, only_reads, revoked,
-};
 pub use addresses::{Addresses, Reservation};
 pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
 pub use calendar::AgreedCalendar;
-pub use config::{Archiving, Config, Member, OtherSecrets, Tuning};
+pub use config::{Archiving, Config, Member, Tuning};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use listing::{Listing, UnauditedListing, unknown_world};

@@ -66,10 +66,3 @@ pub(crate) const MAX_REPORTED_OFFENDERS: usize = 16;
 
 /// Once may be the machine's fault. Twice at one place is the input's.
 pub(crate) const ABORTS_BEFORE_QUARANTINE: usize = 2;
-
-/// The reducers and the callers of one world that the metrics name.
-pub(crate) const MAX_NAMED_REDUCERS: usize = 16;
-pub(crate) const MAX_NAMED_CALLERS: usize = 5;
-/// The callers among whom those are sought, and how long each stays after its last costly call.
-pub(crate) const MAX_WATCHED_CALLERS: usize = 32;
-pub(crate) const CALLER_MEMORY: Duration = Duration::from_mins(5);

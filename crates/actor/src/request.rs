@@ -2,13 +2,12 @@
 
 use std::net::IpAddr;
 
+use reprise_auth::Need;
 use reprise_directory::{Grant, Newcomer};
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
-
-use crate::Need;
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -192,4 +191,33 @@ pub enum Until {
     /// `{"position", "value": null}`, once the module is the world's.
     #[default]
     Live,
+}
+
+impl RequestKind {
+    /// `None` if anyone may ask.
+    pub fn need(&self) -> Option<Need> {
+        use FleetRequest::{
+            AddCopy, Copies, CreateWorld, CreateWorldFor, DeleteWorld, Nodes, RemoveCopy, Worlds,
+        };
+
+        Some(match self {
+            Self::Guest | Self::Health => return None,
+            Self::Permit(need) => *need,
+            Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
+            Self::Call { .. } => Need::Act,
+            Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,
+            Self::Publish { .. }
+            | Self::Restore { .. }
+            | Self::Import { .. }
+            | Self::Failover
+            | Self::Fleet(
+                CreateWorld | CreateWorldFor(_) | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_),
+            ) => Need::Manage,
+            Self::Fleet(Nodes | Worlds) => Need::Oversee,
+            // Whoever can list a node can have clients sent to it, with their tokens.
+            Self::Fleet(_) | Self::Tokens(_) | Self::Recover(_) => Need::Own,
+            // It protects other worlds from this one's administrators.
+            Self::SetQuota { .. } => Need::Own,
+        })
+    }
 }

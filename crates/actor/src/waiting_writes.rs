@@ -1,7 +1,8 @@
 //! How many writes to clients are waiting their turn, which is the load of a node's watchers.
 
+use reprise_metrics::Count;
+
 use crate::GatewayId;
-use crate::metrics::Count;
 
 /// A count for each gateway, which only that gateway sets. The others may read it a moment late.
 pub struct WaitingWrites(Vec<Count>);

@@ -2,7 +2,8 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Party, Proposal, Ticket, only_reads};
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Party, Proposal, Ticket};
+use reprise_auth::only_reads;
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;

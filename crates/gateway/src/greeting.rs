@@ -6,9 +6,8 @@
 use std::net::IpAddr;
 
 use rand::Rng;
-use reprise_actor::{
-    Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world,
-};
+use reprise_actor::{Listing, Party, Payer, Proposal, ToReplicator, unknown_world};
+use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
@@ -115,14 +114,14 @@ impl Gateway {
         };
 
         let config = &self.process.config;
-        if config.must_sign_in_elsewhere(token.as_deref()) {
+        if config.auth.must_sign_in_elsewhere(token.as_deref()) {
             let world = self.listing.world(&greeting.name);
             return Err(self.name_voters(slot, world));
         }
         let date = self.process.calendar.read(self.now).unwrap_or(self.wall);
         let bearer = match token {
-            Some(token) => config.identify(&token, date)?,
-            None => config.admit_guest(self.random.random())?,
+            Some(token) => config.auth.identify(&token, date)?,
+            None => config.auth.admit_guest(self.random.random())?,
         };
         let (identity, is_revocable) = (bearer.identity, bearer.is_revocable());
         greeting.bearer = Some(bearer);
@@ -152,7 +151,7 @@ impl Gateway {
             return;
         };
         let bearer = greeting.bearer.as_ref().expect("it said hello");
-        let check = |need| bearer.check(need, &greeting.name, &self.listing);
+        let check = |need| bearer.check(need, &greeting.name, self.listing.tables());
         if let Err(error) = check(Need::Look) {
             return self.close(slot, error);
         }

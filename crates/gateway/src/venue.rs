@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::limits::SMALL_CALL_BYTES;
-use reprise_actor::metrics::Traffic;
 use reprise_actor::{Edition, Payer, Proposal, Role, Status, Ticket, Tuning};
+use reprise_metrics::Traffic;
 use reprise_query::{Catalog, FeedId};
 use reprise_types::upgrade::Standing;
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Trigger};

@@ -26,11 +26,10 @@ use reprise_wal::{Folder, Recovered};
 
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Checker, Config, ConnectionId,
-    ENDED, Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Holding, Issuer, Job,
-    Keys, Member, Need, Now, OtherSecrets, Party, Publication, Reach, RecoveryRequest,
-    ReplicatorEvent, Report, Request, RequestKind, Role, Room, Seal, Severity, Shortfall, SignIn,
-    Signer, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
+    Actor, ArchiveNews, Archiving, Breadcrumbs, Config, ConnectionId, ENDED, Effect, ExecutorEvent,
+    FleetRequest, GatewayEvent, GatewayId, Holding, Job, Member, Now, Party, Publication, Reach,
+    RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Room, Severity,
+    Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
     WaitingWrites, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};

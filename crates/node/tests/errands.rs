@@ -31,7 +31,7 @@ fn syncs_after_compiling_for(time: Duration) -> Vec<Duration> {
     let request = Box::new(Request {
         world: "new".into(),
         nonce: None,
-        token: Some(process.config.admin_token.clone()),
+        token: Some(process.config.auth.admin_token.clone()),
         address: None,
         kind: RequestKind::Publish(Publication {
             module: reprise_builder::bundled_module("mischief").unwrap().into(),

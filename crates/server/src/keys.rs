@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use reprise_node::{Checker, Keys, Member, OtherSecrets, Seal, Signer};
+use reprise_auth::{Checker, Keys, OtherSecrets, Seal, Signer};
+use reprise_node::Member;
 use reprise_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use crate::settings::replace_privately;
 pub struct NodeSecrets {
     /// The cluster that they belong to.
     pub cluster: ClusterId,
-    /// See [`Config::secret`](reprise_node::Config::secret).
+    /// See [`Authenticator::secret`](reprise_auth::Authenticator::secret).
     pub secret: [u8; 32],
     /// The owner's token. A confined reader's is empty.
     pub token: String,

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use reprise_node::{Config, OtherSecrets};
+use reprise_auth::OtherSecrets;
+use reprise_node::Config;
 use reprise_tls::PeerTls;
 use reprise_types::ClusterId;
 use rustls::ServerConfig;

@@ -169,9 +169,14 @@ fn start_threads(
     let credentials = Credentials {
         cluster: settings.config.cluster,
         node: settings.config.node,
-        secret: settings.config.secret,
-        other_secret: settings.config.also_accepted.as_ref().map(|it| it.secret),
-        is_confined: settings.config.is_confined(),
+        secret: settings.config.auth.secret,
+        other_secret: settings
+            .config
+            .auth
+            .also_accepted
+            .as_ref()
+            .map(|it| it.secret),
+        is_confined: settings.config.auth.is_confined(),
         tls: settings.defences.peer_tls.clone(),
     };
     let network = Network::new(reactor, listener, credentials)?;

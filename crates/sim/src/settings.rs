@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use reprise_auth::Authenticator;
 use reprise_node::{Config, Machine, Member, Tuning};
 use reprise_snapshot::SnapshotOptions;
 use reprise_types::{ClusterId, NodeId, Revision};
@@ -168,11 +169,13 @@ impl Settings {
                 memory_bytes: MEMORY_BYTES,
                 revision: Revision::NEWEST,
             },
-            secret: [7; 32],
-            also_accepted: None,
+            auth: Authenticator {
+                secret: [7; 32],
+                also_accepted: None,
+                admin_token: ADMIN_TOKEN.into(),
+                sign_in: Default::default(),
+            },
             contacts: Vec::new(),
-            admin_token: ADMIN_TOKEN.into(),
-            sign_in: Default::default(),
             gateways: self.gateways,
             view_actors: self.view_actors.min(self.gateways),
             archiving: None,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use reprise_auth::Authenticator;
 use reprise_node::*;
 use reprise_types::membership::Life;
 use reprise_types::whereabouts::Place;
@@ -217,11 +218,13 @@ impl Process {
                 memory_bytes: 1 << 30,
                 revision: Revision::NEWEST,
             },
+auth: Authenticator {
             secret: [1; 32],
             also_accepted: None,
-            contacts: Vec::new(),
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
+},
+            contacts: Vec::new(),
             gateways: 1,
             view_actors: 1,
             archiving: None,

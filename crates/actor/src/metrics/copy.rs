@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use reprise_metrics::{Count, Family, Page, Traffic, Work, lock, traffic};
 use reprise_types::{Identity, Moment, Position, Schema};
 use reprise_world::Output;
 
-use super::work::Work;
-use super::{Count, Family, Page, Traffic, lock, traffic};
 use crate::{GatewayId, Role, Status};
 
 const ROLE: Family = Family("reprise_world_role", "1 for the role that this copy has.");

@@ -3,24 +3,19 @@
 //! The actors leave their figures here as they work, and a scrape only reads them. So it is answered
 //! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.
 
-mod cells;
 mod copy;
-mod page;
-mod traffic;
-mod work;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Weak};
 
 use reprise_archive::Life;
 use reprise_directory as directory;
+use reprise_metrics::{Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
-pub use self::cells::{Count, Histogram};
 pub use self::copy::{CopyMeter, Headway};
-pub use self::page::{Family, Page};
-pub use self::traffic::Traffic;
-use crate::{Bearer, Config, Listing, Need, unknown_world};
+use crate::{Config, Listing, unknown_world};
+use reprise_auth::{Bearer, Need};
 
 /// The name under which the directory is shown. No world can have it.
 const DIRECTORY: &str = "(directory)";
@@ -66,7 +61,7 @@ impl Metrics {
     /// since it must work while the directory does not.
     pub fn check(&self, bearer: &Bearer) -> Result<(), Error> {
         match self.listing() {
-            Some(listing) => bearer.check(Need::Oversee, "", &listing),
+            Some(listing) => bearer.check(Need::Oversee, "", listing.tables()),
             None if bearer.identity == Identity::OWNER => Ok(()),
             None => Err(starting()),
         }
@@ -75,7 +70,7 @@ impl Metrics {
     /// Which of the archive's worlds of this name is the present one, if the bearer may inspect it.
     pub fn life(&self, bearer: &Bearer, name: &str) -> Result<Life, Error> {
         let listing = self.listing().ok_or_else(starting)?;
-        bearer.check(Need::Inspect, name, &listing)?;
+        bearer.check(Need::Inspect, name, listing.tables())?;
         let known = listing.world(name).and_then(|it| listing.name_and_life(it));
         known
             .map(|(_, life)| life)
@@ -137,11 +132,6 @@ impl Metrics {
 
 fn starting() -> Error {
     ErrorCode::Unavailable.because("this node is starting")
-}
-
-/// Figures are still worth having after whoever was writing them has panicked.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

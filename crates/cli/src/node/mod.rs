@@ -17,6 +17,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use reprise_auth::Authenticator;
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{
     Exit, Found, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path,
@@ -306,10 +307,12 @@ impl Node {
             contacts: Vec::new(),
             objection_to_founding: None,
             machine: self.machine.describe(),
-            secret: secrets.secret,
-            also_accepted: secrets.also_accepted,
-            admin_token: secrets.token,
-            sign_in: self.security.sign_in(secrets.keys)?,
+            auth: Authenticator {
+                secret: secrets.secret,
+                also_accepted: secrets.also_accepted,
+                admin_token: secrets.token,
+                sign_in: self.security.sign_in(secrets.keys)?,
+            },
             gateways,
             view_actors: self.view_actors.min(gateways),
             archiving: self.archive.open()?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
-use reprise_node::{Issuer, Keys, SignIn};
+use reprise_auth::{Issuer, Keys, SignIn};
 use reprise_server::{AddressLimits, Defences, JwtIssuer, KeySource};
 use reprise_tls::{CertificateFolder, Certified};
 

@@ -25,9 +25,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Awaited, Bearer, Done, Effect, FleetRequest, Need, Proposal, Request, RequestKind, Reservation,
-    Ticket,
+    Awaited, Done, Effect, FleetRequest, Proposal, Request, RequestKind, Reservation, Ticket,
 };
+use reprise_auth::{Bearer, Need};
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::probe::planted;
@@ -147,7 +147,7 @@ impl Gateway {
         } = request;
         let caller = match (kind.need(), token) {
             (None, _) => Ok((Identity::WORLD, None)),
-            (Some(need), Some(token)) => (self.process.config.identify(&token, self.wall))
+            (Some(need), Some(token)) => (self.process.config.auth.identify(&token, self.wall))
                 .map(|bearer| (bearer.identity, Some((bearer, need)))),
             (_, None) => {
                 Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))

@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use reprise_actor::{FleetRequest, Listing, Need, Pulse, RequestKind, Until, unknown_world};
+use reprise_actor::{FleetRequest, Listing, Pulse, RequestKind, Until, unknown_world};
+use reprise_auth::Need;
 use reprise_directory::{self as directory, WorldRow};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};

@@ -3,7 +3,8 @@
 //! They are kept in the directory, so deleting a world sheds none. A world enforces its own quota,
 //! and is told it before it takes a first module.
 
-use reprise_actor::{RequestKind, Ticket, revoked};
+use reprise_actor::{RequestKind, Ticket};
+use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
 use reprise_types::input::{Action, Input};
 use reprise_types::{Error, ErrorCode, Type, WorldId};

@@ -29,12 +29,12 @@ impl Gateway {
         }
         match &errand.kind {
             RequestKind::Guest | RequestKind::Fleet(FleetRequest::DeleteWorld { .. })
-                if self.process.config.is_confined() =>
+                if self.process.config.auth.is_confined() =>
             {
                 return self.any_voter(None).map(Step::Redirect);
             }
             RequestKind::Guest => {
-                let guest = self.process.config.admit_guest(self.random.random())?;
+                let guest = self.process.config.auth.admit_guest(self.random.random())?;
                 return Ok(Step::Respond(
                     json!({"identity": guest.identity.to_string(), "token": guest.new_token}),
                 ));
@@ -302,7 +302,7 @@ impl Gateway {
         returns: Type,
     ) -> Stepped {
         // The directory takes no orders from it.
-        if world == WorldId::DIRECTORY && self.process.config.is_confined() {
+        if world == WorldId::DIRECTORY && self.process.config.auth.is_confined() {
             return self.any_voter(errand.world).map(Step::Redirect);
         }
         (self.venues.get(world)).check_room(0, 0, &self.process.config.tuning)?;

@@ -2,7 +2,8 @@
 //! revoke them.
 
 use rand::Rng;
-use reprise_actor::{RequestKind, Ticket, TokenRequest, revoked};
+use reprise_actor::{RequestKind, Ticket, TokenRequest};
+use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
 use reprise_types::input::Action;
 use reprise_types::{Error, ErrorCode, Identity, Type, WorldId, probe};
@@ -19,7 +20,7 @@ impl Gateway {
         let Some((bearer, need)) = &errand.unchecked else {
             return self.check_still_allowed(errand).map(|()| true);
         };
-        let verdict = bearer.check(*need, &errand.name, &self.listing);
+        let verdict = bearer.check(*need, &errand.name, self.listing.tables());
 
         let trusts_listing = verdict.is_ok() && probe::planted("trust-stale-grant");
         if bearer.is_revocable() && errand.synced.is_none() && !trusts_listing {
@@ -36,8 +37,11 @@ impl Gateway {
     /// For an errand that has waited long enough. A status is wanted most when the directory does not
     /// answer, so a token that is good as far as this node has heard gets the one that a player would.
     pub(super) fn fail_or_show_less(&mut self, mut errand: Errand, error: Error) {
-        let seems_good = (errand.unchecked.take())
-            .is_some_and(|(bearer, need)| bearer.check(need, &errand.name, &self.listing).is_ok());
+        let seems_good = (errand.unchecked.take()).is_some_and(|(bearer, need)| {
+            bearer
+                .check(need, &errand.name, self.listing.tables())
+                .is_ok()
+        });
         if !(seems_good && matches!(errand.kind, RequestKind::Status)) {
             return self.fail(errand.asker, error);
         }
@@ -103,7 +107,7 @@ impl Gateway {
             return self.propose(WorldId::DIRECTORY, ticket, errand, change, Type::UNIT);
         }
         let holder = self.grantee(&grant.name)?;
-        let token = self.process.config.token_of(holder)?;
+        let token = self.process.config.auth.token_of(holder)?;
         let issued = json!({"name": grant.name, "identity": holder.to_string(), "token": token});
         Ok(Step::Respond(issued))
     }

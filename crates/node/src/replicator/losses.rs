@@ -42,7 +42,7 @@ impl Replicator {
     pub fn inventory(&self) -> Inventory {
         let (listing, config) = (&self.host.listing, &self.host.process.config);
         // No other node would follow a confined reader's copy of the directory, so it must not be chosen.
-        let is_of_use = |world| world != WorldId::DIRECTORY || !config.is_confined();
+        let is_of_use = |world| world != WorldId::DIRECTORY || !config.auth.is_confined();
         let held =
             (self.copies.iter()).filter(|&(&world, copy)| copy.is_held() && is_of_use(world));
         Inventory {

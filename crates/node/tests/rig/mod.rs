@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use reprise_actor::{Actor, Breadcrumbs, Config, Effect, Now, Process, Reach, Tuning};
+use reprise_auth::Authenticator;
 use reprise_node::Node;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::whereabouts::Place;
@@ -19,11 +20,13 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
         founders: Vec::new(),
         objection_to_founding: None,
         machine: Default::default(),
-        secret: [0; 32],
+        auth: Authenticator {
+            secret: [0; 32],
+            admin_token: "admin".into(),
+            also_accepted: None,
+            sign_in: Default::default(),
+        },
         contacts: Vec::new(),
-        admin_token: "admin".into(),
-        also_accepted: None,
-        sign_in: Default::default(),
         gateways: 1,
         view_actors: 1,
         archiving: None,

@@ -22,7 +22,8 @@ use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use reprise_node::{Bearer, Config, Need, Request, RequestKind};
+use reprise_auth::{Bearer, Need};
+use reprise_node::{Config, Request, RequestKind};
 use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, WorldNonce, wire};
@@ -270,7 +271,7 @@ impl Front {
         let now = clock::now();
         visit.check(now.steady)?;
         let identified = token.and_then(|token| {
-            let mut bearer = self.config.identify(token, now.wall)?;
+            let mut bearer = self.config.auth.identify(token, now.wall)?;
             let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
             Ok((bearer, token))
         });

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
-use reprise_node::{Need, Request, RequestKind};
+use reprise_auth::Need;
+use reprise_node::{Request, RequestKind};
 use reprise_types::{Error, ErrorCode};
 use serde_json::json;
 use tokio::time::timeout;

@@ -4,9 +4,10 @@ use std::str::FromStr;
 
 use http_body_util::BodyExt;
 use hyper::body::Body;
+use reprise_auth::Need;
 use reprise_node::{
-    Duty, FleetRequest, Grant, Need, Newcomer, Publication, RecoveryRequest, RequestKind,
-    TokenRequest, Until,
+    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
+    Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::input::Staging;

@@ -13,7 +13,7 @@ use anyhow::Result;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Validation, decode, decode_header};
 use parking_lot::RwLock;
-use reprise_node::{Account, Issuer};
+use reprise_auth::{Account, Issuer};
 use reprise_types::{Error, ErrorCode};
 use serde::Deserialize;
 

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reprise_node::metrics::{Count, Family, Histogram, Metrics, Page};
+use reprise_metrics::{Count, Family, Histogram, Page};
+use reprise_node::metrics::Metrics;
 use reprise_node::{Report, Severity};
 use reprise_types::{Moment, Revision, WorldId};
 

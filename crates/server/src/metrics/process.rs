@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use reprise_node::metrics::{Family, Page};
+use reprise_metrics::{Family, Page};
 use reprise_types::{Moment, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
 

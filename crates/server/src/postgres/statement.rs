@@ -3,7 +3,8 @@
 //! Besides queries there are the courtesies that drivers send unasked. A transaction does nothing:
 //! each query sees the world as of one position, as under `READ COMMITTED`.
 
-use reprise_node::{Bearer, Need, Outline, Request, RequestKind};
+use reprise_auth::{Bearer, Need};
+use reprise_node::{Outline, Request, RequestKind};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;

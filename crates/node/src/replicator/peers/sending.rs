@@ -41,7 +41,7 @@ impl Peers {
         }
         // A transfer paces itself, and a confined reader's messages are screened whole.
         let may_be_cut = !matches!(body, Body::World(_, Message::Snapshot(_)))
-            && !self.process.config.is_confined();
+            && !self.process.config.auth.is_confined();
         let previous = link.sent;
         let bytes = link.seal(&self.process, self.founding, self.sent, body);
         let cargo = cargo.filter(|_| bytes.len() > LARGE_MESSAGE_BYTES);

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
-use reprise_node::Need;
+use reprise_auth::Need;
 use reprise_past::{Filter, Past, Point, RowPattern};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, wire};
 use rustix::process::Resource;

@@ -15,6 +15,29 @@ use reprise_types::{Error, Identity};
 pub use self::keys::{Checker, Keys, Seal, Signer};
 pub use self::need::{Need, only_reads, revoked};
 
+/// What a node needs to issue tokens and to check them.
+#[derive(Clone)]
+pub struct Authenticator {
+    /// Proves the node to its peers, and makes tokens. It is the same on every node but a confined reader, whose
+    /// own only proves it.
+    pub secret: [u8; 32],
+    /// Whoever presents this is the owner of every world. A confined reader has none, and never looks here.
+    pub admin_token: String,
+    /// Another secret and admin token that are good too, while they are being rotated.
+    pub also_accepted: Option<OtherSecrets>,
+    /// Which players are let in.
+    pub sign_in: SignIn,
+}
+
+/// The secrets that a cluster is about to use, or has just stopped using.
+#[derive(Clone)]
+pub struct OtherSecrets {
+    /// What it signed is accepted, but it signs nothing.
+    pub secret: [u8; 32],
+    /// Whoever presents this is the owner too.
+    pub admin_token: String,
+}
+
 /// Which players a node lets in. It should be the same on every node.
 #[derive(Clone)]
 pub struct SignIn {

@@ -37,7 +37,8 @@ impl Traffic {
     }
 }
 
-pub(super) fn write(gateways: &[Arc<Traffic>], world: &str, page: &mut Page) {
+/// Adds one world's traffic to the page, summed over the gateways.
+pub fn write(gateways: &[Arc<Traffic>], world: &str, page: &mut Page) {
     // A counter that begins at its first event shows no rate for it, and these have alerts.
     let watched = [ErrorCode::Overloaded, ErrorCode::Throttled];
     let mut refusals = BTreeMap::from(watched.map(|code| (code.name(), 0)));

@@ -42,8 +42,9 @@ const CALLER_THROTTLES: Family = Family(
     "That caller's calls to it that were throttled.",
 );
 
+/// What one world's reducers have done, in all and for the costliest reducers and callers.
 #[derive(Clone, Default)]
-pub(super) struct Work {
+pub struct Work {
     schema: Arc<Schema>,
     /// By id.
     reducers: Vec<Usage>,
@@ -72,7 +73,8 @@ struct Caller {
 }
 
 impl Work {
-    pub(super) fn add(&mut self, schema: &Arc<Schema>, output: &Output, now: Moment) {
+    /// Counts the transactions of one batch.
+    pub fn add(&mut self, schema: &Arc<Schema>, output: &Output, now: Moment) {
         if !Arc::ptr_eq(&self.schema, schema) {
             self.schema = schema.clone();
             self.reducers = vec![Usage::default(); schema.reducers.len()];
@@ -100,7 +102,7 @@ impl Work {
     }
 
     /// For the world's status.
-    pub(super) fn describe_throttled(&self) -> Json {
+    pub fn describe_throttled(&self) -> Json {
         let describe = |(reducer, usage): (&Reducer, &Usage)| {
             json!({
                 "reducer": reducer.name,
@@ -115,7 +117,8 @@ impl Work {
             .collect()
     }
 
-    pub(super) fn add_throttled_reader(&mut self, viewer: Identity, now: Moment) {
+    /// Counts a query that was refused because its viewer had read too much.
+    pub fn add_throttled_reader(&mut self, viewer: Identity, now: Moment) {
         self.caller((viewer, None), now).throttles += 1;
     }
 
@@ -139,7 +142,8 @@ impl Work {
         &mut self.callers[place].usage
     }
 
-    pub(super) fn write(mut self, world: &str, page: &mut Page, now: Moment) {
+    /// Adds these figures to the page.
+    pub fn write(mut self, world: &str, page: &mut Page, now: Moment) {
         let world = ("world", world);
         let total = |part: fn(&Usage) -> u64| self.reducers.iter().map(part).sum::<u64>();
         page.add(TRANSACTIONS, &[world], total(|it| it.calls));

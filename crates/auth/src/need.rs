@@ -1,10 +1,10 @@
-//! What each request needs, and whether a bearer has it.
+//! What a request can need, and whether a bearer has it.
 
 use reprise_directory::{self as directory, covers};
+use reprise_store::Tables;
 use reprise_types::{Error, ErrorCode, Identity};
 
 use super::Bearer;
-use crate::{FleetRequest, Listing, RequestKind};
 
 /// What a request needs its bearer to be allowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,45 +23,17 @@ pub enum Need {
     Own,
 }
 
-impl RequestKind {
-    /// `None` if anyone may ask.
-    pub fn need(&self) -> Option<Need> {
-        use FleetRequest::{
-            AddCopy, Copies, CreateWorld, CreateWorldFor, DeleteWorld, Nodes, RemoveCopy, Worlds,
-        };
-
-        Some(match self {
-            Self::Guest | Self::Health => return None,
-            Self::Permit(need) => *need,
-            Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
-            Self::Call { .. } => Need::Act,
-            Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,
-            Self::Publish { .. }
-            | Self::Restore { .. }
-            | Self::Import { .. }
-            | Self::Failover
-            | Self::Fleet(
-                CreateWorld | CreateWorldFor(_) | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_),
-            ) => Need::Manage,
-            Self::Fleet(Nodes | Worlds) => Need::Oversee,
-            // Whoever can list a node can have clients sent to it, with their tokens.
-            Self::Fleet(_) | Self::Tokens(_) | Self::Recover(_) => Need::Own,
-            // It protects other worlds from this one's administrators.
-            Self::SetQuota { .. } => Need::Own,
-        })
-    }
-}
-
 impl Bearer {
     /// Fails unless the bearer may do this to the named world, whether or not there is one.
-    pub fn check(&self, need: Need, world: &str, listing: &Listing) -> Result<(), Error> {
+    /// `listed` is the directory's tables, which hold what each administrator was granted.
+    pub fn check(&self, need: Need, world: &str, listed: &Tables) -> Result<(), Error> {
         use Need::{Act, Look, Manage, Oversee, Own};
 
         if self.identity == Identity::OWNER {
             return Ok(());
         }
         let grant = match self.is_revocable() {
-            true => Some(directory::grant_to(listing.tables(), self.identity).ok_or_else(revoked)?),
+            true => Some(directory::grant_to(listed, self.identity).ok_or_else(revoked)?),
             false => None,
         };
         let worlds = grant.as_ref().map_or(&self.worlds, |grant| &grant.worlds);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::Config;
+use crate::Authenticator;
 
 /// The length of a keyed hash, in hexadecimal digits.
 const HASH_DIGITS: usize = 2 * blake3::OUT_LEN;
@@ -58,7 +58,7 @@ impl Keys {
     }
 }
 
-impl Config {
+impl Authenticator {
     /// Whether this is a reader that has been given only its own secrets.
     pub fn is_confined(&self) -> bool {
         matches!(self.sign_in.keys, Keys::Confined(_))

@@ -15,9 +15,9 @@ use reprise_types::{Error, ErrorCode, Identity, Timestamp};
 
 use super::keys::{Seal, lacks_signature};
 use super::{Account, Bearer};
-use crate::Config;
+use crate::Authenticator;
 
-impl Config {
+impl Authenticator {
     /// Whether a client who signs in with this may be owed a token that this node cannot make.
     pub fn must_sign_in_elsewhere(&self, token: Option<&str>) -> bool {
         let is_lasting =
