@@ -9,10 +9,14 @@
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
 
-mod alarms;
+mod backup;
+mod commit;
+mod copy;
+mod fleet;
 mod limits;
+mod peers;
 mod replicator;
-mod scheduler;
+mod state;
 
 use std::sync::Arc;
 

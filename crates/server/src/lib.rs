@@ -13,48 +13,27 @@
 //!
 //! `journal/threads.md` gives the reasons.
 
-mod bucket;
-mod clients;
-mod clock;
-mod compiler;
-mod cores;
-mod disk;
-mod executors;
-mod http;
-mod issuer;
-mod jobs;
+mod front;
 mod keys;
-mod last_words;
 mod limits;
-mod mailbox;
-mod metrics;
 mod peers;
-mod pool;
-mod postgres;
-mod reactor;
-mod router;
+mod runtime;
 mod settings;
-mod socket;
 mod start;
-mod stopwatch;
-mod supervisor;
-mod tls;
-mod verify;
-mod views;
-mod visitors;
+mod storage;
 
-pub use bucket::open_bucket;
-pub use compiler::{COMPILER_ARGUMENT, compile_for_parent};
-pub use disk::{
+pub use front::http::{HISTORIAN_ARGUMENT, make_page_for_parent};
+pub use front::issuer::{JwtIssuer, KeySource};
+pub use front::visitors::AddressLimits;
+pub use keys::{NodeSecrets, ReaderSecrets};
+pub use runtime::compiler::{COMPILER_ARGUMENT, compile_for_parent};
+pub use runtime::last_words::name_input_on_abort;
+pub use runtime::supervisor::{Exit, may_start_again};
+pub use settings::{Defences, Rotation, Secrets, Settings};
+pub use start::run;
+pub use storage::bucket::open_bucket;
+pub use storage::disk::{
     Found, FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path,
     reach_path,
 };
-pub use http::{HISTORIAN_ARGUMENT, make_page_for_parent};
-pub use issuer::{JwtIssuer, KeySource};
-pub use keys::{NodeSecrets, ReaderSecrets};
-pub use last_words::name_input_on_abort;
-pub use settings::{Defences, Rotation, Secrets, Settings};
-pub use start::run;
-pub use supervisor::{Exit, may_start_again};
-pub use verify::{Verification, WorldVerification, read_kept_log, verify};
-pub use visitors::AddressLimits;
+pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};

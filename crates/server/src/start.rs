@@ -11,21 +11,22 @@ use reprise_node::{Config, Node};
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-use crate::clients::GatewayThread;
-use crate::cores::Cores;
-use crate::disk::{self, CrumbFiles, DataFolder, Generation, MarkFile, mark_path};
-use crate::executors::Executors;
-use crate::http::Front;
-use crate::jobs::{Jobs, Readers};
-use crate::metrics::Gauges;
+use crate::front::clients::GatewayThread;
+use crate::front::http::Front;
+use crate::front::metrics::Gauges;
+use crate::limits;
 use crate::peers::{self, Credentials, Network};
-use crate::pool::Pool;
-use crate::reactor::Reactor;
-use crate::router::{Addresses, Router};
+use crate::runtime::cores::Cores;
+use crate::runtime::executors::Executors;
+use crate::runtime::jobs::{Jobs, Readers};
+use crate::runtime::pool::Pool;
+use crate::runtime::reactor::Reactor;
+use crate::runtime::router::{Addresses, Router};
+use crate::runtime::supervisor::{Exit, Supervisor};
+use crate::runtime::views::Views;
+use crate::runtime::{clock, compiler, socket};
 use crate::settings::{Settings, random};
-use crate::supervisor::{Exit, Supervisor};
-use crate::views::Views;
-use crate::{clock, compiler, limits, socket};
+use crate::storage::disk::{self, CrumbFiles, DataFolder, Generation, MarkFile, mark_path};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.

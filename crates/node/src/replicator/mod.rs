@@ -4,47 +4,9 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
-mod abandoning;
-mod address_file;
-mod archivist;
-mod beginning;
-mod chores;
-mod confinement;
-mod copy;
-mod delivery;
-mod departures;
-mod ending;
-mod fence;
-mod founding;
-mod fullness;
-mod held;
-mod intake;
-mod keeper;
-mod lifecycle;
-mod links;
-mod loan;
-mod losses;
-mod message;
-mod moves;
-mod pace;
-mod peers;
-mod placement;
-mod poison;
-mod reads;
-mod revisions;
-mod rivals;
-mod scheduling;
-mod service;
-mod spread;
-mod starting;
-mod steward;
+pub(crate) mod alarms;
 mod stirring;
-mod ticks;
-mod time;
-mod turn;
-mod under_way;
-mod upgrades;
-mod writes;
+pub(crate) mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,54 +19,54 @@ use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
-use self::abandoning::Abandonments;
-use self::address_file::AddressFile;
-use self::confinement::Reach;
-use self::copy::WorldCopy;
-use self::ending::Deletions;
-use self::founding::Founding;
-use self::lifecycle::Lifecycle;
-use self::links::Calls;
-use self::message::Health;
-pub use self::message::leadership_claimed;
-use self::peers::Peers;
-use self::placement::Placement;
-use self::starting::Creations;
-use self::steward::Steward;
 use self::turn::{Host, Turn};
-use self::writes::Writes;
-use crate::alarms::Alarms;
+use crate::commit::writes::Writes;
+use crate::copy::WorldCopy;
+use crate::copy::lifecycle::Lifecycle;
+use crate::fleet::abandoning::Abandonments;
+use crate::fleet::ending::Deletions;
+use crate::fleet::founding::Founding;
+use crate::fleet::placement::Placement;
+use crate::fleet::starting::Creations;
+use crate::fleet::steward::Steward;
+use crate::peers::Peers;
+use crate::peers::address_file::AddressFile;
+use crate::peers::confinement::Reach;
+use crate::peers::links::Calls;
+use crate::peers::message::Health;
+pub use crate::peers::message::leadership_claimed;
+use crate::replicator::alarms::Alarms;
 
 /// Replicates every world of one node.
 pub struct Replicator {
-    host: Host,
+    pub(crate) host: Host,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
-    founding: Founding,
-    copies: BTreeMap<WorldId, WorldCopy>,
+    pub(crate) founding: Founding,
+    pub(crate) copies: BTreeMap<WorldId, WorldCopy>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
-    dropped: BTreeMap<WorldId, WorldLog>,
+    pub(crate) dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
-    deleted: Deleted,
-    placement: Placement,
-    creations: Creations,
-    steward: Steward,
+    pub(crate) deleted: Deleted,
+    pub(crate) placement: Placement,
+    pub(crate) creations: Creations,
+    pub(crate) steward: Steward,
     /// What the shell was last told to dial.
-    dialled: Vec<(NodeId, String)>,
+    pub(crate) dialled: Vec<(NodeId, String)>,
     /// Addresses from peers or from the file, for as long as the listing may not have them.
-    told_addresses: BTreeMap<NodeId, String>,
-    address_file: AddressFile,
-    lacks_addresses: bool,
-    calls: Calls,
+    pub(crate) told_addresses: BTreeMap<NodeId, String>,
+    pub(crate) address_file: AddressFile,
+    pub(crate) lacks_addresses: bool,
+    pub(crate) calls: Calls,
     /// The confined readers that it has heard from.
-    readers: BTreeMap<NodeId, Reach>,
+    pub(crate) readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
-    stirred: BTreeSet<WorldId>,
+    pub(crate) stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
-    writing: BTreeSet<WorldId>,
-    alarms: Alarms<WorldId>,
+    pub(crate) writing: BTreeSet<WorldId>,
+    pub(crate) alarms: Alarms<WorldId>,
     is_drained: bool,
-    has_announced_rival: bool,
+    pub(crate) has_announced_rival: bool,
 }
 
 impl Actor for Replicator {
@@ -349,7 +311,7 @@ impl Replicator {
         (self.address_file).load(self.host.process.folder.clone(), effects);
     }
 
-    fn add_copy(
+    pub(crate) fn add_copy(
         &mut self,
         world: WorldId,
         log: WorldLog,
@@ -371,7 +333,7 @@ impl Replicator {
         self.host.are_links_stale = true;
     }
 
-    fn directory(&self) -> &WorldCopy {
+    pub(crate) fn directory(&self) -> &WorldCopy {
         &self.copies[&WorldId::DIRECTORY]
     }
 

@@ -4,16 +4,16 @@ use reprise_actor::{Effect, Now, ToReplicator};
 use reprise_types::WorldId;
 
 use super::Replicator;
-use super::copy::WorldCopy;
 use super::turn::Turn;
+use crate::copy::WorldCopy;
 
 impl Replicator {
-    pub(super) fn stir_all(&mut self) {
+    pub(crate) fn stir_all(&mut self) {
         self.stirred.extend(self.copies.keys());
     }
 
     /// Tells a copy of an event. What follows from it happens in its turn at the next poll.
-    pub(super) fn with_copy(
+    pub(crate) fn with_copy(
         &mut self,
         world: WorldId,
         now: Now,
@@ -25,7 +25,7 @@ impl Replicator {
         }
     }
 
-    pub(super) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
         loop {
             if !self.host.directory_calls.is_empty() {
                 let calls = self.host.directory_calls.drain(..).map(Into::into);
@@ -42,7 +42,7 @@ impl Replicator {
         }
     }
 
-    pub(super) fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
+    pub(crate) fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
         let advanced = self.lend_turn(world, now, effects, |copy, turn| {
             copy.advance(turn);
             (turn.alarm, copy.awaits_flush())
@@ -55,7 +55,7 @@ impl Replicator {
         self.forget_if_deleted(world, effects);
     }
 
-    pub(super) fn lend_turn<T>(
+    pub(crate) fn lend_turn<T>(
         &mut self,
         world: WorldId,
         now: Now,

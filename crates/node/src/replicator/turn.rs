@@ -18,18 +18,18 @@ use reprise_types::{
 };
 use reprise_wal::{Folder, Owner, RecordBody};
 
-use super::abandoning::Abandonments;
-use super::archivist::Backlog;
-use super::ending::Deletions;
-use super::fullness::Fullness;
-use super::message::{Body, Message};
-use super::peers::{Cargo, Peers};
-use super::time::{Calendars, WorldClock};
-use super::writes::Writes;
+use crate::backup::Backlog;
+use crate::commit::time::{Calendars, WorldClock};
+use crate::commit::writes::Writes;
+use crate::fleet::abandoning::Abandonments;
+use crate::fleet::ending::Deletions;
+use crate::fleet::fullness::Fullness;
 use crate::limits::{MAX_REST, MAX_UNFLUSHED_BYTES};
+use crate::peers::message::{Body, Message};
+use crate::peers::{Cargo, Peers};
 
 /// What a node's copies share.
-pub(super) struct Host {
+pub(crate) struct Host {
     pub process: Arc<Process>,
     pub listing: Listing,
     /// The latest that a majority's hashes have borne out.
@@ -60,11 +60,11 @@ pub(super) struct Host {
 }
 
 impl Host {
-    pub(super) fn is_willing_to_lead(&self) -> bool {
+    pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving && !self.writes.is_stalled()
     }
 
-    pub(super) fn is_disk_full(&self, node: NodeId) -> bool {
+    pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {
         match node == self.process.config.node {
             true => self.writes.is_full(),
             false => self.peers.is_disk_full(node),
@@ -72,7 +72,7 @@ impl Host {
     }
 
     /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
-    pub(super) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
+    pub(crate) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
         if world == WorldId::DIRECTORY && self.has_lost_the_stewards() {
             let nodes = directory::nodes(self.listing.tables()).map(|it| it.id);
             return nodes
@@ -95,12 +95,12 @@ impl Host {
             && placement().is_some_and(|it| it.seating.voters.iter().all(is_lost))
     }
 
-    pub(super) fn call_directory(&mut self, invocation: Invocation) {
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
         let call = self.own_call(invocation);
         self.directory_calls.push(call);
     }
 
-    pub(super) fn own_call(&mut self, invocation: Invocation) -> Input {
+    pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
             node: self.process.config.node,
@@ -116,7 +116,7 @@ impl Host {
     }
 }
 
-pub(super) struct Turn<'a> {
+pub(crate) struct Turn<'a> {
     pub world: WorldId,
     /// The copy's, as the turn began.
     pub configuration: Configuration,
@@ -128,32 +128,32 @@ pub(super) struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    pub(super) fn now(&self) -> Moment {
+    pub(crate) fn now(&self) -> Moment {
         self.clocks.steady
     }
 
     /// This node's calendar, and those of the other voters that are within reach.
-    pub(super) fn calendars(&self) -> Calendars {
+    pub(crate) fn calendars(&self) -> Calendars {
         let read = |peer| self.host.peers.calendar(peer, self.now());
         Calendars::of(self.clocks.wall, self.other_voters().filter_map(read))
     }
 
-    pub(super) fn world_clock(&mut self) -> &mut WorldClock {
+    pub(crate) fn world_clock(&mut self) -> &mut WorldClock {
         self.host.world_clocks.entry(self.world).or_default()
     }
 
     /// The time that an entry would be given now.
-    pub(super) fn world_time(&mut self) -> Timestamp {
+    pub(crate) fn world_time(&mut self) -> Timestamp {
         let (calendars, now) = (self.calendars(), self.now());
         self.world_clock().read(calendars, now)
     }
 
     /// Whether this node has a seat.
-    pub(super) fn votes(&self) -> bool {
+    pub(crate) fn votes(&self) -> bool {
         self.configuration.names(self.config().node)
     }
 
-    pub(super) fn other_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
+    pub(crate) fn other_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
         let node = self.config().node;
         self.configuration
             .nodes()
@@ -161,37 +161,37 @@ impl Turn<'_> {
     }
 
     /// The nodes that have a copy of the world, or are getting one.
-    pub(super) fn holders(&self) -> Vec<NodeId> {
+    pub(crate) fn holders(&self) -> Vec<NodeId> {
         let copies = directory::copies_of(self.host.listing.tables(), self.world);
         let listed = copies.into_iter().map(|copy| copy.node);
         let unnamed = listed.filter(|&node| !self.configuration.names(node));
         self.configuration.nodes().chain(unnamed).collect()
     }
 
-    pub(super) fn reaches_majority(&self) -> bool {
+    pub(crate) fn reaches_majority(&self) -> bool {
         let voters = self.configuration.voters;
         let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
         up.count() >= voters.majority()
     }
 
     /// Whether full disks are what keeps a majority from logging.
-    pub(super) fn is_out_of_room(&self) -> bool {
+    pub(crate) fn is_out_of_room(&self) -> bool {
         let voters = &self.configuration.voters;
         let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
         let with_room = up.clone().filter(|&it| !self.host.is_disk_full(it));
         with_room.count() < voters.majority() && up.count() >= voters.majority()
     }
 
-    pub(super) fn config(&self) -> &Config {
+    pub(crate) fn config(&self) -> &Config {
         &self.host.process.config
     }
 
-    pub(super) fn tuning(&self) -> &Tuning {
+    pub(crate) fn tuning(&self) -> &Tuning {
         &self.config().tuning
     }
 
     /// Whether `moment` has come. If it has not, the copy gets another turn when it does.
-    pub(super) fn has_come(&mut self, moment: Moment) -> bool {
+    pub(crate) fn has_come(&mut self, moment: Moment) -> bool {
         let has_come = moment <= self.now();
         if !has_come {
             self.wake_at(moment);
@@ -200,7 +200,7 @@ impl Turn<'_> {
     }
 
     /// Asks for a turn after `wait`, and returns when that is.
-    pub(super) fn wake_after(&mut self, wait: Duration) -> Moment {
+    pub(crate) fn wake_after(&mut self, wait: Duration) -> Moment {
         let moment = self.now() + wait;
         self.wake_at(moment);
         moment
@@ -208,12 +208,12 @@ impl Turn<'_> {
 
     /// When to go on with background work, so that it takes half of the time. A step that began at `since`
     /// may only seem long, if the process was frozen meanwhile.
-    pub(super) fn rest_after(&mut self, since: Moment) -> Moment {
+    pub(crate) fn rest_after(&mut self, since: Moment) -> Moment {
         self.wake_after(self.now().since(since).min(MAX_REST))
     }
 
     /// Asks for another turn straight after this one.
-    pub(super) fn again(&mut self) {
+    pub(crate) fn again(&mut self) {
         self.wake_at(self.now());
     }
 
@@ -222,42 +222,42 @@ impl Turn<'_> {
     }
 
     /// Between `wait` and half as much again.
-    pub(super) fn jitter(&mut self, wait: Duration) -> Duration {
+    pub(crate) fn jitter(&mut self, wait: Duration) -> Duration {
         wait + wait * self.host.random.random_range(0..512) / 1024
     }
 
-    pub(super) fn send(&mut self, peer: NodeId, message: Message) {
+    pub(crate) fn send(&mut self, peer: NodeId, message: Message) {
         self.host
             .peers
             .send(peer, Body::World(self.world, message), self.effects);
     }
 
     /// Sends what may be asked for again before it has come.
-    pub(super) fn send_cargo(&mut self, peer: NodeId, cargo: Cargo, message: Message) {
+    pub(crate) fn send_cargo(&mut self, peer: NodeId, cargo: Cargo, message: Message) {
         let (body, now) = (Body::World(self.world, message), self.now());
         (self.host.peers).send_cargo(peer, (Some(cargo), body), now, self.effects);
     }
 
     /// Whether that is large, and still on its way.
-    pub(super) fn is_crossing(&self, peer: NodeId, cargo: Cargo) -> bool {
+    pub(crate) fn is_crossing(&self, peer: NodeId, cargo: Cargo) -> bool {
         self.host.peers.is_crossing(peer, (self.world, cargo))
     }
 
     /// Logs a record, and returns the number of the write that will hold it.
-    pub(super) fn write(&mut self, body: RecordBody) -> u64 {
+    pub(crate) fn write(&mut self, body: RecordBody) -> u64 {
         self.host.writes.push(self.world, body)
     }
 
-    pub(super) fn is_flushed(&self, write: u64) -> bool {
+    pub(crate) fn is_flushed(&self, write: u64) -> bool {
         write <= self.host.writes.flushed()
     }
 
-    pub(super) fn folder(&self) -> Arc<dyn Folder> {
+    pub(crate) fn folder(&self) -> Arc<dyn Folder> {
         self.host.process.folder.clone()
     }
 
     /// Where to keep a history of this world that ends at `last`.
-    pub(super) fn aside(&self, last: EntryId) -> Aside {
+    pub(crate) fn aside(&self, last: EntryId) -> Aside {
         let Config { cluster, node, .. } = *self.config();
         Aside {
             folder: self.folder(),
@@ -268,7 +268,7 @@ impl Turn<'_> {
     }
 
     /// Starts a job. The copy gets a turn when it ends.
-    pub(super) fn spawn<T: Send + 'static>(
+    pub(crate) fn spawn<T: Send + 'static>(
         &mut self,
         name: &'static str,
         work: impl FnOnce() -> T + Send + 'static,
@@ -284,21 +284,21 @@ impl Turn<'_> {
         pending
     }
 
-    pub(super) fn has_jobs(&self) -> bool {
+    pub(crate) fn has_jobs(&self) -> bool {
         let counted = self.host.jobs.get(&self.world);
         counted.is_some_and(|counted| Arc::strong_count(counted) > 1)
     }
 
-    pub(super) fn discard(&mut self, large: impl Send + 'static) {
+    pub(crate) fn discard(&mut self, large: impl Send + 'static) {
         self.effects.push(Effect::discard(large));
     }
 
-    pub(super) fn tell_executor(&mut self, message: ToExecutor) {
+    pub(crate) fn tell_executor(&mut self, message: ToExecutor) {
         self.effects
             .push(Effect::Executor(self.world, ExecutorEvent::Local(message)));
     }
 
-    pub(super) fn report(&mut self, report: Report) {
+    pub(crate) fn report(&mut self, report: Report) {
         self.effects.push(Effect::Report(report));
     }
 }

@@ -14,9 +14,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::handshake::{Credentials, Handshake, MAX_HANDSHAKE_BYTES, Step};
 use super::window::Window;
-use crate::socket::Socket;
-use crate::tls::Tls;
-use crate::{clock, limits};
+use crate::limits;
+use crate::runtime::clock;
+use crate::runtime::socket::Socket;
+use crate::runtime::tls::Tls;
 
 /// A frame's length and checksum.
 const HEADER_BYTES: usize = 12;

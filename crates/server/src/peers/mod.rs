@@ -17,9 +17,9 @@ use reprise_node::{Actor, Effect, Replicator, ReplicatorEvent, Report};
 
 pub(crate) use self::handshake::Credentials;
 pub(crate) use self::network::Network;
-use crate::clock;
-use crate::disk::{Generation, Write};
-use crate::router::Router;
+use crate::runtime::clock;
+use crate::runtime::router::Router;
+use crate::storage::disk::{Generation, Write};
 
 pub(crate) fn run_replicator(
     mut replicator: Replicator,

@@ -13,9 +13,10 @@ use super::contacts::Contacts;
 use super::handshake::Credentials;
 use super::link::Link;
 use super::strangers::Strangers;
-use crate::reactor::{Reactor, Ready};
-use crate::socket::Socket;
-use crate::{clock, limits};
+use crate::limits;
+use crate::runtime::clock;
+use crate::runtime::reactor::{Reactor, Ready};
+use crate::runtime::socket::Socket;
 
 const LISTENER: u64 = 0;
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use reprise_types::{Moment, NodeId};
 
+use crate::front::visitors::subscriber;
 use crate::limits::{STRANGER_BURST, STRANGER_INTERVAL, STRANGER_SHARES};
-use crate::visitors::subscriber;
 
 #[derive(Default)]
 pub(super) struct Strangers {

@@ -7,8 +7,9 @@ use reprise_node::ReplicatorEvent;
 use reprise_types::{ClusterId, NodeId};
 
 use super::{Credentials, Network};
-use crate::reactor::Reactor;
-use crate::{clock, limits, socket};
+use crate::limits;
+use crate::runtime::reactor::Reactor;
+use crate::runtime::{clock, socket};
 
 const FIRST: NodeId = NodeId(1);
 const SECOND: NodeId = NodeId(2);

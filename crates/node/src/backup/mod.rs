@@ -1,0 +1,331 @@
+//! A voter's part in keeping the world's archive: what goes there and when, and how long the log
+//! waits for it.
+//!
+//! The primary sends the log as it grows, and now and then a snapshot. But no copy relies on that:
+//! each looks for itself before it drops an entry, and sends what it finds missing. So a failover
+//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it.
+//!
+//! One life in the archive holds one history. Each era has its own, and a primary that finds another history
+//! in it, as after every disk has been put back from an image, begins the next.
+//!
+//! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
+//! an archive that has been emptied pass for one that has just been turned on.
+
+mod alarm;
+mod backlog;
+mod errand;
+mod log;
+mod look;
+mod salvage;
+mod snapshots;
+
+use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
+use reprise_archive::{Archive, Life};
+use reprise_replication::Log;
+use reprise_replication::rules::era;
+use reprise_snapshot::{Snapshot, SnapshotError};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Epoch, LogIndex, WorldId};
+use reprise_wal::{Archived, RecordBody};
+
+use self::alarm::Alarm;
+pub(crate) use self::backlog::{Backlog, Share};
+use self::log::{LogSender, Mark, News};
+use self::salvage::Salvage;
+use self::snapshots::SnapshotSender;
+use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
+use crate::replicator::turn::Turn;
+
+#[derive(Default)]
+pub(crate) struct Archivist {
+    /// Whether this copy is meant to archive.
+    is_on_duty: bool,
+    /// Whether a deletion was waiting at the last turn.
+    is_urgent: bool,
+    /// `None` until the directory has said which world this is.
+    archive: Option<Archive>,
+    /// What the copy's log last recorded of it.
+    known: Option<Archived>,
+    log: LogSender,
+    salvage: Salvage,
+    snapshots: SnapshotSender,
+    share: Share,
+    alarm: Alarm,
+    forsaken: u64,
+}
+
+/// What the archivist needs to know of its copy.
+pub(crate) struct Holdings<'a> {
+    pub log: &'a Log,
+    pub commit: LogIndex,
+    /// How far the state has come, if it is fit to be shown to clients.
+    pub shown: Option<&'a Progress>,
+    /// The newest snapshot that a majority has borne out.
+    pub proven: Option<&'a Snapshot>,
+    pub epoch: Epoch,
+    pub is_primary: bool,
+    /// The last entry that may have been run, if the world has ended.
+    pub last: Option<LogIndex>,
+    /// Whether a deletion is waiting.
+    pub is_urgent: bool,
+    /// The last entry that nothing else needs the log for.
+    pub dispensable: LogIndex,
+}
+
+/// What each of its parts works with.
+struct Brief<'a> {
+    archive: &'a Archive,
+    settings: &'a Archiving,
+    copy: &'a Holdings<'a>,
+}
+
+impl Archivist {
+    pub(crate) fn new(known: Option<Archived>) -> Self {
+        Self {
+            known,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the last entry that the log may drop.
+    pub(crate) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
+        let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
+        // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
+        let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
+        if !is_wanted || !(turn.votes() || is_in_debt && self.is_current(copy)) {
+            if self.is_on_duty {
+                *self = Self::new(self.known);
+            }
+            return copy.dispensable;
+        }
+        let process = turn.host.process.clone();
+        let settings = process
+            .config
+            .archiving
+            .as_ref()
+            .expect("it was just asked");
+        self.is_on_duty = true;
+        self.find_life(settings, copy, turn);
+
+        self.log.note(copy, turn.votes());
+        // An idle world may not have looked for days, and after a deletion the archive is all that there is.
+        if !std::mem::replace(&mut self.is_urgent, copy.is_urgent) && copy.is_urgent {
+            self.log.want_survey();
+        }
+        let pressure = self.weigh(settings, copy, turn);
+        if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {
+            let brief = Brief {
+                archive,
+                settings,
+                copy,
+            };
+            let mut known = self.known_of(archive.life());
+            (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, turn);
+            if known != self.known_of(archive.life()) {
+                known.witness = copy.witness(known.compared).unwrap_or(known.witness);
+                self.known = Some(known);
+                turn.write(RecordBody::Archived(known));
+            }
+            if self.log.is_checked() {
+                self.salvage.advance(&brief, self.log.owed(), turn);
+                self.snapshots.advance(&brief, self.log.settled(), turn);
+            }
+            self.take_news(archive.life(), turn);
+        }
+        self.review_alarm(settings, copy, turn);
+
+        match planted("trim-before-archiving") {
+            true => copy.dispensable,
+            false => copy.dispensable.min(self.settled(copy)),
+        }
+    }
+
+    /// The last entry up to which the archive needs nothing more of this copy.
+    fn settled(&self, copy: &Holdings<'_>) -> LogIndex {
+        (self.salvage.owed_after(copy)).unwrap_or(self.log.settled())
+    }
+
+    fn find_life(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &Turn<'_>) {
+        if self.archive.is_none() {
+            // A directory that has gone astray could name another world's archive.
+            let known = turn.host.agreed_listing.name_and_life(turn.world);
+            self.archive =
+                known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
+        }
+        let era = copy.log.at(copy.commit).map_or(0, |it| era(it.epoch));
+        if let Some(life) = self.life().filter(|it| it.era < era) {
+            let first = Life::first(life.nonce);
+            self.move_to(Life { era, ..first }, LogSender::default());
+        }
+        // An archive that has been emptied no longer shows which branch the world had come to.
+        if let Some((life, (era, branch))) = self.life().zip(self.known.map(|it| it.life))
+            && life.era == era
+            && life.branch < branch
+        {
+            self.move_to(Life { branch, ..life }, LogSender::default());
+        }
+    }
+
+    fn known_of(&self, life: Life) -> Archived {
+        let life = (life.era, life.branch);
+        (self.known.filter(|it| it.life == life)).unwrap_or(Archived {
+            life,
+            ..Archived::default()
+        })
+    }
+
+    fn take_news(&mut self, life: Life, turn: &mut Turn<'_>) {
+        match self.log.news.take() {
+            None => return,
+            Some(News::Short {
+                is_new_gap,
+                has_lost,
+            }) => {
+                // This is found only once, so it must not hide behind an alarm that is ringing already.
+                self.alarm.reason.take_if(|_| has_lost);
+                self.forsaken += u64::from(is_new_gap);
+                return self.snapshots.offer_again(self.log.problem().is_some());
+            }
+            Some(News::Moved(life)) => {
+                let known = self.known.filter(|it| it.life.0 == life.era);
+                let elsewhere = known.map_or(LogIndex(0), |it| it.compared);
+                self.move_to(life, LogSender::following(elsewhere));
+            }
+            Some(News::Refuted(reason)) => {
+                let branch = life.branch.saturating_add(1);
+                let next = Life { branch, ..life };
+                let flaw = format!("the world leaves life {life} for {next}, since {reason}");
+                self.move_to(next, LogSender::after(flaw));
+                // The operator must hear of it, even if the alarm is ringing already.
+                self.alarm.reason = None;
+            }
+        }
+        turn.again();
+    }
+
+    /// Nothing that the last life had counts in this one.
+    fn move_to(&mut self, life: Life, log: LogSender) {
+        self.archive = self.archive.as_ref().map(|it| it.in_life(life));
+        (self.log, self.snapshots) = (log, SnapshotSender::default());
+        self.salvage = Salvage::default();
+    }
+
+    /// Once a later era has begun, it may be what has committed this one's last entries.
+    fn is_current(&self, copy: &Holdings<'_>) -> bool {
+        self.life().is_some_and(|it| it.era >= era(copy.epoch))
+    }
+
+    /// The archive, and how far it is known to have this copy's history.
+    pub(crate) fn vouched(&self) -> Option<(&Archive, Archived)> {
+        let archive = self.archive.as_ref()?;
+        Some((archive, self.known_of(archive.life())))
+    }
+
+    pub(crate) fn is_on_duty(&self) -> bool {
+        self.is_on_duty
+    }
+
+    fn life(&self) -> Option<Life> {
+        self.archive.as_ref().map(Archive::life)
+    }
+
+    /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
+    /// and gives it up if there is no more room. Returns whether the archive had better hurry.
+    fn weigh(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> bool {
+        let is_held = copy.dispensable > self.settled(copy);
+        // What the archive has is about to be trimmed, which may leave room for the rest.
+        let is_counted = is_held && copy.log.base().index >= self.settled(copy);
+        let held = if is_counted { copy.log.bytes() } else { 0 };
+        let total = self.share.set(held, &turn.host.backlog);
+        if is_counted && total > settings.backlog_bytes || is_held && turn.host.writes.is_full() {
+            reached("node: the log stops waiting for the archive");
+            self.log.forsake(copy.dispensable);
+            self.salvage.forsake(copy.dispensable);
+            self.forsaken += 1;
+            self.share.set(0, &turn.host.backlog);
+            let news = ArchiveNews::Forsaken(copy.dispensable);
+            let world = turn.world;
+            turn.report(Report::Archive { world, news });
+        }
+        turn.host.is_leaving || !turn.votes() || is_held && total > settings.backlog_bytes / 4
+    }
+
+    /// An entry may just miss one round, and so wait for two.
+    fn review_alarm(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) {
+        let intervals = match copy.is_primary {
+            true => 1,
+            false => 2 * REPLICA_ARCHIVE_INTERVALS,
+        };
+        let patience = settings.interval * intervals + ARCHIVE_PATIENCE;
+        let (owed, restorable) = (self.log.owed(), self.log.restorable());
+        let is_overdue = self.alarm.is_overdue(owed, restorable, patience, turn);
+        let lateness = is_overdue.then_some(match self.archive {
+            Some(_) => "it has fallen behind the world",
+            None => "the directory has not confirmed which world this is",
+        });
+        let problem = self
+            .log
+            .loss()
+            .or(self.snapshots.problem())
+            .or(self.log.problem());
+        let problem = problem.or(self.salvage.problem());
+        self.alarm.set(problem.or(lateness), turn);
+    }
+
+    /// The snapshot whose files it needs.
+    pub(crate) fn upload(&self) -> Option<&Snapshot> {
+        self.snapshots.offered.as_ref()
+    }
+
+    /// The snapshot that was found damaged on this node's own disk, if one has been, and how.
+    pub(crate) fn take_damage(&mut self) -> Option<(LogIndex, SnapshotError)> {
+        self.snapshots.damage.take()
+    }
+
+    /// The latest entry that the archive is owed so far.
+    pub(crate) fn cleared(&self) -> LogIndex {
+        self.log.owed()
+    }
+
+    /// Fails, and says why, unless the archive could do without this copy up to `last`.
+    pub(crate) fn holds(&self, last: LogIndex, turn: &Turn<'_>) -> Result<(), String> {
+        match &self.alarm.reason {
+            _ if turn.config().archiving.is_none() => Ok(()),
+            Some(alarm) => Err(format!("its archive is failing: {alarm}")),
+            None if self.log.has_just_found(last) => Ok(()),
+            None => Err("its archive has yet to catch up".to_owned()),
+        }
+    }
+
+    pub(crate) fn status(&self) -> Option<ArchiveStatus> {
+        self.is_on_duty.then(|| ArchiveStatus {
+            life: self.life(),
+            position: self.log.position(),
+            alarm: self.alarm.reason.clone(),
+            forsaken: self.forsaken,
+        })
+    }
+}
+
+impl Holdings<'_> {
+    /// The last entry up to `through` that holds anything, and its digest. An empty one may be alike in two histories.
+    fn witness(&self, through: LogIndex) -> Option<(LogIndex, u64)> {
+        self.log.at(through)?;
+        (self.log.base().index.0..through.0)
+            .rev()
+            .find_map(|after| {
+                let index = LogIndex(after + 1);
+                let entry = self.log.between(LogIndex(after), index, 0).next()?;
+                (!entry.data.is_empty()).then(|| (index, entry.digest()))
+            })
+    }
+
+    /// The latest entry that may be archived. To be committed is not enough: no copy may be able to
+    /// run it, and a restore to the end of the archive must not meet such an input.
+    fn cleared(&self) -> Option<Mark> {
+        let shown = self.shown.map(|it| (it.index, it.position));
+        let proven = self.proven.map(|it| (it.label().index, it.position()));
+        let marks = shown.into_iter().chain(proven);
+        marks.filter(|(index, _)| *index <= self.commit).max()
+    }
+}

@@ -1,0 +1,67 @@
+//! The input that begins a history, which a primary logs before any other in a new world or a new era.
+//! The directory has no clients that hold positions, and so needs none.
+
+use reprise_directory as directory;
+use reprise_replication::{Group, rules};
+use reprise_types::input::{Beginning, Input};
+use reprise_types::{Epoch, LogIndex, Position, WorldId};
+
+use super::delivery::Delivery;
+use super::intake::stamp;
+use super::time::start_clock;
+use crate::replicator::turn::Turn;
+
+#[derive(Default)]
+pub(crate) struct Beginner {
+    /// The last epoch in which this copy led, and where its log then ended.
+    reign: (Epoch, LogIndex),
+    /// Whether the beginning has been logged in that epoch, or was not needed.
+    has_begun: bool,
+}
+
+impl Beginner {
+    /// Logs the beginning if that is owed, and says whether other inputs may follow.
+    pub(crate) fn advance(
+        &mut self,
+        group: &mut Group,
+        delivery: &Delivery,
+        turn: &mut Turn<'_>,
+    ) -> bool {
+        if !group.is_primary() || turn.world == WorldId::DIRECTORY {
+            return true;
+        }
+        if self.reign.0 != group.epoch() {
+            (self.reign, self.has_begun) = ((group.epoch(), group.last_index()), false);
+        }
+        self.has_begun = self.has_begun || self.begin(group, delivery, turn);
+        if !self.has_begun {
+            turn.wake_after(turn.tuning().peer_retry);
+        }
+        self.has_begun
+    }
+
+    fn begin(&self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+        let (progress, era) = (delivery.progress(), rules::era(group.epoch()));
+        let may_be_new = progress.position == Position(0);
+        if !may_be_new && progress.era >= era {
+            return true;
+        }
+
+        let listing = &turn.host.listing;
+        let row = directory::world(listing.tables(), turn.world);
+        // An executor that is replaying soon shows that its world is not new.
+        let is_replaying = delivery.is_running() && progress.index < self.reign.1;
+        if may_be_new && progress.era >= era && (is_replaying || row.is_none()) {
+            return false;
+        }
+        let beginning = Beginning {
+            era,
+            revision: listing.revision(),
+            predecessors: row.and_then(|it| directory::last_position(listing.tables(), &it.name)),
+        };
+        if may_be_new && delivery.is_running() && !is_replaying {
+            start_clock(turn);
+        }
+        group.propose(stamp(vec![Input::Begin(beginning)], Vec::new(), turn))
+    }
+}

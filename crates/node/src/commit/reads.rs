@@ -1,0 +1,173 @@
+//! Reads that must see every write acknowledged before they began.
+//!
+//! The primary proves to a majority that it still is one, and names its commit index. Once this
+//! copy has executed that far, it may answer. One such round serves all who were waiting for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_actor::{Ticket, ToExecutor};
+use reprise_replication::Group;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{BootId, LogIndex, Moment, wire};
+
+use super::delivery::Delivery;
+use crate::limits::MAX_WAITING_READS;
+use crate::replicator::turn::Turn;
+
+enum Reader {
+    Gateway(Ticket),
+    /// The copy itself, to learn whether it is current enough to serve.
+    Service,
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// Each reader, with the first round that was begun after it came.
+    waiting: VecDeque<(u64, Reader)>,
+    /// Each reader, with the entry that it must see.
+    granted: VecDeque<(LogIndex, Reader)>,
+    round: u64,
+    ask_at: Moment,
+    /// When the last round began, unless it has been answered.
+    unanswered_since: Option<Moment>,
+    currency: Currency,
+}
+
+/// Whether the copy has caught up since it was last unfit to serve. It does so in laps: it asks how
+/// far the world has come, and runs that far.
+#[derive(Default)]
+enum Currency {
+    #[default]
+    Unknown,
+    /// [`Reader::Service`] is waiting or granted.
+    Asking(Lap),
+    /// It has been given the entries up to this one.
+    Running(Lap, LogIndex),
+    Current,
+}
+
+#[derive(Clone, Copy)]
+struct Lap {
+    /// When the primary answered.
+    began: Moment,
+    /// How long the lap before took.
+    previous: Option<Duration>,
+}
+
+impl Reads {
+    pub(crate) fn add(&mut self, ticket: Ticket) {
+        if self.waiting.len() + self.granted.len() < MAX_WAITING_READS {
+            self.waiting
+                .push_back((self.round + 1, Reader::Gateway(ticket)));
+        }
+    }
+
+    /// Whether the executor has reached a commit index that was learned since the last `doubt`.
+    pub(crate) fn is_current(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+        match self.currency {
+            Currency::Unknown => self.begin_lap(None, turn),
+            Currency::Running(lap, goal) if delivery.progress().index >= goal => {
+                self.end_lap(lap, turn)
+            }
+            _ => {}
+        }
+        matches!(self.currency, Currency::Current)
+    }
+
+    fn begin_lap(&mut self, previous: Option<Duration>, turn: &mut Turn<'_>) {
+        let began = turn.now();
+        self.currency = Currency::Asking(Lap { began, previous });
+        self.waiting.push_back((self.round + 1, Reader::Service));
+        turn.again();
+    }
+
+    /// The world has moved on during a long replay, and clients would have to wait out the rest. So
+    /// the copy asks again, for as long as that brings it closer.
+    fn end_lap(&mut self, lap: Lap, turn: &mut Turn<'_>) {
+        let time = turn.now().since(lap.began);
+        let is_gaining = lap.previous.is_none_or(|previous| time * 4 < previous * 3);
+        if is_gaining && time > turn.tuning().peer_timeout {
+            reached("node: a copy that has replayed asks again how far behind it is");
+            self.begin_lap(Some(time), turn);
+        } else {
+            self.currency = Currency::Current;
+        }
+    }
+
+    pub(crate) fn doubt(&mut self) {
+        if let Currency::Asking(_) = std::mem::take(&mut self.currency) {
+            let is_gateway = |reader: &Reader| matches!(reader, Reader::Gateway(_));
+            self.waiting.retain(|(_, reader)| is_gateway(reader));
+            self.granted.retain(|(_, reader)| is_gateway(reader));
+        }
+    }
+
+    /// Forgets every reader. Answers to earlier rounds then serve no later one.
+    pub(crate) fn abandon(&mut self) {
+        *self = Self {
+            round: self.round,
+            ..Self::default()
+        };
+    }
+
+    pub(crate) fn ask(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
+        if self.waiting.is_empty() || group.primary().is_none() || !turn.has_come(self.ask_at) {
+            return;
+        }
+        if (self.unanswered_since).is_some_and(|since| turn.now() < since + group.lag(turn)) {
+            self.ask_at = turn.wake_after(turn.tuning().peer_retry);
+            return;
+        }
+        self.unanswered_since = Some(turn.now());
+        // Every round has a name of its own: Raft takes an answer to one for an answer to all
+        // before it, which a late answer to a name that was used twice would not be.
+        self.round += 1;
+        self.ask_at = turn.wake_after(turn.tuning().peer_retry);
+        group.read_index(wire::encode(&(turn.host.process.boot, self.round)));
+
+        if planted("read-from-deposed-primary") && group.is_primary() {
+            self.grant(self.round, group.commit(), turn);
+        }
+    }
+
+    pub(crate) fn on_answers(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
+        for (name, index) in group.take_read_answers() {
+            if let Ok((boot, round)) = wire::decode::<(BootId, u64)>(&name)
+                && boot == turn.host.process.boot
+            {
+                self.grant(round, index, turn);
+            }
+        }
+    }
+
+    fn grant(&mut self, round: u64, index: LogIndex, turn: &mut Turn<'_>) {
+        while let Some((_, reader)) = self.waiting.pop_front_if(|(first, _)| *first <= round) {
+            if let (Reader::Service, Currency::Asking(lap)) = (&reader, &mut self.currency) {
+                lap.began = turn.now();
+            }
+            self.granted.push_back((index, reader));
+        }
+        // If each answer began a round, all that had ever been repeated would stay under way for good.
+        if round >= self.round {
+            (self.ask_at, self.unanswered_since) = (turn.now(), None);
+        }
+        if !self.waiting.is_empty() {
+            turn.again();
+        }
+    }
+
+    pub(crate) fn release(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let delivered = delivery.delivered();
+        while let Some((index, reader)) = self.granted.pop_front_if(|(it, _)| *it <= delivered) {
+            match reader {
+                Reader::Gateway(ticket) => turn.tell_executor(ToExecutor::Sync(ticket)),
+                Reader::Service => {
+                    if let Currency::Asking(lap) = self.currency {
+                        self.currency = Currency::Running(lap, index);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Raising a world's revision, once every node that holds it has said that it can run the next.
+//!
+//! Each says so in its pings, so the word is that of a process which is running now. Every node
+//! holds the directory, and no world goes beyond it: until the last node is ready any can be rolled
+//! back, and afterwards any can take any world.
+//!
+//! A machine that has been declared lost will run nothing again, so the primary pledges in its place.
+//!
+//! None of this bears on safety. A copy that meets a revision beyond its node's refuses the world.
+
+use reprise_directory as directory;
+use reprise_types::input::Input;
+use reprise_types::probe::planted;
+use reprise_types::{Moment, NodeId, Pledge, Revision, WorldId};
+
+use crate::replicator::turn::Turn;
+
+/// A primary's part in that.
+#[derive(Default)]
+pub(crate) struct Reviser {
+    look_at: Moment,
+}
+
+impl Reviser {
+    /// The input that takes the world beyond its `live` revision, if it is time for one.
+    pub(crate) fn advance(&mut self, live: Revision, turn: &mut Turn<'_>) -> Option<Input> {
+        let ceiling = ceiling(turn);
+        if ceiling <= live {
+            return None;
+        }
+        let pledge = |node| {
+            let is_lost = turn.host.is_known_lost(node)
+                || planted("pledge-for-a-replacement") && !turn.host.peers.lost().is_empty();
+            let of_the_lost = || is_lost.then_some(ceiling);
+            let revision = (turn.host.peers.revision(node).or_else(of_the_lost))?.min(ceiling);
+            (revision > live).then_some(Pledge { node, revision })
+        };
+        if turn.world == WorldId::DIRECTORY {
+            return gather(every_node(turn)?, pledge);
+        }
+
+        // A busy world has many turns, and an idle one gets none when a read copy is removed.
+        let is_due = turn.now() >= self.look_at;
+        let input = is_due.then(|| gather(turn.holders().into_iter(), pledge));
+        if is_due {
+            self.look_at = turn.now() + turn.tuning().input_retry;
+        }
+        turn.has_come(self.look_at);
+        input.flatten()
+    }
+}
+
+fn ceiling(turn: &Turn<'_>) -> Revision {
+    let own = turn.config().machine.revision;
+    match turn.world == WorldId::DIRECTORY || planted("revise-ahead-of-directory") {
+        true => own,
+        false => own.min(turn.host.listing.revision()),
+    }
+}
+
+fn every_node<'a>(turn: &'a Turn<'_>) -> Option<impl Iterator<Item = NodeId> + 'a> {
+    let tables = turn.host.listing.tables();
+    directory::is_founded(tables).then(|| directory::nodes(tables).map(|row| row.id))
+}
+
+fn gather(
+    nodes: impl Iterator<Item = NodeId>,
+    pledge: impl Fn(NodeId) -> Option<Pledge>,
+) -> Option<Input> {
+    let pledges = match planted("revise-without-the-absent") {
+        true => Some(nodes.filter_map(pledge).collect()),
+        false => nodes.map(pledge).collect(),
+    };
+    pledges.map(Input::Revise)
+}

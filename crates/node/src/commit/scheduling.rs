@@ -1,0 +1,158 @@
+//! Joins the primary's scheduler to the log: it notes where each admitted call was logged, so that
+//! the executor's timing finds its way back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_actor::{Edition, Payer, Progress, Proposal, Report};
+use reprise_types::input::{Action, Attempt, Input, Throttled};
+use reprise_types::probe::reached;
+use reprise_types::{Epoch, LogIndex, Moment};
+use reprise_world::attempt_of;
+
+use super::delivery::Delivery;
+use crate::commit::scheduler::{Decision, Grant, Scheduler};
+use crate::limits::MAX_SCHEDULED_LAG;
+use crate::replicator::turn::Turn;
+
+/// An input that is ready for the log.
+pub(crate) type Ready = (Proposal, Option<Grant>);
+
+/// One primary's scheduler. The next starts afresh, and the gateways repeat what was waiting.
+pub(crate) struct Scheduling {
+    pub epoch: Epoch,
+    pub scheduler: Scheduler<Proposal>,
+    /// By entry, and place in it.
+    logged: VecDeque<((LogIndex, usize), Grant)>,
+    edition: Edition,
+}
+
+impl Scheduling {
+    pub(crate) fn new(epoch: Epoch, turn: &Turn<'_>) -> Self {
+        Self {
+            epoch,
+            scheduler: Scheduler::new(turn.tuning().call_patience),
+            logged: VecDeque::new(),
+            edition: Edition::default(),
+        }
+    }
+
+    /// Gives the input back if the scheduler does not take it.
+    pub(crate) fn add(
+        &mut self,
+        proposal: Proposal,
+        payer: Payer,
+        bytes: usize,
+        now: Moment,
+    ) -> Option<Proposal> {
+        let payer = match proposal.input {
+            Input::Keyed(_) => payer,
+            _ => self.scheduler.recognise(payer, now),
+        };
+        if matches!(proposal.input, Input::Attach(_)) {
+            self.scheduler.note_arrival(&payer, now);
+        }
+        self.scheduler.add(proposal, payer, bytes, now)
+    }
+
+    pub(crate) fn decide(
+        &mut self,
+        ready: &mut VecDeque<Ready>,
+        delivery: &Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        let now = turn.now();
+        if let Some(alarm) = self.scheduler.poll(is_thread_behind(delivery, now), now) {
+            turn.wake_after(alarm.since(now));
+        }
+        ready.extend(self.scheduler.decisions().map(|decision| match decision {
+            Decision::Admit(input, grant) => (input, Some(grant)),
+            Decision::Refuse(input, payer, wait) => {
+                (input.map(|it| refusal(it, &payer, wait)), None)
+            }
+        }));
+    }
+
+    /// Encodes the inputs, but for any that has been corrupted. Returns the grants of those that are left.
+    pub(crate) fn encode(
+        &mut self,
+        ready: impl Iterator<Item = Ready>,
+        turn: &mut Turn<'_>,
+    ) -> (Vec<u8>, Vec<Option<Grant>>) {
+        let (mut encoded, mut grants) = (Vec::new(), Vec::new());
+        for (proposal, grant) in ready {
+            if proposal.write_intact(&mut encoded) {
+                grants.push(grant);
+            } else {
+                reached("node: a corrupted input is dropped");
+                turn.report(Report::CorruptInput { world: turn.world });
+                self.on_proposed(vec![grant], None, turn.now());
+            }
+        }
+        (encoded, grants)
+    }
+
+    /// The inputs with these grants are in `entry`, or have been lost.
+    pub(crate) fn on_proposed(
+        &mut self,
+        grants: Vec<Option<Grant>>,
+        entry: Option<LogIndex>,
+        now: Moment,
+    ) {
+        for (place, grant) in grants.into_iter().enumerate() {
+            match (grant, entry) {
+                (Some(grant), Some(entry)) => self.logged.push_back(((entry, place), grant)),
+                (Some(grant), None) => self.scheduler.settle(grant, None, now),
+                (None, _) => {}
+            }
+        }
+    }
+
+    pub(crate) fn on_executed(&mut self, progress: &Progress, now: Moment) {
+        let mut timings = progress.timings.iter().peekable();
+        while let Some((at, grant)) = self.logged.pop_front_if(|(at, _)| at.0 <= progress.index) {
+            while let Some(other) = timings.next_if(|it| it.0 < at) {
+                self.scheduler.note_work(other.1);
+            }
+            let timing = timings.next_if(|it| it.0 == at).map(|it| it.1);
+            self.scheduler.settle(grant, timing, now);
+        }
+        timings.for_each(|other| self.scheduler.note_work(other.1));
+        for &(player, timing) in &progress.departures {
+            self.scheduler.charge_departure(player, timing, now);
+        }
+        if std::mem::replace(&mut self.edition, progress.edition) != progress.edition {
+            self.scheduler.forgive();
+        }
+    }
+}
+
+/// Whether the executor is so far behind that whatever can wait should.
+pub(crate) fn is_thread_behind(delivery: &Delivery, now: Moment) -> bool {
+    (delivery.behind_since()).is_some_and(|it| now >= it + MAX_SCHEDULED_LAG)
+}
+
+/// What to log in place of an input that is refused. A withdrawal or a detach never is.
+fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
+    let (attempt, reducer) = match input {
+        Input::Call(mut call) => match call.invocation.take() {
+            Some(invocation) => (Attempt::Call(call), invocation.name().to_owned()),
+            None => return Input::Call(call),
+        },
+        Input::Keyed(keyed) => match &keyed.action {
+            Action::Invoke(_) | Action::Sent { .. } => {
+                let reducer = keyed.action.invocation().map_or("", |it| it.name());
+                (attempt_of(&keyed), reducer.to_owned())
+            }
+            _ => return Input::Keyed(keyed),
+        },
+        Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),
+        input => return input,
+    };
+    Input::Throttled(Box::new(Throttled {
+        attempt,
+        caller: payer.caller,
+        reducer,
+        retry_after_ms: wait.as_millis().try_into().unwrap_or(u32::MAX),
+    }))
+}

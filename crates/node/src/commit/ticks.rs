@@ -1,0 +1,105 @@
+//! Joins the timers' shares of the thread to the log: the primary logs a tick when one is due and can
+//! be paid for, and the executor's timing of it finds its way back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_actor::Progress;
+use reprise_replication::Group;
+use reprise_types::input::Input;
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, Moment, Timestamp};
+
+use super::intake::stamp;
+use super::time::{Ticker, has_come};
+use crate::commit::scheduler::{TimerShare, time_taken};
+use crate::limits::{LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE};
+use crate::replicator::turn::Turn;
+
+/// One primary's ticks. The next starts afresh.
+pub(crate) struct Ticks {
+    ordinary: Kind,
+    background: Kind,
+}
+
+struct Kind {
+    share: TimerShare,
+    /// Each tick that has not yet run is alone in its entry, which has about this time.
+    logged: VecDeque<(LogIndex, Timestamp)>,
+}
+
+impl Ticks {
+    pub(crate) fn new(now: Moment) -> Self {
+        let kind = |least_share| Kind {
+            share: TimerShare::new(least_share, now),
+            logged: VecDeque::new(),
+        };
+        Self {
+            ordinary: kind(LEAST_TIMER_SHARE),
+            background: kind(LEAST_BACKGROUND_SHARE),
+        }
+    }
+
+    pub(crate) fn propose(
+        &mut self,
+        group: &mut Group,
+        ticker: &Ticker,
+        progress: &Progress,
+        turn: &mut Turn<'_>,
+    ) {
+        if let Some(tick) = ticker.due(progress, turn) {
+            self.ordinary.propose(&tick, group, turn);
+        }
+        if (progress.next_background).is_some_and(|due| has_come(due, turn)) {
+            (self.background).propose(&Input::BackgroundTick, group, turn);
+        }
+    }
+
+    pub(crate) fn set_behind(&mut self, is_behind: bool, now: Moment) {
+        self.ordinary.share.hold_to_least(is_behind, now);
+        self.background.share.hold_to_least(is_behind, now);
+    }
+
+    /// Calls come before ordinary timers, and both come before background work.
+    pub(crate) fn on_executed(&mut self, progress: &Progress, now: Moment) {
+        let all: Duration = progress.timings.iter().map(|it| time_taken(it.1)).sum();
+        let background = self.background.settle(progress, progress.next_background);
+        let ordinary = self.ordinary.settle(progress, progress.next_timer);
+        (self.background.share).yield_to(all - background, now);
+        (self.ordinary.share).yield_to(all - background - ordinary, now);
+    }
+}
+
+impl Kind {
+    fn propose(&mut self, tick: &Input, group: &mut Group, turn: &mut Turn<'_>) {
+        loop {
+            match self.share.wait(turn.now()) {
+                Some(Duration::ZERO) => {}
+                Some(wait) => {
+                    reached("node: a tick waits for the timers' share");
+                    turn.wake_after(wait);
+                    return;
+                }
+                None => return,
+            }
+            let time = turn.world_time();
+            if !group.propose(stamp(vec![tick.clone()], Vec::new(), turn)) {
+                return;
+            }
+            self.share.admit();
+            self.logged.push_back((group.last_index(), time));
+        }
+    }
+
+    /// Charges the ticks that have run, and returns what they took.
+    fn settle(&mut self, progress: &Progress, next_due: Option<Timestamp>) -> Duration {
+        let mut total = Duration::ZERO;
+        while let Some((entry, time)) = self.logged.pop_front_if(|it| it.0 <= progress.index) {
+            let place = (progress.timings).binary_search_by_key(&(entry, 0), |it| it.0);
+            let taken = place.map_or(Duration::ZERO, |it| time_taken(progress.timings[it].1));
+            (self.share).settle(taken, next_due.is_some_and(|due| due <= time));
+            total += taken;
+        }
+        total
+    }
+}

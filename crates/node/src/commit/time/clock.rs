@@ -1,0 +1,200 @@
+//! The clock that gives a world's entries their time.
+//!
+//! It runs on the steady clock, a little fast or slow so as to approach the voters' calendars. So it
+//! never stands still, whatever they say. It also steps forward, as it must after an outage, but a
+//! step can never be taken back, and so needs the word of every calendar within reach.
+
+use std::time::Duration;
+
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Guarded, Moment, Timestamp};
+
+/// The clock runs fast or slow by one part in this many.
+const SLEW_DIVISOR: u32 = 20;
+/// A reading after a long rest is corrected for only this much of it, since the calendars were not
+/// consulted during the rest.
+const LONGEST_SLEW: Duration = Duration::from_secs(20);
+/// So small an error may be only the delay of a peer's ping.
+const TOLERANCE: Duration = Duration::from_millis(10);
+/// One slow calendar holds a step back for this long at most.
+const STEP_PATIENCE: Duration = Duration::from_secs(60);
+/// A lesser error is left to the slew.
+const LEAST_STEP: Duration = Duration::from_secs(1);
+
+/// What some calendars read.
+#[derive(Clone, Copy)]
+pub(crate) struct Calendars {
+    pub earliest: Timestamp,
+    /// Of an even number, the earlier of the middle two.
+    pub median: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct WorldClock {
+    /// The last reading, and when it was taken.
+    last: Guarded<Option<(Timestamp, Moment)>>,
+    /// The latest time that this copy has executed.
+    executed: Timestamp,
+    /// Since when most calendars have been well ahead.
+    behind_since: Option<Moment>,
+}
+
+impl Calendars {
+    pub(crate) fn of(own: Timestamp, others: impl Iterator<Item = Timestamp>) -> Self {
+        let mut readings: Vec<_> = others.chain([own]).collect();
+        readings.sort_unstable();
+        Self {
+            earliest: readings[0],
+            median: readings[(readings.len() - 1) / 2],
+        }
+    }
+}
+
+impl WorldClock {
+    /// A replica's clock is set by each entry that it executes.
+    pub(super) fn follow(&mut self, executed: Timestamp, now: Moment) {
+        if executed > self.executed {
+            *self = Self {
+                last: Guarded::new(Some((executed, now))),
+                executed,
+                behind_since: None,
+            };
+        }
+    }
+
+    /// A primary's clock is set only by an entry that is ahead of it, which an earlier primary made.
+    pub(super) fn raise(&mut self, executed: Timestamp, now: Moment) {
+        if self.last.get().is_none_or(|(time, _)| time < executed) {
+            self.last = Guarded::new(Some((executed.max(self.unsteered(now)), now)));
+        }
+        self.executed = self.executed.max(executed);
+    }
+
+    pub(crate) fn read(&mut self, calendars: Calendars, now: Moment) -> Timestamp {
+        if planted("time-by-calendar") {
+            return calendars.median;
+        }
+        let mut time = self.slewed(calendars.median, now).max(calendars.earliest);
+
+        let is_behind = calendars.median.since(time) > LEAST_STEP;
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        if (self
+            .behind_since
+            .take_if(|since| now.since(*since) >= STEP_PATIENCE))
+        .is_some()
+        {
+            reached("node: a world's time steps past a slow calendar");
+            time = calendars.median;
+        }
+        self.last = Guarded::new(Some((time, now)));
+        time
+    }
+
+    fn unsteered(&self, now: Moment) -> Timestamp {
+        (self.last.get()).map_or(Timestamp(0), |(time, at)| time + now.since(at))
+    }
+
+    fn slewed(&self, goal: Timestamp, now: Moment) -> Timestamp {
+        let rest = self
+            .last
+            .get()
+            .map_or(Duration::ZERO, |(_, at)| now.since(at));
+        let (time, slew) = (self.unsteered(now), rest.min(LONGEST_SLEW) / SLEW_DIVISOR);
+        let allowed = time.clamp(goal - TOLERANCE, goal + TOLERANCE);
+        allowed.clamp(time - slew, time + slew)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_800_000_000_000_000);
+    const SECOND: Duration = Duration::from_secs(1);
+    const DAY: i64 = 86_400;
+
+    /// A primary that reads its clock once a second.
+    struct Primary {
+        clock: WorldClock,
+        now: Moment,
+    }
+
+    impl Primary {
+        fn new() -> Self {
+            let (mut clock, now) = (WorldClock::default(), Moment(0));
+            clock.raise(START, now);
+            Self { clock, now }
+        }
+
+        /// Returns by how many milliseconds the world's time is ahead at the end.
+        fn run(&mut self, seconds: u32, errors_s: &[i64]) -> i64 {
+            let mut ahead = 0;
+            for _ in 0..seconds {
+                let before = self.clock.unsteered(self.now);
+                self.now = self.now + SECOND;
+                let truth = START + self.now.since(Moment(0));
+                let mut readings = errors_s
+                    .iter()
+                    .map(|it| Timestamp(truth.0 + it * 1_000_000));
+                let calendars = Calendars::of(readings.next().unwrap(), readings);
+                let time = self.clock.read(calendars, self.now);
+                assert!(time.since(before) >= SECOND * 95 / 100, "time stood still");
+                ahead = (time.0 - truth.0) / 1000;
+            }
+            ahead
+        }
+    }
+
+    #[test]
+    fn two_calendars_that_are_a_day_ahead_for_a_while_only_steer() {
+        let mut primary = Primary::new();
+        assert_eq!(primary.run(2, &[DAY, DAY, 0]), 100);
+        assert_eq!(primary.run(5, &[0, 0, 0]), 10);
+    }
+
+    #[test]
+    fn a_slow_calendar_with_a_node_down_only_steers() {
+        assert_eq!(Primary::new().run(10, &[0, -DAY]), -500);
+    }
+
+    #[test]
+    fn a_time_that_every_calendar_threw_ahead_runs_on_and_is_reined_in() {
+        let mut primary = Primary::new();
+        assert_eq!(primary.run(1, &[60, 60, 60]), 60_000);
+        assert_eq!(primary.run(100, &[0, 0, 0]), 55_000);
+        assert_eq!(primary.run(1200, &[0, 0, 0]), 10);
+    }
+
+    #[test]
+    fn one_slow_calendar_holds_back_the_step_after_an_outage_for_only_a_minute() {
+        let mut primary = Primary::new();
+        primary.now = primary.now + SECOND * 3600;
+        primary.clock = WorldClock::default();
+        primary.clock.raise(START, primary.now);
+
+        assert!(primary.run(60, &[0, 0, -DAY]) < -3_000_000);
+        assert_eq!(primary.run(1, &[0, 0, -DAY]), 0);
+    }
+
+    #[test]
+    fn a_wrong_moment_after_a_long_rest_moves_the_time_little() {
+        let mut primary = Primary::new();
+        primary.now = primary.now + SECOND * 86_400;
+        assert_eq!(primary.run(1, &[DAY, DAY, 0]), 1000);
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_flipped_bit_does_not_throw_the_time_ahead() {
+        let mut primary = Primary::new();
+        primary.clock.last.one_mut().as_mut().unwrap().0.0 ^= 1 << 31;
+        primary.run(1, &[0, 0, 0]);
+    }
+
+    #[test]
+    fn a_replica_that_takes_over_carries_on_from_the_last_entry() {
+        let mut primary = Primary::new();
+        primary.clock.follow(START + SECOND * 100, primary.now);
+        assert_eq!(primary.run(1, &[0, 0]), 99_950);
+    }
+}

@@ -1,0 +1,87 @@
+//! A world's time, and the ticks that the primary logs as it passes.
+//!
+//! Two things are measured, and neither is read from a calendar. The [`WorldClock`] gives each entry
+//! its time, which is what reducers and timers see. [`ReceiptAges`] counts only the time in which
+//! the world has served, which is what decides when a receipt may be dropped.
+
+mod clock;
+mod receipts;
+
+use std::time::Duration;
+
+use reprise_actor::Progress;
+use reprise_types::input::Input;
+use reprise_types::probe::planted;
+use reprise_types::{LogIndex, Position, Timestamp};
+
+pub(crate) use self::clock::{Calendars, WorldClock};
+use self::receipts::ReceiptAges;
+use crate::replicator::turn::Turn;
+
+/// The world's clock can step forward, so a distant timer is looked at again this often.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// Every copy has one, so that a new primary carries on from where the old one was.
+#[derive(Default)]
+pub(crate) struct Ticker {
+    ages: ReceiptAges,
+}
+
+/// How a copy's log stands.
+#[derive(Clone, Copy)]
+pub(crate) struct LogState {
+    pub is_primary: bool,
+    pub last: LogIndex,
+    pub commit: LogIndex,
+}
+
+impl Ticker {
+    /// Takes what the executor has done. It is called only while the world has a primary.
+    pub(crate) fn follow(&mut self, progress: &Progress, log: LogState, turn: &mut Turn<'_>) {
+        let now = turn.now();
+        let is_new_world = progress.position == Position(0) && progress.index >= log.commit;
+        if !log.is_primary {
+            turn.world_clock().follow(progress.time.get(), now);
+        } else if is_new_world {
+            start_clock(turn);
+        } else {
+            turn.world_clock().raise(progress.time.get(), now);
+        }
+
+        if progress.next_expiry.is_some() && turn.has_come(self.ages.next_sample_at()) {
+            let may_serve = turn.reaches_majority() && !progress.checks.is_disputed;
+            let lifetime = turn.tuning().receipt_lifetime;
+            (self.ages).sample(progress, may_serve.then_some(log.last), lifetime, now);
+            turn.has_come(self.ages.next_sample_at());
+        }
+    }
+
+    /// The mark of service that the primary should log, if one is due.
+    pub(crate) fn mark(&self, progress: &Progress) -> Option<Input> {
+        self.ages.mark(progress)
+    }
+
+    /// The tick that the primary should log, if one is due.
+    pub(crate) fn due(&self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
+        let is_timer_due = progress.next_timer.is_some_and(|due| has_come(due, turn));
+        if planted("expire-by-calendar") {
+            let time = turn.world_time();
+            let is_due = is_timer_due || progress.next_expiry.is_some_and(|it| it <= time);
+            return is_due.then_some(Input::TickExpiring(time));
+        }
+        (is_timer_due || self.ages.want_tick(progress))
+            .then(|| Input::TickExpiring(self.ages.cutoff(progress)))
+    }
+}
+
+/// A new world has no time of its own to go by, and one slow calendar must not decide where it begins.
+pub(crate) fn start_clock(turn: &mut Turn<'_>) {
+    let (start, now) = (turn.calendars().median, turn.now());
+    turn.world_clock().raise(start, now);
+}
+
+/// Whether the world's time has reached `due`. If not, the copy is woken to look again.
+pub(crate) fn has_come(due: Timestamp, turn: &mut Turn<'_>) -> bool {
+    let wait = due.since(turn.world_time()).min(LONGEST_SLEEP);
+    turn.has_come(turn.now() + wait)
+}

@@ -1,0 +1,119 @@
+//! The writes that all of a node's worlds share, and how well the disk keeps up with them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_actor::Effect;
+use reprise_types::{Moment, WorldId};
+use reprise_wal::{Record, RecordBody};
+
+/// A disk is far behind another when it takes this many times as long.
+const FAR_BEHIND: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    /// For the next write.
+    records: Vec<Record>,
+    record_bytes: usize,
+    issued: u64,
+    /// When each unflushed write was issued, its size, and one of the worlds that it is for.
+    unflushed: VecDeque<(Moment, usize, WorldId)>,
+    unflushed_bytes: usize,
+    last_flush_time: Duration,
+    last_flush_at: Moment,
+    outpaced_since: Option<Moment>,
+    is_stalled: bool,
+    is_full: bool,
+}
+
+impl Writes {
+    /// Adds a record to the next write, and returns that write's number.
+    pub(crate) fn push(&mut self, world: WorldId, body: RecordBody) -> u64 {
+        if let RecordBody::Entries { entries, .. } = &body {
+            self.record_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        }
+        self.records.push(Record { world, body });
+        self.issued + 1
+    }
+
+    pub(crate) fn issue(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if self.records.is_empty() {
+            return;
+        }
+        let bytes = std::mem::take(&mut self.record_bytes);
+        self.issued += 1;
+        let has_entries = |it: &&Record| matches!(it.body, RecordBody::Entries { .. });
+        let record = self.records.iter().find(has_entries);
+        let world = record.unwrap_or(&self.records[0]).world;
+        self.unflushed.push_back((now, bytes, world));
+        self.unflushed_bytes += bytes;
+
+        let records = std::mem::take(&mut self.records);
+        effects.push(Effect::WriteLog {
+            write: self.issued,
+            records,
+        });
+    }
+
+    pub(crate) fn on_flushed(&mut self, write: u64, now: Moment) {
+        (self.last_flush_time, self.last_flush_at) = (self.wait(now), now);
+        self.is_full = false;
+        while self.flushed() < write {
+            let (_, bytes, _) = self
+                .unflushed
+                .pop_front()
+                .expect("only issued writes are flushed");
+            self.unflushed_bytes -= bytes;
+        }
+    }
+
+    pub(crate) fn on_full(&mut self) {
+        self.is_full = true;
+    }
+
+    /// The last write that is durable.
+    pub(crate) fn flushed(&self) -> u64 {
+        self.issued - self.unflushed.len() as u64
+    }
+
+    pub(crate) fn unflushed_bytes(&self) -> usize {
+        self.unflushed_bytes + self.record_bytes
+    }
+
+    pub(crate) fn flush_time(&self, now: Moment) -> Duration {
+        // An old flush fades, or an idle disk that once stalled would excuse a peer's stall for ever.
+        let last = (self.last_flush_time).saturating_sub(now.since(self.last_flush_at));
+        last.max(self.wait(now))
+    }
+
+    /// A world whose voters were given the same work as this disk is doing. Other nodes may be idle,
+    /// and so look fast in a stall that they share.
+    pub(crate) fn yardstick(&self) -> Option<WorldId> {
+        self.unflushed.front().map(|&(.., world)| world)
+    }
+
+    /// Decides whether this disk has stalled: whether it has been far behind a peer's for `limit`.
+    /// Slowness alone is not enough, or a stall that every node shares would cause elections.
+    pub(crate) fn compare(&mut self, best_peer: Option<Duration>, limit: Duration, now: Moment) {
+        let wait = self.wait(now);
+        let is_outpaced =
+            best_peer.is_some_and(|peer| wait > (peer * FAR_BEHIND).max(limit / FAR_BEHIND));
+        self.outpaced_since = is_outpaced.then(|| self.outpaced_since.unwrap_or(now));
+        self.is_stalled = self
+            .outpaced_since
+            .is_some_and(|since| now >= since + limit);
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    fn wait(&self, now: Moment) -> Duration {
+        let oldest = self.unflushed.front();
+        oldest.map_or(Duration::ZERO, |&(issued, ..)| now.since(issued))
+    }
+}

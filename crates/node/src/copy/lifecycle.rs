@@ -1,0 +1,229 @@
+//! Whether a node holds its copy of a world, and the steps of giving one up.
+//!
+//! A copy that is no longer wanted sends its clients elsewhere at once, but follows the log until
+//! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
+//! and, last, its snapshots. A log that says it is not held says that only those may be left.
+//!
+//! A copy is erased only if its world has been deleted, or has gone on from it. Any other is first set aside.
+
+use std::io;
+
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Pending, Report};
+use reprise_replication::Group;
+use reprise_snapshot::{self as snapshot, aside};
+use reprise_types::Moment;
+use reprise_types::probe::reached;
+use reprise_wal::RecordBody;
+
+use crate::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
+use crate::replicator::turn::Turn;
+
+pub(crate) struct Lifecycle {
+    is_wanted: bool,
+    step: Step,
+    /// Whether the copy that is being given up keeps its snapshots and the start of its log.
+    keeps_start: bool,
+    /// Whether there may be snapshots whose log was lost, and so could not say whether they are needed.
+    has_strays: bool,
+}
+
+enum Step {
+    Held,
+    Leaving(Moment),
+    /// Until this moment, and until no job can be writing the world's files.
+    GivenUp(Moment),
+    SettingAside(Pending<io::Result<()>>),
+    Dropping,
+    /// Until this write has emptied the log.
+    Erasing(u64),
+    /// Until this moment, and until no job can be writing the world's files.
+    Settling(Moment),
+    /// The job gives the prefixes of what it has set aside.
+    Sweeping(Pending<Result<Vec<String>, String>>),
+    Vacant,
+}
+
+/// What the rest of the copy must now do.
+pub(crate) enum Transition {
+    /// Begin an empty log.
+    Create,
+    /// Let go of what is in memory.
+    Drop,
+    /// Begin again with the part of the log that can be run.
+    CutBack,
+}
+
+impl Lifecycle {
+    /// For a world that this node has no trace of, or only files that may be of use.
+    pub(crate) fn vacant() -> Self {
+        Self {
+            is_wanted: false,
+            step: Step::Vacant,
+            has_strays: false,
+            keeps_start: false,
+        }
+    }
+
+    /// A copy that is not held may have left files behind when the process ended.
+    pub(crate) fn new(is_held: bool, now: Moment) -> Self {
+        Self {
+            is_wanted: is_held,
+            has_strays: false,
+            keeps_start: false,
+            step: if is_held {
+                Step::Held
+            } else {
+                Step::Settling(now)
+            },
+        }
+    }
+
+    /// Returns whether that is news.
+    pub(crate) fn want(&mut self, is_wanted: bool) -> bool {
+        std::mem::replace(&mut self.is_wanted, is_wanted) != is_wanted
+    }
+
+    /// Starts the wait again, if the copy is on its way out.
+    pub(crate) fn linger(&mut self, turn: &Turn<'_>) {
+        if let Step::Leaving(until) = &mut self.step {
+            *until = turn.now() + turn.tuning().request_timeout;
+        }
+    }
+
+    /// Drops the copy without waiting for its clients. If it is still wanted, it is then made again.
+    pub(crate) fn drop_now(&mut self) {
+        if self.is_following() {
+            self.step = Step::Dropping;
+        }
+    }
+
+    /// The same, but keeps what it holds.
+    pub(crate) fn give_up(&mut self, now: Moment) {
+        if self.is_following() {
+            (self.step, self.keeps_start) = (Step::GivenUp(now), false);
+        }
+    }
+
+    /// Sets aside only the log, whose end cannot be run.
+    pub(crate) fn cut_back(&mut self, now: Moment) {
+        if matches!(self.step, Step::Held) {
+            (self.step, self.keeps_start) = (Step::GivenUp(now), true);
+        }
+    }
+
+    /// Removes whatever files a copy that is not held may have left, or sets them aside.
+    pub(crate) fn sweep(&mut self, now: Moment) {
+        self.has_strays = !self.is_following() && !self.is_wanted;
+        if self.is_vacant() && !self.is_wanted {
+            self.step = Step::Settling(now);
+        }
+    }
+
+    /// Whether the copy has a part in its world.
+    pub(crate) fn is_following(&self) -> bool {
+        matches!(self.step, Step::Held | Step::Leaving(_))
+    }
+
+    pub(crate) fn is_vacant(&self) -> bool {
+        matches!(self.step, Step::Vacant)
+    }
+
+    /// Why clients should go elsewhere, if this is the reason.
+    pub(crate) fn explain(&self) -> Option<&'static str> {
+        match self.step {
+            Step::Held => None,
+            Step::Vacant => Some("this node has no copy"),
+            _ => Some("this node's copy has been removed"),
+        }
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        group: &Group,
+        nonce: Option<u64>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Transition> {
+        let next = self.next(group, nonce, turn)?;
+        turn.again();
+        match (std::mem::replace(&mut self.step, next), &self.step) {
+            (Step::Vacant, Step::Held) => {
+                self.has_strays = false;
+                Some(Transition::Create)
+            }
+            (Step::SettingAside(_), Step::Held) => {
+                self.keeps_start = false;
+                Some(Transition::CutBack)
+            }
+            (Step::Dropping, _) => Some(Transition::Drop),
+            _ => None,
+        }
+    }
+
+    fn next(&self, group: &Group, nonce: Option<u64>, turn: &mut Turn<'_>) -> Option<Step> {
+        let world = turn.world;
+        match self.step {
+            Step::Held if self.is_wanted => None,
+            Step::Held => Some(Step::Leaving(turn.now() + turn.tuning().request_timeout)),
+            Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
+            Step::Leaving(until) if !turn.has_come(until) || has_unlisted_seat(group, turn) => None,
+            Step::Leaving(_) if is_succeeded(group, turn) => Some(Step::Dropping),
+            Step::Leaving(_) => Some(Step::GivenUp(turn.now())),
+            Step::GivenUp(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::GivenUp(_) => {
+                let (aside, log) = (turn.aside(group.log().last()), image(group, nonce));
+                let keeps_start = self.keeps_start;
+                let keep = move || match keeps_start {
+                    true => aside.take_log(log),
+                    false => aside.take_copy(log),
+                };
+                Some(Step::SettingAside(turn.spawn("set a copy aside", keep)))
+            }
+            Step::SettingAside(ref kept) => Some(match kept.take()? {
+                Ok(()) => {
+                    reached("node: a copy is set aside");
+                    let prefix = aside::prefix(world, group.log().last());
+                    turn.report(Report::SetAside { world, prefix });
+                    if self.keeps_start {
+                        Step::Held
+                    } else {
+                        Step::Dropping
+                    }
+                }
+                Err(error) => {
+                    let problem = format!("this copy cannot be set aside: {error}");
+                    turn.report(Report::SnapshotFailed { world, problem });
+                    Step::GivenUp(turn.now() + MAX_RETRY_WAIT)
+                }
+            }),
+            Step::Dropping => Some(Step::Erasing(turn.write(RecordBody::Drop))),
+            Step::Erasing(write) => turn.is_flushed(write).then(|| Step::Settling(turn.now())),
+            Step::Settling(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::Settling(_) => {
+                let folder = turn.folder();
+                let strays = Strays::of(turn).filter(|_| self.has_strays);
+                let sweep = move || {
+                    let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
+                    snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
+                    Ok(kept)
+                };
+                Some(Step::Sweeping(turn.spawn("remove a copy's files", sweep)))
+            }
+            Step::Sweeping(ref swept) => Some(match swept.take()? {
+                Ok(kept) => {
+                    reached("node: a copy is dropped");
+                    for prefix in kept {
+                        turn.report(Report::SetAside { world, prefix });
+                    }
+                    turn.report(Report::Dropped { world });
+                    Step::Vacant
+                }
+                Err(problem) => {
+                    turn.report(Report::SnapshotFailed { world, problem });
+                    Step::Settling(turn.now() + MAX_RETRY_WAIT)
+                }
+            }),
+            Step::Vacant => None,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A copy as the rest of the fleet sees it: who it takes the voters to be, what it costs, and what
+//! it is fit to take on.
+
+use reprise_actor::Listing;
+use reprise_directory::{Departure, Placement, Weight};
+use reprise_types::membership::{Configuration, Growth, Life};
+use reprise_types::{LogIndex, Moment, NodeId, Position};
+
+use super::WorldCopy;
+use crate::fleet::moves::lost_partner;
+use crate::fleet::steward::Hitch;
+use crate::limits::HOPELESS_SKIPS;
+use crate::peers::Peers;
+use crate::replicator::turn::Turn;
+use crate::state::Rebuild;
+
+impl WorldCopy {
+    /// The directory has changed, and may say whether it wants a copy here. Returns whether the copy
+    /// needs a turn.
+    pub(crate) fn on_listed(
+        &mut self,
+        placement: Option<Placement>,
+        is_wanted: Option<bool>,
+    ) -> bool {
+        self.moves.on_listed(placement)
+            | is_wanted.is_some_and(|is_wanted| self.lifecycle.want(is_wanted))
+    }
+
+    /// Returns whether the copy needs a turn.
+    pub(crate) fn on_departure(&mut self, uncleared: Option<Departure>) -> bool {
+        self.departures.on_listed(uncleared)
+    }
+
+    /// Returns whether the copy needs a turn.
+    pub(crate) fn on_deleted(&mut self) -> bool {
+        let was_held = self.is_held();
+        self.lifecycle.drop_now();
+        self.lifecycle.want(false) || was_held || self.is_vacant()
+    }
+
+    pub(crate) fn sweep(&mut self, turn: &mut Turn<'_>) {
+        self.lifecycle.sweep(turn.now());
+    }
+
+    pub(crate) fn configuration(&self) -> &Configuration {
+        self.group.configuration()
+    }
+
+    pub(crate) fn growth(&self) -> Option<Growth> {
+        self.group.growth()
+    }
+
+    /// For the copy of the directory.
+    pub(crate) fn agreed_listing(&self) -> Option<&Listing> {
+        self.delivery.progress().agreed_listing.as_ref()
+    }
+
+    pub(crate) fn primary(&self) -> Option<NodeId> {
+        self.group.primary()
+    }
+
+    /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
+    pub(crate) fn used_bytes(&self) -> u64 {
+        let progress = self.delivery.progress();
+        progress.bytes + progress.draft_bytes + progress.sieved_bytes
+    }
+
+    pub(crate) fn receipt_bytes(&self) -> u64 {
+        self.delivery.progress().receipt_bytes
+    }
+
+    pub(crate) fn staged_bytes(&self) -> &[(reprise_types::Identity, u64)] {
+        &self.delivery.progress().staged_bytes
+    }
+
+    /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
+    /// Until then such a founder is the one harm that the world can bear.
+    pub(crate) fn has_started(&self, peers: &Peers) -> bool {
+        let configuration = self.configuration();
+        let is_founding = configuration.at.index == LogIndex(0);
+        let is_stale = |seat: Life| {
+            peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
+        };
+        self.group.commit() > LogIndex(0) && !(is_founding && configuration.lives().any(is_stale))
+    }
+
+    fn lacks_only_a_voter(&self, peers: &Peers) -> bool {
+        self.delivery.is_running()
+            && self.lifecycle.explain().is_none()
+            && lost_partner(self.configuration(), peers).is_some()
+    }
+
+    /// What it costs, if it serves or would with a new voter. Until it opens, that is at least what has
+    /// been `listed` for it.
+    pub(crate) fn weigh(
+        &mut self,
+        listed: impl FnOnce() -> u64,
+        peers: &Peers,
+        now: Moment,
+    ) -> Option<Weight> {
+        if !self.is_serving() && !self.lacks_only_a_voter(peers) {
+            self.scale.pause();
+            return None;
+        }
+        let progress = self.delivery.progress();
+        let mut weight = self.scale.read(progress, now);
+        if !progress.is_published {
+            weight.bytes = weight.bytes.max(listed());
+        }
+        Some(weight)
+    }
+
+    /// Why it has come no nearer to serving since this was last asked, if the fault may be its own.
+    pub(crate) fn hitch(&mut self) -> Option<Hitch> {
+        let rebuild = self.keeper.rebuild_so_far();
+        let steps = match rebuild {
+            Rebuild::Steps(steps) => steps,
+            Rebuild::AwaitsPeers | Rebuild::Hopeless => 0,
+        };
+        let milestone = (self.delivery.progress().index, steps);
+        let has_moved = std::mem::replace(&mut self.milestone, milestone) != milestone;
+        if self.is_serving() {
+            self.skips = 0;
+        }
+        if self.is_serving() || self.group.is_primary() || self.lifecycle.explain().is_some() {
+            return None;
+        }
+        match (self.primary(), rebuild) {
+            (None, _) | (_, Rebuild::Hopeless) => Some(Hitch::Halted),
+            _ if self.skips >= HOPELESS_SKIPS => Some(Hitch::Halted),
+            (_, Rebuild::AwaitsPeers) => None,
+            (_, Rebuild::Steps(_)) => (!has_moved).then_some(Hitch::Busy),
+        }
+    }
+
+    pub(crate) fn nominate(&mut self) {
+        self.is_nominated = true;
+    }
+
+    /// Only a copy that serves asks for a seat, or to lead, unless none can serve without it.
+    pub(super) fn offer_services(&mut self, turn: &mut Turn<'_>) {
+        let (is_nominated, node) = (std::mem::take(&mut self.is_nominated), turn.config().node);
+        let is_unled = self.is_held() && self.primary().is_none();
+        self.moves.seek_primary(is_unled, turn);
+        let Some(primary) = self.primary().filter(|&it| it != node) else {
+            return;
+        };
+        if !self.is_serving() {
+            if self.lacks_only_a_voter(&turn.host.peers) {
+                self.moves.volunteer(primary, false, turn);
+            }
+            return;
+        }
+        let progress = self.delivery.progress();
+        if progress.checks.agreed.is_some() || progress.position == Position(0) {
+            self.moves.volunteer(primary, true, turn);
+        }
+        if is_nominated {
+            self.group.transfer(Some(node), turn);
+        }
+    }
+
+    /// Whether the world would do as well without this copy.
+    pub(crate) fn is_dispensable(&self, peers: &Peers) -> bool {
+        (peers.best_flush_time(self.configuration().nodes())).is_none()
+            || self.group.is_stand_in()
+            || self.group.has_rival()
+            || self.primary().is_some() && !self.group.is_primary()
+    }
+}

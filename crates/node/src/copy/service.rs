@@ -1,0 +1,285 @@
+//! Whether a copy is fit to serve clients, and telling the gateways when that changes.
+//!
+//! This is about promptness alone. An unfit copy that went on serving would give no wrong answer,
+//! but it would keep its clients waiting while another node could help them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_actor::metrics::{CopyMeter, Headway};
+use reprise_actor::{
+    ENDED, INCOMPLETE, INCOMPLETE_ALONE, OUT_OF_ROOM, Report, Role, Status, TWO_HISTORIES,
+    ToGateway, WORLD_HAS_TWO_HISTORIES,
+};
+use reprise_replication::{Group, Obstacle};
+use reprise_types::{Error, ErrorCode, Moment, WorldId};
+
+use super::lifecycle::Lifecycle;
+use crate::backup::Archivist;
+use crate::commit::delivery::Delivery;
+use crate::commit::pace::Pace;
+use crate::commit::reads::Reads;
+use crate::fleet::moves::lost_partner;
+use crate::replicator::turn::Turn;
+use crate::state::fence::Fence;
+use crate::state::{Keeper, poison};
+
+const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
+
+/// How long a node that is about to stop takes to send its players away.
+const LEAVING_NOTICE: Duration = Duration::from_secs(1);
+/// And a copy that is behind. By then its peers will have invited all who can take an invitation.
+const LAGGING_NOTICE: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct Service {
+    status: Option<Status>,
+    leaderless_since: Option<Moment>,
+    incomplete_since: Option<Moment>,
+    disputed_since: Option<Moment>,
+    /// Whether the dispute has lasted long enough to be reported.
+    is_stopped: bool,
+    /// Whether the world has stopped because it may lack acknowledged entries.
+    is_incomplete: bool,
+    /// Whether that has been reported.
+    has_raised_alarm: bool,
+    meter: Option<Arc<CopyMeter>>,
+}
+
+/// The other parts of a copy, any of which may make it unfit.
+pub(crate) struct Parts<'a> {
+    pub group: &'a Group,
+    pub keeper: &'a Keeper,
+    pub delivery: &'a Delivery,
+    pub pace: &'a Pace,
+    pub fence: &'a Fence,
+    pub lifecycle: &'a Lifecycle,
+    pub archivist: &'a Archivist,
+}
+
+fn second_history(group: &Group, turn: &Turn<'_>) -> Option<&'static str> {
+    let own = group.has_rival().then_some(WORLD_HAS_TWO_HISTORIES);
+    turn.host.has_rival.then_some(TWO_HISTORIES).or(own)
+}
+
+fn has_one_seat(group: &Group) -> bool {
+    group.configuration().nodes().count() == 1
+}
+
+impl Service {
+    pub(crate) fn review(&mut self, parts: Parts<'_>, reads: &mut Reads, turn: &mut Turn<'_>) {
+        let Parts {
+            group,
+            keeper,
+            delivery,
+            pace,
+            fence,
+            lifecycle,
+            archivist,
+        } = parts;
+        let stop = poison::stop(keeper, fence, group, turn);
+        let cut_off = (self.cut_off(group, turn)).filter(|_| lifecycle.is_following());
+        let stopped = second_history(group, turn);
+        let stopped = (stopped.or(keeper.stopped())).or(self.dispute(delivery, turn));
+        let stopped = stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
+            true => INCOMPLETE_ALONE,
+            false => INCOMPLETE,
+        }));
+        let role = match stopped {
+            Some(_) => Role::Stopped,
+            None if group.is_stand_in() => Role::Recovering,
+            None if group.is_primary() => Role::Primary,
+            None => Role::Replica,
+        };
+        let trouble = match (stopped, keeper.explain()) {
+            _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
+            _ if fence.is_up() => Some(FENCED.to_owned()),
+            (Some(reason), _) => {
+                let advice = poison::advice(stop, turn);
+                Some(format!("this copy has stopped: {reason}{advice}"))
+            }
+            (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
+            _ if cut_off.is_some() => cut_off.clone(),
+            _ => (role == Role::Recovering)
+                .then(|| "this copy is catching up with its peers".to_owned()),
+        };
+        let trouble = lifecycle.explain().map(str::to_owned).or(trouble);
+        let is_lagging = role == Role::Replica && pace.is_straggling(delivery, turn);
+        if trouble.is_some() || is_lagging {
+            reads.doubt();
+        }
+
+        let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
+        let (refusal, notice) = match trouble {
+            Some(_) => (trouble, Duration::ZERO),
+            None if turn.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
+            None if is_lagging && pace.is_far_behind(delivery, turn) => {
+                unfit("this copy is lagging", Duration::ZERO)
+            }
+            None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
+            None if reads.is_current(delivery, turn) => (None, Duration::ZERO),
+            None => unfit("this copy is catching up", LAGGING_NOTICE),
+        };
+        let is_cut_off = refusal.is_some() && (keeper.is_outdated() || cut_off.is_some());
+        let refusal = refusal.map(as_error);
+        let status = Status {
+            role,
+            epoch: group.epoch(),
+            primary: group.primary(),
+            refusal,
+            notice,
+            is_cut_off,
+            has_state: delivery.is_running(),
+            revision: delivery.revision(),
+            is_out_of_room: turn.is_out_of_room(),
+            votes: group.is_seated(),
+            stop,
+            is_outrun: pace.is_outrun(turn),
+            archive: archivist.status().map(Box::new),
+        };
+        self.meter(turn).on_headway(headway(delivery));
+        self.announce(status, turn);
+    }
+
+    fn meter(&mut self, turn: &Turn<'_>) -> &CopyMeter {
+        (self.meter).get_or_insert_with(|| turn.host.process.metrics.meter(turn.world))
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
+    }
+
+    pub(crate) fn refusal(&self) -> Option<String> {
+        Some(self.status.as_ref()?.refusal.as_ref()?.message.clone())
+    }
+
+    /// The third copy usually settles a dispute within a flush or two.
+    fn dispute(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> Option<&'static str> {
+        let since = self.disputed_since.unwrap_or(turn.now());
+        self.disputed_since = delivery.progress().checks.is_disputed.then_some(since);
+
+        let patience = turn.tuning().peer_timeout * 2;
+        let is_stopped = (self.disputed_since).is_some_and(|it| turn.has_come(it + patience));
+        if !std::mem::replace(&mut self.is_stopped, is_stopped) && is_stopped {
+            turn.report(Report::Disputed { world: turn.world });
+        }
+        is_stopped.then_some("the world's copies have different hashes, and no two agree")
+    }
+
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    /// Why nothing that this node is asked can get to the world and back, if it cannot.
+    fn cut_off(&mut self, group: &Group, turn: &mut Turn<'_>) -> Option<String> {
+        if let Some(reason) = second_history(group, turn) {
+            return Some(reason.to_owned());
+        }
+        let since = self.leaderless_since.unwrap_or(turn.now());
+        self.leaderless_since = group.primary().is_none().then_some(since);
+        let timeout = turn.tuning().peer_timeout;
+        let has_lasted = (self.leaderless_since).is_some_and(|it| turn.has_come(it + timeout));
+
+        let obstacle = group.obstacle(turn);
+        // The verdict rests on what peers last said, so they are given time to say otherwise.
+        self.incomplete_since = (obstacle == Some(Obstacle::Incomplete))
+            .then(|| self.incomplete_since.unwrap_or(turn.now()));
+        let is_incomplete = (self.incomplete_since).is_some_and(|it| turn.has_come(it + timeout));
+        self.is_incomplete = is_incomplete;
+        // Peers have no copy of a deleted world either, and a directory that is still being replayed may not know of it.
+        let is_alarming = is_incomplete
+            && (turn.world == WorldId::DIRECTORY
+                || !turn.host.likely_voters(turn.world).is_empty());
+        if !std::mem::replace(&mut self.has_raised_alarm, is_alarming) && is_alarming {
+            let (world, is_alone) = (turn.world, has_one_seat(group));
+            turn.report(Report::Incomplete { world, is_alone });
+        }
+        // Full disks look like stalled ones, and their nodes like absent ones.
+        let is_stalled = turn.host.writes.is_stalled();
+        let is_absent = matches!(obstacle, Some(Obstacle::Absent(_) | Obstacle::Unreachable));
+        if turn.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
+            return Some(OUT_OF_ROOM.to_owned());
+        } else if is_stalled {
+            return Some("this node's disk is stalled or full".to_owned());
+        }
+        if group.is_primary()
+            && let Some(lost) = lost_partner(group.configuration(), &turn.host.peers)
+        {
+            let name = turn.host.listing.name(lost, turn.config());
+            return Some(format!(
+                "the world has every write, but needs a second voter now that node {name} is lost; if no \
+                 other node is running, start a lost one again under its name, on an empty folder"
+            ));
+        }
+        match obstacle {
+            // Nodes that start together should not each be told to declare the other lost.
+            Some(Obstacle::Absent(node)) if turn.has_come(since + turn.tuning().node_lost) => {
+                let name = turn.host.listing.name(node, turn.config());
+                Some(format!(
+                    "the world cannot prove that it has every write without node {name}, which is out \
+                     of reach or cannot write; if that machine is gone for good, run `reprise node lost {name}`"
+                ))
+            }
+            Some(Obstacle::Absent(_) | Obstacle::Unreachable) => {
+                Some("this node cannot reach its peers".to_owned())
+            }
+            _ => has_lasted.then(|| "this copy knows of no primary".to_owned()),
+        }
+    }
+
+    fn announce(&mut self, status: Status, turn: &mut Turn<'_>) {
+        let old = self.status.as_ref();
+        if old == Some(&status) {
+            return;
+        }
+        // A copy that has stopped can still be elected, and no election may go unreported.
+        let (world, node) = (turn.world, turn.config().node);
+        let part = |it: &Status| match it.primary == Some(node) {
+            true => (Role::Primary, it.epoch),
+            false => (it.role, it.epoch),
+        };
+        let (role, epoch) = part(&status);
+        if old.map(part) != Some((role, epoch)) {
+            turn.report(Report::Role { world, role, epoch });
+        }
+        if old.is_some_and(|old| old.role == Role::Recovering)
+            && matches!(status.role, Role::Primary | Role::Replica)
+        {
+            turn.report(Report::Seated { world });
+        }
+        if old.is_none_or(|old| old.refusal != status.refusal) {
+            let refusal = status.refusal.as_ref().map(|error| error.message.clone());
+            turn.report(Report::Serving { world, refusal });
+        }
+
+        if status.refusal.is_none() {
+            turn.host
+                .process
+                .breadcrumbs
+                .reach(world)
+                .note_serving(world);
+        }
+        self.meter(turn).on_status(&status);
+        let news = || ToGateway::Status(status.clone());
+        turn.host.process.tell_gateways(world, turn.effects, news);
+        self.status = Some(status);
+    }
+}
+
+fn as_error(reason: String) -> Error {
+    match reason.as_str() {
+        OUT_OF_ROOM => ErrorCode::DiskFull.because(reason),
+        _ => ErrorCode::Unavailable.because(reason),
+    }
+}
+
+fn headway(delivery: &Delivery) -> Headway {
+    let progress = delivery.progress();
+    Headway {
+        position: progress.position,
+        backlog: delivery.delivered().0.saturating_sub(progress.index.0),
+        behind_since: delivery.behind_since(),
+        agreed: progress.checks.agreed,
+        is_disputed: progress.checks.is_disputed,
+    }
+}

@@ -1,0 +1,220 @@
+//! A world ends in its own log, before the directory frees its name and has its copies dropped.
+//!
+//! The node that is asked to delete a world may have no copy of it, and talks to its primary:
+//!
+//! 1. The primary says that it is ready once it reaches a majority and has brought the archive up to
+//!    date. So a deletion that is bound to fail changes nothing.
+//! 2. It is then ordered to log the end, which no copy runs or gets past. Once that is committed, no
+//!    voters that have missed the deletion can answer a call or a fresh query.
+//! 3. It archives all that came before, and says so. If no one is listening by then, it tells the
+//!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
+//!    the directory, so in time the other voters do so too.
+//!
+//! None of this waits for an executor, which may have stopped or be stuck, unless the world is to end only if idle.
+
+use std::collections::BTreeMap;
+
+use reprise_actor::{Done, Effect, Ending, Now, Progress, Ticket};
+use reprise_directory::calls;
+use reprise_replication::Group;
+use reprise_types::input::Check;
+use reprise_types::probe::reached;
+use reprise_types::whereabouts::Stop;
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
+
+use crate::backup::Archivist;
+use crate::peers::message::{Body, Message};
+use crate::replicator::Replicator;
+use crate::replicator::turn::Turn;
+
+/// A question stands for this many of `Tuning::input_retry`, and is repeated much more often.
+const RETRIES_REMEMBERED: u32 = 4;
+
+/// More than any entry takes. It stands in for the entries that the primary has not run itself.
+const POSITIONS_PER_ENTRY: u64 = 1 << 20;
+
+/// A position that no copy has passed, if none has run beyond the entry `last`.
+pub(crate) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> Position {
+    let stop = stop.map(|it| (LogIndex(it.entry.0 - 1), it.position));
+    let (index, position) = stop.unwrap_or((progress.index, progress.position));
+    let unknown = last.0.saturating_sub(index.0);
+    Position((position.0).saturating_add(unknown.saturating_mul(POSITIONS_PER_ENTRY)))
+}
+
+/// While an archive is being given to one node after another, only a primary that has it can answer for it.
+fn is_archived(last: LogIndex, archivist: &Archivist, turn: &Turn<'_>) -> Result<(), String> {
+    let has_archive = |voter| turn.host.peers.archives(voter);
+    if turn.config().archiving.is_none() && turn.other_voters().any(has_archive) {
+        return Err("its primary's node has no `--archive`, though another voter's has".to_owned());
+    }
+    archivist.holds(last, turn)
+}
+
+fn tell(node: NodeId, ending: Ending, reach: Position, turn: &mut Turn<'_>) {
+    match node == turn.config().node {
+        true => (turn.host.deletions).answer(turn.world, &ending, reach, turn.effects),
+        false => turn.send(node, Message::Ending(ending, reach)),
+    }
+}
+
+/// The requests that this node's gateways are making, and until when each stands.
+#[derive(Default)]
+pub(crate) struct Deletions(BTreeMap<(WorldId, Ticket), Moment>);
+
+impl Deletions {
+    pub(crate) fn worlds(&self) -> impl Iterator<Item = WorldId> {
+        self.0.keys().map(|&(world, _)| world)
+    }
+
+    /// Returns whether any has lapsed.
+    pub(crate) fn prune(&mut self, now: Moment) -> bool {
+        self.0.extract_if(.., |_, until| *until <= now).count() > 0
+    }
+
+    pub(crate) fn answer(
+        &self,
+        world: WorldId,
+        ending: &Ending,
+        reach: Position,
+        effects: &mut Vec<Effect>,
+    ) {
+        let asked = self.0.keys().filter(|it| it.0 == world);
+        effects.extend(asked.map(|it| it.1.done(world, Done::Ending(ending.clone(), reach))));
+    }
+}
+
+impl Replicator {
+    /// Any voter may be the primary.
+    pub(crate) fn ask_for_end(
+        &mut self,
+        (world, ticket): (WorldId, Ticket),
+        is_order: bool,
+        idle_at: Option<Position>,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        let config = &self.host.process.config;
+        let until = now.steady + config.tuning.input_retry * RETRIES_REMEMBERED;
+        let own = config.node;
+        let is_new = (self.host.deletions.0.insert((world, ticket), until)).is_none();
+        self.host.are_links_stale |= is_new;
+        for voter in self.host.likely_voters(world) {
+            let message = idle_at.map_or(Message::End { is_order }, Message::EndIfIdle);
+            match voter == own {
+                true => self.deliver(own, world, message, now, effects),
+                false => (self.host.peers).send(voter, Body::World(world, message), effects),
+            }
+        }
+    }
+}
+
+/// The primary's part.
+#[derive(Default)]
+pub(crate) struct Finisher {
+    /// The nodes that have asked, and until when each question stands.
+    askers: BTreeMap<NodeId, Moment>,
+    /// What they have all been told.
+    told: Option<Ending>,
+    /// What the archive was owed when the first of them asked.
+    owed: Option<LogIndex>,
+    proposed_in: Option<Epoch>,
+    tell_directory_at: Moment,
+    /// When a replica stops leaving that to the primary.
+    step_in_at: Option<Moment>,
+}
+
+impl Finisher {
+    pub(crate) fn on_asked(
+        &mut self,
+        from: NodeId,
+        is_order: bool,
+        group: &mut Group,
+        turn: &Turn<'_>,
+    ) {
+        if !group.is_primary() || turn.world == WorldId::DIRECTORY {
+            return;
+        }
+        let until = turn.now() + turn.tuning().input_retry * RETRIES_REMEMBERED;
+        self.askers.insert(from, until);
+        self.told = None;
+        let epoch = Some(group.epoch());
+        if is_order && self.proposed_in != epoch && group.propose(Check::End.into_entry()) {
+            self.proposed_in = epoch;
+        }
+    }
+
+    /// The end is logged only right after the last entry that has been run, so no write can come between.
+    pub(crate) fn on_asked_if_idle(
+        &mut self,
+        from: NodeId,
+        position: Position,
+        progress: &Progress,
+        group: &mut Group,
+        turn: &mut Turn<'_>,
+    ) {
+        let is_running = progress.is_published && !progress.is_paused;
+        let has_run_all = progress.index == group.last_index();
+        let is_in_use = progress.position > position || is_running;
+        if is_in_use && group.is_primary() {
+            return tell(from, Ending::InUse(position), progress.position, turn);
+        }
+        self.on_asked(
+            from,
+            has_run_all && progress.position == position,
+            group,
+            turn,
+        );
+    }
+
+    pub(crate) fn is_asked(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
+    fn is_in_charge(&mut self, group: &Group, turn: &mut Turn<'_>) -> bool {
+        let later = turn.now() + turn.tuning().node_lost;
+        group.is_primary() || turn.votes() && turn.has_come(*self.step_in_at.get_or_insert(later))
+    }
+
+    /// `last` is the last entry that the archive must have, if the world has ended.
+    pub(crate) fn advance(
+        &mut self,
+        group: &Group,
+        last: Option<LogIndex>,
+        reach: Position,
+        archivist: &Archivist,
+        turn: &mut Turn<'_>,
+    ) {
+        (self.askers).retain(|_, until| group.is_primary() && !turn.has_come(*until));
+        if !self.is_asked() {
+            self.owed = None;
+            let is_complete = last.is_some_and(|it| is_archived(it, archivist, turn).is_ok());
+            if is_complete
+                && self.is_in_charge(group, turn)
+                && turn.has_come(self.tell_directory_at)
+            {
+                reached("node: a world finishes its own deletion");
+                turn.host
+                    .call_directory(calls::delete_world(turn.world, reach));
+                self.tell_directory_at = turn.wake_after(turn.tuning().input_retry);
+            }
+            return;
+        }
+
+        let owed = *self.owed.get_or_insert(archivist.cleared());
+        let ending = match (last, is_archived(last.unwrap_or(owed), archivist, turn)) {
+            (Some(_), Ok(())) => Ending::Complete,
+            (Some(_), Err(reason)) => Ending::Unarchived(reason),
+            _ if !turn.reaches_majority() || turn.is_out_of_room() => {
+                Ending::Unready("too few of its voters can write".to_owned())
+            }
+            (None, Ok(())) => Ending::Ready,
+            (None, Err(reason)) => Ending::Unready(reason),
+        };
+        if self.told.as_ref() != Some(&ending) {
+            for &node in self.askers.keys() {
+                tell(node, ending.clone(), reach, turn);
+            }
+            self.told = Some(ending);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Stopping worlds from growing once a node that holds them is nearly full, whatever their quotas add up to.
+//!
+//! Each node says in its pings how much room it has left. Copies must fail the same calls, so the primary
+//! logs a *cap*, and lifts it when there is room again. The largest worlds are capped first. An upgrade can
+//! grow a small world faster than that, so each of its steps says how much room there is.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use reprise_actor::Progress;
+use reprise_directory::{self as directory, Duty, WORLDS_MEMORY_PERCENT};
+use reprise_types::input::Input;
+use reprise_types::limits::LEAST_CAP_BYTES;
+use reprise_types::probe::planted;
+use reprise_types::{Identity, Moment, Revision, WorldId};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
+    MEMORY_PER_WAITING_IMPORT_BYTE, WORLD_BYTES_PER_FREE_BYTE,
+};
+use crate::replicator::Replicator;
+use crate::replicator::turn::Turn;
+
+/// A node's part in that.
+#[derive(Default)]
+pub(crate) struct Fullness {
+    pub memory: Option<Memory>,
+    measure_at: Moment,
+}
+
+/// What a node has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    /// What its worlds may still grow by.
+    pub free_bytes: u64,
+    /// What their receipts may. These are not taken from the first, or guests could stop a world growing.
+    pub spare_bytes: u64,
+}
+
+/// A primary's part.
+#[derive(Default)]
+pub(crate) struct Capper {
+    look_at: Moment,
+}
+
+impl Replicator {
+    /// What its copies take beside their rows. For small worlds that is most of what they take.
+    fn overhead_bytes(&self) -> u64 {
+        let copies = self.copies.values().filter(|it| it.is_held()).count() as u64;
+        copies * COPY_BYTES + self.host.process.changes.bytes()
+    }
+
+    /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
+    pub(crate) fn unweighed_bytes(&self) -> u64 {
+        let tables = self.host.listing.tables();
+        let rows = self.copies.iter().map(|(&world, copy)| {
+            let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
+            directory::unweighed_bytes(copy.used_bytes(), listed)
+        });
+        (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
+    }
+
+    pub(crate) fn measure_fullness(&mut self, now: Moment) {
+        let config = &self.host.process.config;
+        if now >= self.host.fullness.measure_at {
+            let rows: u64 = self.copies.values().map(|copy| copy.used_bytes()).sum();
+            let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
+            let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
+            let free_bytes = room.saturating_sub(used);
+            let receipts = self.copies.values().map(|copy| copy.receipt_bytes()).sum();
+            let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
+            let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
+            let crowding = crowding(staged.copied(), config.machine.memory_bytes);
+            self.host.peers.set_crowding(crowding);
+            self.host.fullness = Fullness {
+                memory: Some(Memory {
+                    free_bytes,
+                    spare_bytes,
+                }),
+                measure_at: now + config.tuning.peer_retry,
+            };
+        }
+    }
+}
+
+/// Those whose waiting imports take more than is left of the room for all. So each leaves half for the next.
+fn crowding(staged: impl Iterator<Item = (Identity, u64)>, memory_bytes: u64) -> Vec<Identity> {
+    let mut held = BTreeMap::<Identity, u64>::new();
+    staged.for_each(|(caller, bytes)| *held.entry(caller).or_default() += bytes);
+    let room = memory_bytes / MEMORY_PER_WAITING_IMPORT_BYTE;
+    // Parts that were on their way can take one caller past half, which must cost the others nothing.
+    let left = room.saturating_sub(held.values().map(|&it| it.min(room / 2)).sum());
+
+    let mut over = Vec::from_iter(held.into_iter().filter(|it| it.1 > left));
+    over.sort_by_key(|it| Reverse(it.1));
+    Vec::from_iter(over.into_iter().take(MAX_CROWDING_CALLERS).map(|it| it.0))
+}
+
+impl Capper {
+    /// The input that changes the world's cap, if it should change.
+    pub(crate) fn review(&mut self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
+        if turn.world == WorldId::DIRECTORY || progress.revision < Revision::CORRECTIONS {
+            return None;
+        }
+        let mut cap = progress.cap_bytes;
+        if turn.now() >= self.look_at {
+            self.look_at = turn.now() + turn.tuning().peer_retry;
+            let free = free_but_for_drafts(progress, turn);
+            cap = free.map_or(cap, |free| cap_for(progress.bytes, free, cap));
+        }
+        if planted("keep-a-cap") {
+            cap = cap.or(progress.cap_bytes);
+        }
+        // An idle world has no turns, and its next call must not fail for want of one.
+        if cap.is_some() {
+            turn.wake_after(turn.tuning().input_retry);
+        }
+        (cap != progress.cap_bytes).then_some(Input::Cap(cap))
+    }
+}
+
+/// What an upgrade's drafts and indexes of visible rows may come to. Even on a full node, a small one can be made.
+pub(crate) fn room_for_upgrade(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
+    let free = free_but_for_drafts(progress, turn)?;
+    (progress.revision >= Revision::CORRECTIONS).then_some(free.max(LEAST_CAP_BYTES))
+}
+
+/// A world's own drafts go when its upgrade ends, either way. A node with nothing left does not say how far
+/// over it is.
+fn free_but_for_drafts(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
+    least_of_voters(turn, |it| match it.free_bytes {
+        0 => 0,
+        free => free.saturating_add(progress.draft_bytes + progress.draft_sieved_bytes),
+    })
+}
+
+pub(crate) fn least_of_voters(turn: &Turn<'_>, bytes: impl Fn(Memory) -> u64) -> Option<u64> {
+    let memory = |node| match node == turn.config().node {
+        true => turn.host.fullness.memory,
+        false => turn.host.peers.memory(node),
+    };
+    // Nothing waits for a node that never votes, and no world needs it.
+    let may_vote = |&node: &_| {
+        directory::node(turn.host.listing.tables(), node).is_none_or(|it| it.duty == Duty::Votes)
+    };
+    let holders = turn.holders().into_iter().filter(may_vote);
+    holders.filter_map(memory).map(bytes).min()
+}
+
+/// A cap never rises, since timers may go beyond it. It follows a world down, since others take what is freed.
+fn cap_for(bytes: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
+    let is_near = |cap: &u64| bytes >= cap - cap / WORLD_BYTES_PER_FREE_BYTE;
+    (bytes / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
+        .then(|| cap.filter(is_near).unwrap_or(bytes).max(LEAST_CAP_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GB: u64 = 1 << 30;
+
+    #[test]
+    fn a_large_world_is_capped_before_a_small_one_and_no_longer_than_it_must_be() {
+        assert_eq!(cap_for(20 * GB, 4 * GB, None), None);
+        assert_eq!(cap_for(20 * GB, GB, None), Some(20 * GB));
+        assert_eq!(cap_for(GB, GB, None), None);
+        assert_eq!(cap_for(0, 0, None), Some(LEAST_CAP_BYTES));
+
+        let cap = Some(20 * GB);
+        assert_eq!(cap_for(21 * GB, 0, cap), cap);
+        assert_eq!(cap_for(10 * GB, 0, cap), Some(10 * GB));
+        assert_eq!(cap_for(20 * GB, 4 * GB, cap), None);
+    }
+}

@@ -1,0 +1,15 @@
+//! What concerns more than one world or node: founding the cluster, creating and deleting worlds,
+//! placing and moving their copies, and dealing with machines that are lost.
+
+pub(crate) mod abandoning;
+pub(crate) mod departures;
+pub(crate) mod ending;
+pub(crate) mod founding;
+pub(crate) mod fullness;
+pub(crate) mod losses;
+pub(crate) mod moves;
+pub(crate) mod placement;
+pub(crate) mod rivals;
+pub(crate) mod spread;
+pub(crate) mod starting;
+pub(crate) mod steward;

@@ -1,0 +1,273 @@
+//! Making the node's copies match the directory.
+//!
+//! Copies come and go only by a listing that is both fresh and agreed. One from before the process started
+//! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
+//! have borne out could come from corrupted memory, and found a world with voters of its own.
+
+use rand::seq::IteratorRandom;
+use reprise_actor::{Effect, Listing, Now, Pending, Report};
+use reprise_directory as directory;
+use reprise_snapshot as snapshot;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Moment, Position, WorldId};
+use reprise_wal::{DeletedRun, RecordBody, WorldLog};
+
+use crate::copy::WorldCopy;
+use crate::copy::lifecycle::Lifecycle;
+use crate::peers::message::{Body, Message};
+use crate::replicator::Replicator;
+
+#[derive(Default)]
+pub(crate) struct Placement {
+    /// Where the directory was when this process first served it.
+    fresh_from: Option<(u64, Position)>,
+    /// Whether the copies have been told of a listing from there on.
+    is_fresh: bool,
+    /// When to ask for another primary of the directory, if there is still none within reach.
+    nominate_at: Option<Moment>,
+    has_retired: bool,
+    /// The worlds that had snapshots here when the process started.
+    leftovers: Option<Pending<Vec<WorldId>>>,
+}
+
+impl Replicator {
+    pub(crate) fn on_listed(&mut self, listing: Listing, now: Now, effects: &mut Vec<Effect>) {
+        if listing.revision() > self.host.listing.revision() {
+            self.stir_all();
+        }
+        if self.host.listing.update(listing).is_some() {
+            self.host.are_links_stale = true;
+            self.steward.on_listed(now.steady, &self.host);
+            if self.placement.fresh_from.is_some() {
+                self.add_copies(now, effects);
+            }
+        }
+    }
+
+    pub(crate) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory().primary().is_some() {
+            self.placement.nominate_at = None;
+        }
+        // What was fresh in one era says nothing of the next, which may be replayed from its start.
+        let latest = self.host.listing.stamp();
+        self.placement.fresh_from.take_if(|from| from.0 != latest.0);
+        if self.placement.fresh_from.is_none() && self.directory().is_serving() {
+            self.placement.fresh_from = Some(latest);
+        }
+        let known = self.host.agreed_listing.stamp();
+        let news = self
+            .directory()
+            .agreed_listing()
+            .filter(|it| it.stamp() > known)
+            .cloned();
+        let stamp = news.as_ref().map_or(known, Listing::stamp);
+        let is_fresh = self.placement.fresh_from.is_some_and(|from| from <= stamp)
+            || planted("trust-old-listing");
+
+        if std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh || news.is_some() {
+            news.into_iter()
+                .for_each(|news| self.host.agreed_listing = news);
+            // A node that restarts while the directory is down must get back all that it has acted on.
+            self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
+            if is_fresh {
+                self.add_copies(now, effects);
+            }
+            self.tell_copies();
+            if is_fresh {
+                self.check_rows(now, effects);
+                self.forget_deleted();
+            }
+        }
+        if is_fresh {
+            self.adopt_leftovers(now, effects);
+        }
+    }
+
+    /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to
+    /// make one. If that stays out of reach, the node asks a voter that it does reach to take over.
+    pub(crate) fn seek_fresh_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory().primary().is_some() {
+            return;
+        }
+        let next = now.steady + self.host.process.config.tuning.node_lost;
+        if now.steady < *self.placement.nominate_at.get_or_insert(next) {
+            return;
+        }
+        self.placement.nominate_at = Some(next);
+        let peers = &mut self.host.peers;
+        let voters = peers.directory_voters().filter(|&it| peers.is_up(it));
+        if let Some(voter) = voters.choose(&mut self.host.random) {
+            reached("node: a node asks for a primary of the directory that it can reach");
+            let nomination = Body::World(WorldId::DIRECTORY, Message::Nominate);
+            peers.send(voter, nomination, effects);
+        }
+    }
+
+    /// Whether this node is known to be meant to have no copy of a world.
+    pub(crate) fn is_unwanted(&self, world: WorldId) -> bool {
+        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
+        self.placement.is_fresh && !listing.is_here(world, config)
+    }
+
+    /// They stay vacant until they are told that they are wanted.
+    fn add_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let (host, node) = (&self.host, self.host.process.config.node);
+        let listed =
+            [&host.listing, &host.agreed_listing].map(|it| directory::copies_on(it.tables(), node));
+        for copy in listed.into_iter().flatten() {
+            if !self.copies.contains_key(&copy.world) {
+                self.add_vacant_copy(copy.world, now, effects);
+            }
+        }
+    }
+
+    /// One that was dropped first removes any files that it left.
+    fn add_vacant_copy(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
+        let (log, lifecycle) = match self.dropped.remove(&world).or_else(|| self.relist(world)) {
+            Some(log) => (log, Lifecycle::new(false, now.steady)),
+            None => (Default::default(), Lifecycle::vacant()),
+        };
+        self.add_copy(world, log, lifecycle, now, effects);
+    }
+
+    /// A forgotten world's next copy is a life that has never been, and so a harmed one, as if its disk were new.
+    fn relist(&mut self, world: WorldId) -> Option<WorldLog> {
+        let incarnation = self.deleted.incarnation_of(world);
+        let incarnation = incarnation.filter(|_| !planted("forget-a-deletion"))?;
+        reached("node: a forgotten world has a copy again");
+        self.host
+            .writes
+            .push(world, RecordBody::Relist(incarnation));
+        Some(WorldLog {
+            incarnation,
+            ..WorldLog::default()
+        })
+    }
+
+    /// Has the log let go of every dropped copy whose world has been deleted.
+    fn forget_deleted(&mut self) {
+        let (tables, writes) = (self.host.agreed_listing.tables(), &mut self.host.writes);
+        let is_deleted = |&world: &_, _: &mut _| directory::is_deleted(tables, world);
+        let gone = Vec::from_iter(self.dropped.extract_if(.., is_deleted));
+        // A dropped copy's incarnation has yet to be used. Founders are 0.
+        let Some(incarnation) = gone.iter().map(|it| it.1.incarnation.max(1)).max() else {
+            return;
+        };
+        // The directory's runs take in the worlds that were never here, which would keep this node's apart.
+        let runs = directory::deletion_runs(tables).map(|it| (it.first, it.last));
+        for (first, last) in runs.chain(gone.iter().map(|it| (it.0, it.0))) {
+            let run = DeletedRun {
+                first,
+                last: WorldId(last.0 + u64::from(planted("overrun-a-deletion"))),
+                incarnation,
+            };
+            if self.deleted.add(run) {
+                writes.push(WorldId::DIRECTORY, RecordBody::Deleted(run));
+            }
+        }
+        for (world, _) in gone {
+            writes.push(world, RecordBody::Forget);
+        }
+    }
+
+    /// Once its files have gone, a deleted world is only an id in a run.
+    pub(crate) fn forget_if_deleted(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
+        let is_deleted = || directory::is_deleted(self.host.agreed_listing.tables(), world);
+        if !self.copies[&world].is_vacant() || !is_deleted() {
+            return;
+        }
+        let copy = self.copies.remove(&world).expect("it has just had a turn");
+        self.dropped.insert(world, copy.empty_log(0));
+        self.forget_deleted();
+        self.stirred.remove(&world);
+        self.writing.remove(&world);
+        self.alarms.set(world, None);
+        self.host.jobs.remove(&world);
+        self.host.world_clocks.remove(&world);
+        effects.push(Effect::ForgetWorld(world));
+    }
+
+    /// For the simulator: whether it has anything of a world in memory, even a dropped copy's vote.
+    pub fn remembers(&self, world: WorldId) -> bool {
+        self.copies.contains_key(&world) || self.dropped.contains_key(&world)
+    }
+
+    fn tell_copies(&mut self) {
+        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
+        for (&world, copy) in &mut self.copies {
+            let placement = directory::placement(listing.tables(), world);
+            // No one missing row is taken to mean that a copy must go.
+            let is_wanted = match &placement {
+                _ if !self.placement.is_fresh => None,
+                _ if listing.is_here(world, config) => Some(true),
+                placement => placement
+                    .as_ref()
+                    .filter(|it| !it.involves(config.node))
+                    .map(|_| false),
+            };
+            let is_news = match directory::is_deleted(listing.tables(), world) {
+                true => copy.on_deleted(),
+                false => copy.on_listed(placement, is_wanted),
+            };
+            let has_departure = copy.on_departure(directory::departure(listing.tables(), world));
+            self.stirred
+                .extend((is_news || has_departure).then_some(world));
+        }
+    }
+
+    fn check_rows(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let tables = self.host.agreed_listing.tables();
+        let nonce = |world| directory::world(tables, world).map(|row| row.nonce);
+        let doubtful = (self.copies.range(WorldId(1)..)).filter(|&(&id, it)| !it.is_of(nonce(id)));
+        for world in Vec::from_iter(doubtful.map(|(&world, _)| world)) {
+            self.with_copy(world, now, effects, WorldCopy::check_row);
+        }
+    }
+
+    /// A copy may have been removed while its log was lost, and then only its files tell of it.
+    pub(crate) fn seek_leftovers(&mut self, effects: &mut Vec<Effect>) {
+        let (leftovers, promise) = Pending::new(WorldId::DIRECTORY);
+        let folder = self.host.process.folder.clone();
+        let list = move || {
+            // If the folder cannot be read, the next start tries again.
+            let listed = snapshot::worlds_with_files(&*folder).unwrap_or_default();
+            promise.keep(listed.into_iter().collect())
+        };
+        effects.push(Effect::vital_job(
+            WorldId::DIRECTORY,
+            "list snapshots",
+            list,
+        ));
+        self.placement.leftovers = Some(leftovers);
+    }
+
+    /// A copy that is not held removes its files.
+    fn adopt_leftovers(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let Some(worlds) = self.placement.leftovers.as_ref().and_then(Pending::take) else {
+            return;
+        };
+        self.placement.leftovers = None;
+        for world in worlds {
+            if !self.copies.contains_key(&world) {
+                reached("node: snapshots have outlived their log");
+                self.add_vacant_copy(world, now, effects);
+            }
+            self.with_copy(world, now, effects, WorldCopy::sweep);
+        }
+    }
+
+    /// A retired node has nothing left to do once it has dropped its copies.
+    pub(crate) fn review_retirement(&mut self, effects: &mut Vec<Effect>) {
+        let (placement, host) = (&mut self.placement, &self.host);
+        let mut worlds = self.copies.range(WorldId(1)..).map(|(_, copy)| copy);
+        if !placement.has_retired
+            && placement.leftovers.is_none()
+            && worlds.all(WorldCopy::is_vacant)
+            && directory::is_retired(host.agreed_listing.tables(), host.process.config.node)
+        {
+            reached("node: a node has retired");
+            placement.has_retired = true;
+            effects.push(Effect::Report(Report::Retired));
+        }
+    }
+}

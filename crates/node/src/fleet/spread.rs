@@ -1,0 +1,117 @@
+//! Keeping a world's players spread over its copies, by work stealing.
+//!
+//! Every copy knows how many players each node has, since sessions are part of the world's state.
+//! Once in a round, a copy that is prompt *invites* a few players from the peer that can best spare
+//! them: one that has clearly more, or that has said it is slow. The copy that pays for a move is
+//! the one that asks for it, so nobody moves to a copy that is down or behind, and while all are
+//! slow nobody moves at all. A world whose players are spread costs no messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reprise_actor::Invitation;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Moment, NodeId};
+
+use crate::commit::delivery::Delivery;
+use crate::peers::message::Message;
+use crate::replicator::turn::Turn;
+
+/// A copy invites no one until it has been prompt for this many rounds.
+const PROMPT_ROUNDS: u32 = 6;
+/// A peer's word that it is slow is believed for this many.
+const SLOW_ROUNDS: u32 = 2;
+/// In one round a copy invites at most one in this many of the world's players, so that moving them
+/// costs a small part of what serving them does.
+const INVITED_ONE_IN: usize = 64;
+/// A peer may have one in this many more players than this copy, besides `Tuning::spare_players`.
+const TOLERATED_ONE_IN: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Spread {
+    slow_until: BTreeMap<NodeId, Moment>,
+    is_gateway_slow: bool,
+    prompt_since: Option<Moment>,
+    /// When it may next invite players, or say that it is slow.
+    next_round: Moment,
+}
+
+impl Spread {
+    pub(crate) fn on_slow_peer(&mut self, peer: NodeId, turn: &Turn<'_>) {
+        let until = turn.now() + round(turn) * SLOW_ROUNDS;
+        self.slow_until.insert(peer, until);
+    }
+
+    pub(crate) fn on_slow_gateway(&mut self) {
+        self.is_gateway_slow = true;
+    }
+
+    pub(crate) fn review(&mut self, is_serving: bool, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let (now, round) = (turn.now(), round(turn));
+        self.slow_until.retain(|_, until| now < *until);
+        let is_slow = std::mem::take(&mut self.is_gateway_slow)
+            || (delivery.behind_since()).is_some_and(|since| turn.has_come(since + round));
+        self.prompt_since = (is_serving && !is_slow).then(|| self.prompt_since.unwrap_or(now));
+
+        let own = players_at(turn.config().node, delivery, turn);
+        if is_slow && own > 0 && self.begin_round(turn) {
+            reached("node: a copy says that it is slow");
+            for peer in turn.holders() {
+                turn.send(peer, Message::Slow);
+            }
+        }
+        if let Some(since) = self.prompt_since
+            && let Some((peer, invitation)) = self.plan(own, delivery, turn)
+            && turn.has_come(since + round * PROMPT_ROUNDS)
+            && self.begin_round(turn)
+            && !planted("invite-no-one")
+        {
+            reached("node: a copy invites a peer's players");
+            turn.send(peer, Message::Invite(invitation));
+        }
+    }
+
+    fn begin_round(&mut self, turn: &mut Turn<'_>) -> bool {
+        let is_due = turn.has_come(self.next_round);
+        if is_due {
+            self.next_round = turn.wake_after(round(turn));
+        }
+        is_due
+    }
+
+    /// The peer that can best spare some players, and how many to ask it for.
+    fn plan(
+        &self,
+        own: usize,
+        delivery: &Delivery,
+        turn: &Turn<'_>,
+    ) -> Option<(NodeId, Invitation)> {
+        let tolerated = own + own / TOLERATED_ONE_IN + turn.tuning().spare_players;
+        let processes = &delivery.progress().processes;
+        let spare = |&(peer, boot, players): &_| {
+            let spare = match self.slow_until.contains_key(&peer) {
+                true => players,
+                false if players > tolerated => (players - own) / 2,
+                false => return None,
+            };
+            let peers = &turn.host.peers;
+            (peers.is_up(peer) && peers.boot(peer) == Some(boot)).then_some((spare, peer, players))
+        };
+        let (spare, peer, out_of) = processes.iter().filter_map(spare).max()?;
+
+        let total: usize = processes.iter().map(|&(.., players)| players).sum();
+        let players = spare.min(total.div_ceil(INVITED_ONE_IN));
+        Some((peer, Invitation { players, out_of }))
+    }
+}
+
+/// Long enough for the players who were last invited to have arrived.
+fn round(turn: &Turn<'_>) -> Duration {
+    turn.tuning().peer_timeout
+}
+
+fn players_at(node: NodeId, delivery: &Delivery, turn: &Turn<'_>) -> usize {
+    let mut processes = delivery.progress().processes.iter();
+    let current = processes.find(|it| it.0 == node && Some(it.1) == turn.host.peers.boot(node));
+    current.map_or(0, |&(.., players)| players)
+}

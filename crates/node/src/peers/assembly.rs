@@ -1,0 +1,87 @@
+//! Putting together the messages that cross a link in parts, of which several may be half here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reprise_types::{Bytes, Moment};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_ASSEMBLED_BYTES, MAX_PAUSED_PARCELS};
+
+/// Some of an encoded envelope, of which only the body counts.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// The sequence that the whole would have had.
+    pub(super) parcel: u64,
+    pub(super) offset: usize,
+    pub(super) is_last: bool,
+    pub(super) bytes: Bytes,
+    /// The other parcels that the sender has begun and will go on with. No more will come of any but those.
+    pub(super) paused: Vec<u64>,
+}
+
+/// Those that one link is receiving.
+#[derive(Default)]
+pub(super) struct Assembly {
+    parcels: BTreeMap<u64, Vec<u8>>,
+    part_at: Moment,
+}
+
+impl Assembly {
+    /// Returns the whole, if this ends it and no part has been lost.
+    pub(super) fn take(&mut self, part: Part, now: Moment) -> Option<Vec<u8>> {
+        let mut bytes = self.parcels.remove(&part.parcel).unwrap_or_default();
+        let paused = &part.paused[..part.paused.len().min(MAX_PAUSED_PARCELS)];
+        self.parcels.retain(|it, _| paused.contains(it));
+
+        let held = self.held_bytes() + bytes.len();
+        if bytes.len() != part.offset || held + part.bytes.len() > MAX_ASSEMBLED_BYTES {
+            return None;
+        }
+        bytes.extend_from_slice(&part.bytes);
+        self.part_at = now;
+        if part.is_last {
+            return Some(bytes);
+        }
+        self.parcels.insert(part.parcel, bytes);
+        None
+    }
+
+    pub(super) fn held_bytes(&self) -> usize {
+        self.parcels.values().map(Vec::len).sum()
+    }
+
+    /// Whether any is half here, and one has grown within that time.
+    pub(super) fn is_growing(&self, within: Duration, now: Moment) -> bool {
+        !self.parcels.is_empty() && now.since(self.part_at) < within
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What is held at most, if a peer sends so many parts of each of so many parcels, and ends none.
+    fn most_held(parcels: u64, parts: usize, size: usize) -> (usize, usize) {
+        let (mut assembly, mut most) = (Assembly::default(), (0, 0));
+        for (parcel, part) in (0..parts).flat_map(|part| (0..parcels).map(move |it| (it, part))) {
+            let part = Part {
+                parcel,
+                offset: part * size,
+                is_last: false,
+                bytes: vec![0; size].into(),
+                paused: (0..parcels).collect(),
+            };
+            assembly.take(part, Moment(0));
+            most = most.max((assembly.held_bytes(), assembly.parcels.len()));
+        }
+        most
+    }
+
+    #[test]
+    fn a_peer_that_ends_no_parcel_takes_only_so_much_memory() {
+        assert_eq!(most_held(1, 200, 1 << 20), (MAX_ASSEMBLED_BYTES, 1));
+        assert_eq!(most_held(20, 10, 1 << 20), (MAX_ASSEMBLED_BYTES, 20));
+        assert_eq!(most_held(1000, 1, 0), (0, MAX_PAUSED_PARCELS + 1));
+    }
+}

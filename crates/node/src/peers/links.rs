@@ -1,0 +1,237 @@
+//! Which links the node needs, and what its copies make of whatever happens on them.
+
+use std::collections::BTreeSet;
+
+use reprise_actor::{Effect, Now, Report};
+use reprise_directory as directory;
+use reprise_types::{Moment, NodeId, WorldId, wire};
+
+use super::message::{Body, Envelope, Message, SnapshotMessage};
+use crate::limits::LEAST_TURNS_PER_CALL;
+use crate::replicator::Replicator;
+use crate::replicator::turn::Host;
+
+/// The calls to retired nodes.
+#[derive(Default)]
+pub(crate) struct Calls {
+    /// Whose turn it is.
+    retiree: Option<NodeId>,
+    turns: usize,
+    next_at: Moment,
+}
+
+impl Replicator {
+    /// A node keeps links to the voters of its worlds. The directory's voters keep one to every
+    /// node, since any of them may have to be the steward.
+    pub(crate) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if let Some(kept) = self.address_file.poll() {
+            for (node, address) in kept.iter().cloned() {
+                self.told_addresses.entry(node).or_insert(address);
+            }
+            self.host.are_links_stale = true;
+        }
+        self.choose_retiree(now.steady);
+        if !std::mem::take(&mut self.host.are_links_stale) {
+            return;
+        }
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let mut wanted: BTreeSet<_> = config.fellow_founders().collect();
+        let contacts = config.contacts.iter().map(|it| it.id);
+        wanted.extend(contacts.filter(|&it| directory::node(listing.tables(), it).is_none()));
+        for (&world, copy) in self.copies.iter().filter(|(_, copy)| copy.is_held()) {
+            wanted.extend(copy.configuration().nodes());
+            wanted.extend(self.host.likely_voters(world));
+        }
+        for world in self.host.deletions.worlds().chain(self.creations.worlds()) {
+            wanted.extend(self.host.likely_voters(world));
+        }
+        for world in self.host.abandonments.worlds() {
+            wanted.extend(self.host.possible_voters(world));
+        }
+        let voters = *self.directory().configuration();
+        if voters.names(config.node) {
+            wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
+        }
+        wanted.retain(|&it| it != config.node && !directory::is_retired(listing.tables(), it));
+        wanted.extend(self.calls.retiree);
+        (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
+
+        // Founders always want each other, so it is enough that the later dials the earlier. That
+        // ends when the directory first moves, since a founder may then be retired unawares.
+        let has_moved = config.founders.iter().any(|it| !voters.names(it.id));
+        let is_left = |node| {
+            !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
+        };
+        let linked = self.host.peers.linked().filter(|&node| !is_left(node));
+        self.told_addresses.retain(|node, _| wanted.contains(node));
+        let address = |node| {
+            let listed = listing.member(node, config).map(|member| member.peer);
+            let told = || self.told_addresses.get(&node).cloned();
+            let contact = || config.contacts.iter().find(|it| it.id == node);
+            let retiree = || directory::retirees(listing.tables()).find(|it| it.node == node);
+            let peer = (listed.or_else(told))
+                .or_else(|| Some(contact()?.peer.clone()))
+                .or_else(|| Some(retiree()?.peer));
+            Some((node, peer?))
+        };
+        self.lacks_addresses = voters
+            .nodes()
+            .any(|it| wanted.contains(&it) && address(it).is_none());
+        if voters.names(config.node) && !self.lacks_addresses {
+            let is_given = |node| config.founders.iter().any(|it| it.id == node);
+            let others = voters
+                .nodes()
+                .filter(|&it| it != config.node && !is_given(it));
+            let folder = self.host.process.folder.clone();
+            (self.address_file).save(others.filter_map(address).collect(), folder, effects);
+        }
+        let addresses: Vec<_> = linked.filter_map(address).collect();
+        if addresses != self.dialled {
+            self.dialled.clone_from(&addresses);
+            effects.push(Effect::Dial(addresses));
+        }
+    }
+
+    /// A retired node may know of no one who is left, so the directory's voters call one after another.
+    fn choose_retiree(&mut self, now: Moment) {
+        if now < self.calls.next_at {
+            return;
+        }
+        let config = &self.host.process.config;
+        let votes = self.directory().configuration().names(config.node);
+        let retirees = directory::retirees(self.host.listing.tables()).map(|it| it.node);
+        let retirees = Vec::from_iter(retirees.filter(|&it| votes && it != config.node));
+        let place = self.calls.turns % retirees.len().max(LEAST_TURNS_PER_CALL);
+        let retiree = retirees.get(place).copied();
+
+        self.host.are_links_stale |= retiree != self.calls.retiree;
+        self.calls = Calls {
+            retiree,
+            turns: self.calls.turns + 1,
+            next_at: now + config.tuning.node_lost,
+        };
+    }
+
+    pub(crate) fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
+        if let Ok(envelope) = wire::decode(bytes) {
+            self.on_envelope(envelope, now, effects);
+        }
+    }
+
+    pub(crate) fn on_envelope(&mut self, envelope: Envelope, now: Now, effects: &mut Vec<Effect>) {
+        let ours = self.host.peers.founding();
+        if let Body::Ping(ping) = &envelope.body
+            && ours.is_some()
+            && envelope.founding == ours
+        {
+            self.look_for_rival(ping);
+            if !self.host.has_rival {
+                ping.lost.iter().for_each(|&disk| self.fence(disk, effects));
+            }
+        }
+        let Host { peers, random, .. } = &mut self.host;
+        let links = peers.linked().len();
+        let arrival = peers.receive(envelope, random, now.steady);
+        self.host.are_links_stale |= self.host.peers.linked().len() != links;
+        let Some(arrival) = arrival else {
+            return;
+        };
+
+        let from = arrival.from;
+        if let Some(theirs) = arrival.founding {
+            self.hear_founding(theirs);
+            if arrival.is_new_stranger {
+                effects.extend(self.report_stranger(from, theirs));
+            }
+        }
+        if arrival.is_new_process {
+            self.forget_peer(from);
+        }
+        if arrival.is_news {
+            self.review_links(now, effects);
+            self.stir_all();
+        }
+        if arrival.follows_gap {
+            for (&world, copy) in &mut self.copies {
+                self.stirred
+                    .extend(copy.on_messages_lost(from, now.steady).then_some(world));
+            }
+        }
+        match arrival.body.filter(|_| !self.host.has_rival) {
+            Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
+            Some(Body::AwaitStart(world)) if self.has_started(world) => {
+                self.host.peers.send(from, Body::Started(world), effects);
+            }
+            Some(Body::Started(world)) => self.on_started(world, effects),
+            Some(Body::Census(census)) => {
+                self.steward.on_census(from, census, &self.host, now.steady)
+            }
+            Some(Body::Addresses(addresses)) => {
+                self.told_addresses.extend(addresses);
+                self.host.are_links_stale = true;
+            }
+            Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
+                self.tell_addresses(from, effects)
+            }
+            Some(Body::Ping(_) | Body::AwaitStart(_) | Body::Part(_)) | None => {}
+        }
+    }
+
+    fn tell_addresses(&mut self, peer: NodeId, effects: &mut Vec<Effect>) {
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let voters = self.directory().configuration().nodes();
+        let members = voters.filter_map(|node| listing.member(node, config));
+        let addresses = Body::Addresses(members.map(|it| (it.id, it.peer)).collect());
+        self.host.peers.send(peer, addresses, effects);
+    }
+
+    pub(crate) fn deliver(
+        &mut self,
+        from: NodeId,
+        world: WorldId,
+        mut message: Message,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        if let Message::Replication(it) = &mut message
+            && crate::fleet::rivals::was_never_alone(self.directory().configuration())
+        {
+            it.disown_growth();
+        }
+        if let Message::Ending(ending, reach) = &message {
+            self.host.deletions.answer(world, ending, *reach, effects);
+        } else if let Message::Abandoning(answer) = message {
+            self.host.abandonments.hear(world, from, answer);
+        } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
+            self.with_copy(world, now, effects, |copy, turn| {
+                copy.on_message(from, message, turn);
+            });
+        } else if let Message::Snapshot(SnapshotMessage::Remind { index, .. }) = message {
+            let answer = Message::Snapshot(SnapshotMessage::Withdrawn { index });
+            self.host
+                .peers
+                .send(from, Body::World(world, answer), effects);
+        } else if let Message::Replication(_) = message {
+            let has_left = self.is_unwanted(world);
+            let answer = Body::World(world, Message::NoCopy { has_left });
+            self.host.peers.send(from, answer, effects);
+            self.seek_fresh_listing(now, effects);
+        }
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: NodeId) {
+        (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
+        self.stir_all();
+    }
+
+    pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        for (peer, up) in self.host.peers.review(now.steady) {
+            if up || self.host.peers.is_wanted(peer) {
+                let peer = self.host.listing.name(peer, &self.host.process.config);
+                effects.push(Effect::Report(Report::Link { peer, up }));
+            }
+            self.steward.on_link_changed(now.steady);
+            self.stir_all();
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! What replicators say to each other.
+
+use std::time::Duration;
+
+use reprise_snapshot::Proof;
+use reprise_types::input::Check;
+use reprise_types::membership::{EntryId, Growth, Life};
+use reprise_types::{
+    BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Position, Revision, Timestamp,
+    WorldId, wire,
+};
+use reprise_wal::Entry;
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::fullness::Memory;
+use crate::fleet::steward::Census;
+
+/// Every message, with what the receiver needs to tell whether it is current.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub from: NodeId,
+    pub boot: BootId,
+    /// The sender's, once its log has flushed that.
+    pub founding: Option<FoundingId>,
+    /// The receiver's process, as far as the sender knows.
+    pub to_boot: Option<BootId>,
+    /// Counts up, so that a message that was overtaken or repeated can be dropped.
+    pub sequence: u64,
+    /// That of the message before it on this link, so that a loss is noticed.
+    pub previous: u64,
+    pub hears_you: bool,
+    pub body: Body,
+}
+
+/// The world and epoch that a message between nodes claims to lead, if it does. The simulator uses
+/// this to see every primary, even one that is deposed before it can report or log anything.
+pub fn leadership_claimed(message: &[u8]) -> Option<(WorldId, Epoch)> {
+    match wire::decode::<Envelope>(message).ok()?.body {
+        Body::World(world, Message::Replication(message)) => Some((world, message.leads()?)),
+        _ => None,
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Ping(Ping),
+    World(WorldId, Message),
+    Census(Census),
+    /// Where the directory's voters are, for a node that [lacks an address](Health::lacks_addresses).
+    Addresses(Vec<(NodeId, String)>),
+    /// The sender, which may have no copy, has been asked to create this world.
+    AwaitStart(WorldId),
+    /// The answer to that, once it is yes.
+    Started(WorldId),
+    /// Some of a world's message that is large, or has waited behind one.
+    Part(super::Part),
+}
+
+/// The one sign of life that all of a node's worlds share.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    /// A process that the sender does not know yet must echo this to be believed.
+    pub challenge: u64,
+    pub echo: u64,
+    pub clock: Timestamp,
+    pub health: Health,
+    /// Whether the sender needs this link. One that neither end needs is dropped.
+    pub is_wanted: bool,
+    pub life: Life,
+    /// A digest of the disks that the sender knows to be lost.
+    pub lost_digest: u64,
+    /// Those disks, if the receiver's last digest was another.
+    pub lost: Vec<DiskId>,
+    /// The sequence of the last message that the sender has had. None before it is still on its way.
+    pub received: u64,
+    /// The callers whose waiting imports have taken their share of the sender's memory.
+    pub crowding: Vec<reprise_types::Identity>,
+}
+
+/// Whether a node is fit to take on more.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Health {
+    /// Its latest flush, or the present one if that has already taken longer.
+    pub flush_time: Duration,
+    pub willing_to_lead: bool,
+    pub is_disk_full: bool,
+    pub memory: Option<Memory>,
+    /// Whether its disk is that, or has stalled.
+    pub is_disk_failing: bool,
+    /// This is how a node finds the directory, however long it has been away.
+    pub votes_in_directory: bool,
+    /// It needs a peer that it cannot dial, as when it has no state of the directory to look in.
+    pub lacks_addresses: bool,
+    /// The newest that it can run.
+    pub revision: Revision,
+    /// Whether it has been given an archive.
+    pub archives: bool,
+    /// Whether the cluster must not be founded, even if every founder is empty.
+    pub objects_to_founding: bool,
+    /// The era and the position that it knows the directory up to.
+    pub listing: (u64, Position),
+    /// That of its directory.
+    pub growth: Option<Growth>,
+    /// Whether it has stopped, because the cluster has two histories.
+    pub has_rival: bool,
+}
+
+/// From one copy of a world to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Replication(reprise_replication::Message),
+    /// The answer to that, from a node that has no copy.
+    NoCopy {
+        /// It knows that it is meant to have none. A wiped voter has only not made its copy yet.
+        has_left: bool,
+    },
+    /// Inputs for the primary to log.
+    Forward {
+        inputs: Vec<reprise_actor::Proposal>,
+        checks: Vec<Check>,
+    },
+    Snapshot(SnapshotMessage),
+    /// The sender votes, and its executor is far behind its log.
+    Lagging {
+        /// Whether that is from a great deal of new work.
+        is_swamped: bool,
+    },
+    /// The steward would like the receiver to be the primary.
+    Nominate,
+    /// The sender has seen this order give it a seat, and is fit to take it.
+    Volunteer {
+        order: u64,
+        /// If not, that is because no copy can until there is a new voter.
+        serves: bool,
+    },
+    /// A copy with no snapshot that its log goes on from asks for the entries that end at its base.
+    Recall {
+        base: EntryId,
+    },
+    /// As many of them as fit, which follow `after`.
+    Recalled {
+        after: EntryId,
+        entries: Vec<Entry>,
+    },
+    /// The sender's players are kept waiting.
+    Slow,
+    /// The sender has room for some of the receiver's players.
+    Invite(reprise_actor::Invitation),
+    /// The sender, which may have no copy, would delete the world. Only the primary heeds it.
+    End {
+        /// Whether to log the end, and not only to get ready.
+        is_order: bool,
+    },
+    /// The answer to that, and how far the world may have come.
+    Ending(reprise_actor::Ending, Position),
+    /// The primary has forgotten this copy, which must say hello until it is answered.
+    ShutOut,
+    /// The sender would delete the world by force, and it has not ended.
+    Abandon {
+        /// Whether to take no more part in it, and not only to say that it would.
+        is_order: bool,
+    },
+    /// The answer to that, from a copy that would.
+    Abandoning(crate::fleet::abandoning::Answer),
+    /// Asks the primary what has come of the inputs that were forwarded before. Questions are numbered.
+    Trace(u64),
+    /// The answer to that.
+    Traced(crate::commit::under_way::Trace),
+    /// An order to end, which holds only for a world that is at this position and runs no reducer.
+    EndIfIdle(Position),
+}
+
+/// A snapshot's transfer. Snapshots are named by their last entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum SnapshotMessage {
+    /// Asks for one from this entry or later, to be taken if there is none.
+    Want {
+        first: LogIndex,
+        /// The least that will do.
+        proof: Proof,
+    },
+    Offer {
+        index: LogIndex,
+        manifest: Bytes,
+        proof: Proof,
+        /// The latest whose history it is known to be part of.
+        era: u64,
+        history: reprise_replication::History,
+    },
+    WantPiece {
+        index: LogIndex,
+        number: u32,
+    },
+    Piece {
+        index: LogIndex,
+        number: u32,
+        bytes: Bytes,
+    },
+    /// It is no longer there to be fetched.
+    Withdrawn {
+        index: LogIndex,
+    },
+    /// The sender is still waiting for pieces.
+    Remind {
+        index: LogIndex,
+        round: u32,
+    },
+    /// The answer to that. It comes behind every piece that has been sent.
+    Reminded {
+        index: LogIndex,
+        round: u32,
+        /// The pieces that the sender's disk still owes.
+        reading: Vec<u32>,
+    },
+}

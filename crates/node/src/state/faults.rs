@@ -1,0 +1,144 @@
+//! Giving up a state that is doubted, and deciding what may take its place.
+
+use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
+use reprise_types::probe::reached;
+use reprise_types::whereabouts::Place;
+use reprise_types::{LogIndex, Position, Revision};
+
+use super::Keeper;
+use super::giving_way::GivingWay;
+use super::need::Need;
+use super::restore::Restore;
+use crate::commit::delivery::Delivery;
+use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
+use crate::replicator::turn::Turn;
+
+impl Keeper {
+    /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
+    /// leads to the same place, only a peer's snapshot from beyond it can help.
+    pub(crate) fn on_fault(&mut self, fault: Fault, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        if let Some(revision) = fault.unknown_revision {
+            return self.refuse(revision, delivery, turn);
+        }
+        self.retraction.begin(&fault, delivery, turn);
+        let Fault {
+            reason,
+            through,
+            place,
+            divergence,
+            ..
+        } = fault;
+        let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
+        self.rebuilds += 1;
+        self.keep_evidence(&reason, divergence.as_deref(), turn);
+
+        let agreed = (divergence.as_ref()).map(|it| it.agreed.unwrap_or(Position(0)));
+        let mut need = agreed.map_or(Need::ANY, Need::astray_after);
+        if is_repeat || self.rebuilds > MAX_REBUILDS {
+            reached("node: a rebuilt copy fails at the same place");
+            let first = if is_repeat {
+                through
+            } else {
+                LogIndex(u64::MAX)
+            };
+            need = need.stopped_at(first);
+            self.stop(reason, place, turn);
+        } else {
+            turn.report(Report::Rebuilding {
+                world: turn.world,
+                reason,
+            });
+        }
+
+        self.strike = Some(through);
+        self.suspicion = divergence.map(|it| *it);
+        self.rebuild(need, delivery, turn);
+    }
+
+    /// An audit has found this wrong with the state.
+    pub(crate) fn on_corrupted(
+        &mut self,
+        problem: &str,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        reached("node: an audit finds corruption");
+        let fault = Fault {
+            reason: format!("the audit found memory corrupted: {problem}"),
+            through: delivery.delivered(),
+            place: None,
+            divergence: None,
+            unknown_revision: None,
+        };
+        self.on_fault(fault, delivery, turn);
+    }
+
+    /// The state has come up to an input that would take the process down.
+    pub(crate) fn quarantine(
+        &mut self,
+        place: Place,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        let reason = quarantine_reason(place);
+        self.stop(reason, Some(place), turn);
+        self.rebuild(Need::ANY.stopped_at(place.entry), delivery, turn);
+    }
+
+    /// No snapshot can help with a revision that this node cannot run.
+    pub(super) fn refuse(
+        &mut self,
+        needed: Revision,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        let newest = turn.config().machine.revision;
+        let shortfall = Shortfall { needed, newest };
+        (self.stopped, self.stopped_at) = (Some(shortfall.to_string()), None);
+        self.is_outdated = true;
+        let world = turn.world;
+        turn.report(Report::Outdated { world, shortfall });
+        self.rebuild(Need::ANY, delivery, turn);
+    }
+
+    fn stop(&mut self, reason: String, place: Option<Place>, turn: &mut Turn<'_>) {
+        self.stopped = Some(reason.clone());
+        self.stopped_at = place.filter(|it| it.position.is_some());
+        let world = turn.world;
+        turn.report(Report::Stopped { world, reason });
+    }
+
+    pub(super) fn rebuild(&mut self, need: Need, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        self.giving_way = GivingWay::No;
+        delivery.retire(turn);
+        self.saver.cancel();
+        self.shelf.distrust();
+        turn.discard((
+            std::mem::take(&mut self.auditor),
+            self.restore.replace(Restore::new(need)),
+        ));
+        turn.again();
+    }
+
+    fn keep_evidence(&self, reason: &str, divergence: Option<&Divergence>, turn: &mut Turn<'_>) {
+        let name = format!(
+            "evidence-{}-{}.txt",
+            turn.world,
+            self.rebuilds % EVIDENCE_FILES
+        );
+        let (folder, reason, divergence) = (turn.folder(), reason.to_owned(), divergence.cloned());
+        turn.spawn("keep evidence", move || {
+            let trail = divergence
+                .into_iter()
+                .flat_map(|divergence| divergence.trail);
+            let lines = trail.map(|it| format!("{} {} {:08x}\n", it.position, it.table, it.hash));
+            let text = format!("{reason}\nposition, table, hash after each write:\n");
+            let text = text + &lines.collect::<String>();
+            // Repair matters more than evidence, so a failure here is let pass.
+            folder
+                .create(&name)
+                .and_then(|file| file.write_at(0, text.as_bytes()))
+                .ok()
+        });
+    }
+}

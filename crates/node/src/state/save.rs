@@ -1,0 +1,273 @@
+//! Taking snapshots: when, how fast, and reading each back before it counts.
+
+use rand::Rng;
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
+use reprise_snapshot::{
+    self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
+};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, Moment};
+use reprise_world::Frozen;
+
+use super::shards::Shards;
+use super::shelf::Shelf;
+use crate::commit::delivery::Delivery;
+use crate::limits::MAX_SNAPSHOT_LOG_BYTES;
+use crate::replicator::turn::Turn;
+
+#[derive(Default)]
+pub(super) struct Saver {
+    step: Step,
+    /// What the next snapshot builds on.
+    previous: Option<Snapshot>,
+    /// What the executor had done when the last one was begun.
+    saved: Option<Effort>,
+    /// Someone needs one from this entry or later.
+    wanted: Option<LogIndex>,
+    /// The same, for someone who cannot wait for a majority.
+    wanted_unproven: Option<LogIndex>,
+    /// Whether a majority has borne out the state that is being frozen or written.
+    is_borne_out: bool,
+    /// The state has been given up, so the present job is the last.
+    is_cancelled: bool,
+    /// A snapshot did not bear out the state's hashes, and the fault may be the state's.
+    has_doubt: bool,
+    rest_until: Option<Moment>,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    Freezing(Pending<(Label, Frozen)>),
+    Writing(Pending<Result<Written, SnapshotError>>, Moment),
+    Resting(Box<Writer>),
+    Reading(Snapshot, Box<Check>, Shards),
+    Checking(Snapshot, Pending<Result<(), SnapshotError>>),
+    Tidying(Pending<Result<(), SnapshotError>>),
+}
+
+impl From<Option<Snapshot>> for Saver {
+    fn from(previous: Option<Snapshot>) -> Self {
+        Self {
+            previous,
+            ..Self::default()
+        }
+    }
+}
+
+impl Saver {
+    pub(super) fn want(&mut self, first: LogIndex) {
+        self.wanted = Some(self.wanted.map_or(first, |wanted| wanted.min(first)));
+    }
+
+    pub(super) fn want_unproven(&mut self, first: LogIndex) {
+        self.wanted_unproven = Some(self.wanted_unproven.map_or(first, |it| it.min(first)));
+    }
+
+    fn is_urgent(&self, delivery: &Delivery) -> bool {
+        (self.wanted_unproven).is_some_and(|first| first <= delivery.progress().index)
+    }
+
+    /// A copy with nothing to restart from does not wait: its own word is better than none.
+    fn can_await_majority(&self, shelf: &Shelf, delivery: &Delivery) -> bool {
+        !self.is_urgent(delivery) && !shelf.is_bare()
+    }
+
+    pub(super) fn cancel(&mut self) {
+        self.is_cancelled = true;
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !matches!(self.step, Step::Idle)
+    }
+
+    pub(super) fn is_tidying(&self) -> bool {
+        matches!(self.step, Step::Tidying(_))
+    }
+
+    pub(super) fn take_doubt(&mut self) -> bool {
+        std::mem::take(&mut self.has_doubt)
+    }
+
+    /// How much log is worth keeping for a peer that has fallen behind.
+    pub(super) fn longest_log(&self, tuning: &Tuning) -> u64 {
+        self.log_bytes_between(tuning) * 3
+    }
+
+    fn log_bytes_between(&self, tuning: &Tuning) -> u64 {
+        let size = self.previous.as_ref().map_or(0, Snapshot::disk_bytes);
+        (size / 4)
+            .min(MAX_SNAPSHOT_LOG_BYTES)
+            .max(tuning.snapshot_log_bytes)
+    }
+
+    pub(super) fn advance(&mut self, shelf: &mut Shelf, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let step = std::mem::take(&mut self.step);
+        if self.is_cancelled {
+            match step {
+                Step::Idle => {}
+                Step::Writing(ref job, _) if !job.has_ended() => self.step = step,
+                Step::Tidying(ref job) if !job.has_ended() => self.step = step,
+                step => turn.discard(step),
+            }
+            return;
+        }
+        if self.rest_until.is_some_and(|until| !turn.has_come(until)) {
+            self.step = step;
+            return;
+        }
+
+        self.step = self
+            .next(step, shelf, delivery, turn)
+            .unwrap_or_else(|error| {
+                reached("node: a snapshot fails");
+                turn.report(Report::SnapshotFailed {
+                    world: turn.world,
+                    problem: error.to_string(),
+                });
+                if error.is_damage() {
+                    (self.previous, self.has_doubt) = (None, true);
+                }
+                shelf.clutter();
+                self.want(LogIndex(1));
+                self.rest_until = Some(turn.wake_after(MAX_RETRY_WAIT));
+                Step::Idle
+            });
+    }
+
+    fn next(
+        &mut self,
+        step: Step,
+        shelf: &mut Shelf,
+        delivery: &Delivery,
+        turn: &mut Turn<'_>,
+    ) -> Result<Step, SnapshotError> {
+        Ok(match step {
+            Step::Idle => self.begin(shelf, delivery, turn),
+            // It may share the damaged block, and would then fail its check only when all the work is done.
+            Step::Resting(_) | Step::Reading(..)
+                if self.previous.is_some() && shelf.has_damage() && !planted("build-on-damage") =>
+            {
+                reached("node: a snapshot that builds on a damaged one is given up");
+                turn.discard(step);
+                shelf.clutter();
+                self.begin(shelf, delivery, turn)
+            }
+            Step::Freezing(_) if self.is_borne_out && !self.can_await_majority(shelf, delivery) => {
+                turn.discard(step);
+                self.begin(shelf, delivery, turn)
+            }
+            Step::Freezing(ref frozen) => frozen.take().map_or(step, |it| self.write(it, turn)),
+            Step::Resting(writer) => {
+                Step::Writing(turn.spawn("write a snapshot", || writer.step()), turn.now())
+            }
+            Step::Writing(ref written, since) => match written.take().transpose()? {
+                None => step,
+                Some(Written::More(writer)) => {
+                    self.rest_until = Some(turn.rest_after(since));
+                    Step::Resting(writer)
+                }
+                Some(Written::Done(snapshot)) => {
+                    let (check, jobs) = Check::new(turn.folder(), snapshot.clone());
+                    turn.again();
+                    Step::Reading(snapshot, Box::new(check), Shards::new(jobs))
+                }
+            },
+            Step::Reading(snapshot, check, mut shards) => {
+                match shards.advance(1, turn).transpose()? {
+                    None => Step::Reading(snapshot, check, shards),
+                    Some(reads) => {
+                        let checked =
+                            turn.spawn("check a snapshot", || check.finish(reads).map(drop));
+                        Step::Checking(snapshot, checked)
+                    }
+                }
+            }
+            Step::Checking(ref snapshot, ref checked) => match checked.take().transpose()? {
+                None => step,
+                Some(()) => {
+                    let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
+                    self.wanted.take_if(is_met);
+                    self.wanted_unproven.take_if(is_met);
+                    self.previous = Some(snapshot.clone());
+                    shelf.add(snapshot.clone(), self.is_borne_out);
+                    turn.again();
+                    Step::Idle
+                }
+            },
+            Step::Tidying(ref tidied) => match tidied.take().transpose()? {
+                None => step,
+                Some(()) => {
+                    turn.again();
+                    Step::Idle
+                }
+            },
+        })
+    }
+
+    fn begin(&mut self, shelf: &mut Shelf, delivery: &Delivery, turn: &mut Turn<'_>) -> Step {
+        if !delivery.is_running() {
+            return Step::Idle;
+        }
+        if shelf.take_damage() {
+            self.previous = None;
+            self.want(LogIndex(1));
+        }
+        if let Some(mut kept) = shelf.take_clutter() {
+            kept.extend(self.previous.clone());
+            let (folder, world) = (turn.folder(), turn.world);
+            let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
+            return Step::Tidying(turn.spawn("remove old snapshots", tidy));
+        }
+
+        let progress = delivery.progress();
+        let is_wanted =
+            self.is_urgent(delivery) || self.wanted.is_some_and(|first| first <= progress.index);
+        let is_new = self
+            .previous
+            .as_ref()
+            .is_none_or(|it| it.label().index < progress.index);
+        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, turn));
+        // One that is not proven never will be, so another must follow it.
+        if !is_owed && shelf.unproven().is_none() {
+            return Step::Idle;
+        }
+        self.saved = Some(progress.effort);
+        let (frozen, promise) = Pending::new(turn.world);
+        self.is_borne_out = self.can_await_majority(shelf, delivery);
+        let proof = match self.is_borne_out {
+            true => Proof::Proven,
+            false => Proof::Unproven,
+        };
+        turn.tell_executor(ToExecutor::Freeze(proof, promise));
+        Step::Freezing(frozen)
+    }
+
+    /// Whether the log has grown too long to replay, or too large to keep.
+    fn is_due(&self, effort: Effort, turn: &Turn<'_>) -> bool {
+        let config = turn.config();
+        // Each node takes its first at a different point, which keeps the later ones apart too.
+        let place = config.node.0 - 1;
+        let thirds = if self.saved.is_none() {
+            3 - place % 3
+        } else {
+            3
+        };
+
+        let saved = self.saved.unwrap_or_default();
+        let replay_us = config.tuning.snapshot_replay.as_micros() as u64;
+        (effort.replay_us - saved.replay_us) * 3 >= replay_us * thirds
+            || (effort.log_bytes - saved.log_bytes) * 3
+                >= self.log_bytes_between(&config.tuning) * thirds
+    }
+
+    fn write(&self, (label, frozen): (Label, Frozen), turn: &mut Turn<'_>) -> Step {
+        let (folder, previous) = (turn.folder(), self.previous.clone());
+        let (nonce, options) = (turn.host.random.random(), turn.tuning().snapshots);
+        let write =
+            move || Writer::new(folder, label, frozen, previous.as_ref(), nonce, options).step();
+        Step::Writing(turn.spawn("write a snapshot", write), turn.now())
+    }
+}

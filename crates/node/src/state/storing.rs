@@ -1,0 +1,106 @@
+//! Bounding the log of a copy that this process will never run again.
+//!
+//! It still logs and votes, since the others may need it to. So when its log grows too long it stores a peer's
+//! proven snapshot, without loading it, and trims up to that. Its disk then holds the whole world, as before.
+//! It does the same when it is too far behind for the primary's log, since it could otherwise never log again.
+
+use reprise_actor::{Pending, Report};
+use reprise_snapshot::{self as snapshot, Label, Proof, SnapshotError};
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, NodeId};
+
+use super::Sources;
+use super::fetch::{Fetch, Terms};
+use super::shelf::Shelf;
+use crate::peers::message::SnapshotMessage;
+use crate::replicator::turn::Turn;
+
+#[derive(Default)]
+pub(super) struct Storing {
+    step: Step,
+    /// Where a primary's log begins, if this copy's does not reach it.
+    behind: Option<LogIndex>,
+}
+
+/// One thing at a time, since tidying would remove what is being fetched.
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    Fetching(Box<Fetch>),
+    Tidying(Pending<Result<(), SnapshotError>>),
+}
+
+impl Storing {
+    pub(super) fn on_behind(&mut self, base: LogIndex, turn: &mut Turn<'_>) {
+        self.behind = Some(base);
+        turn.again();
+    }
+
+    pub(super) fn on_message(
+        &mut self,
+        from: NodeId,
+        message: SnapshotMessage,
+        turn: &mut Turn<'_>,
+    ) {
+        if let Step::Fetching(fetch) = &mut self.step {
+            fetch.on_message(from, message, turn);
+        }
+    }
+
+    /// Returns the place of a snapshot that has just been stored.
+    pub(super) fn advance(
+        &mut self,
+        is_too_long: bool,
+        sources: Sources<'_>,
+        shelf: &mut Shelf,
+        turn: &mut Turn<'_>,
+    ) -> Option<Label> {
+        let terms = terms(sources, shelf, self.behind);
+        match &mut self.step {
+            Step::Idle => {
+                let base = sources.log.base().index;
+                if let Some(kept) = shelf.take_clutter() {
+                    let (folder, world) = (turn.folder(), turn.world);
+                    let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
+                    self.step = Step::Tidying(turn.spawn("remove old snapshots", tidy));
+                } else if self.behind.is_some() || is_too_long && shelf.dispensable() <= Some(base)
+                {
+                    self.step = Step::Fetching(Box::new(Fetch::new(terms, turn)));
+                    turn.again();
+                }
+            }
+            Step::Fetching(fetch) => {
+                let snapshot = fetch.advance(terms, turn)?;
+                reached("node: a stopped copy stores a snapshot that it cannot run");
+                let label = snapshot.label();
+                shelf.anchor_at(snapshot);
+                *self = Self::default();
+                turn.again();
+                return Some(label);
+            }
+            Step::Tidying(tidied) => {
+                if let Err(error) = tidied.take()? {
+                    let (world, problem) = (turn.world, error.to_string());
+                    turn.report(Report::SnapshotFailed { world, problem });
+                }
+                self.step = Step::Idle;
+                turn.again();
+            }
+        }
+        None
+    }
+}
+
+fn terms(sources: Sources<'_>, shelf: &Shelf, behind: Option<LogIndex>) -> Terms {
+    let own = shelf.all_proven().map(|it| it.label().index);
+    let own = own.fold(sources.log.base().index, Ord::max);
+    Terms {
+        first: LogIndex(own.0 + 1).max(behind.unwrap_or_default()),
+        proof: Proof::Proven,
+        commit: sources.commit,
+        recall: None,
+        era: sources.era,
+        primary: sources.primary,
+    }
+}

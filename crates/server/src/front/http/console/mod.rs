@@ -1,0 +1,91 @@
+//! The web console's files, which are in the binary. They hold no secret and need no token. The page
+//! asks for one, and then reads what any administrator may: `docs/CONSOLE.md` lists its requests.
+
+mod history;
+
+use hyper::Method;
+use hyper::header::{self, HeaderValue};
+
+pub(super) use self::history::Historian;
+pub use self::history::{HISTORIAN_ARGUMENT, make_page_for_parent};
+use super::{HttpRequest, HttpResponse};
+
+macro_rules! files {
+    ($($path:literal),* $(,)?) => {
+        &[
+            ("reprise.js", include_str!("../../../../../../sdk/typescript/dist/reprise.js")),
+            $(($path, include_str!(concat!("../../../../../../console/", $path))),)*
+        ]
+    };
+}
+
+const FILES: &[(&str, &str)] = files![
+    "index.html",
+    "icon.svg",
+    "style.css",
+    "main.js",
+    "api.js",
+    "dom.js",
+    "format.js",
+    "plot.js",
+    "pulse.js",
+    "views/history.js",
+    "views/logs.js",
+    "views/overview.js",
+    "views/tables.js",
+    "views/world.js",
+];
+
+/// The page shows what players wrote, and holds an administrator's token.
+const POLICY: &str = "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none'; \
+                      frame-ancestors 'none'";
+
+/// Answers a browser's request for one of the files, or for leave to read from this node.
+pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
+    let builder = hyper::Response::builder();
+    let response = match (request.method(), request.uri().path()) {
+        (&Method::OPTIONS, _) => (builder.status(204))
+            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET")
+            .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization")
+            .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
+            .body(Default::default()),
+        (&Method::GET, "/" | "/console") => (builder.status(307))
+            .header(header::LOCATION, "/console/")
+            .header(header::CONTENT_TYPE, "application/json")
+            .body("{\"console\":\"/console/\"}\n".into()),
+        (&Method::GET, path) => {
+            let wanted = path.strip_prefix("/console/")?;
+            let wanted = if wanted.is_empty() {
+                "index.html"
+            } else {
+                wanted
+            };
+            let (name, text) = FILES.iter().find(|(name, _)| *name == wanted)?;
+            (builder.header(header::CONTENT_TYPE, media_type(name)))
+                .header(header::CONTENT_SECURITY_POLICY, POLICY)
+                .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+                .header(header::CACHE_CONTROL, "no-cache")
+                .body((*text).into())
+        }
+        _ => return None,
+    };
+    Some(response.expect("the headers are valid"))
+}
+
+/// Lets the page of one node read from the others. Any page may, since a browser adds no token by itself.
+pub(super) fn share(method: &Method, mut response: HttpResponse) -> HttpResponse {
+    if matches!(*method, Method::GET | Method::OPTIONS) {
+        let anyone = HeaderValue::from_static("*");
+        (response.headers_mut()).insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, anyone);
+    }
+    response
+}
+
+fn media_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    }
+}

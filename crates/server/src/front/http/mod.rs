@@ -1,0 +1,378 @@
+//! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
+//! `docs/HTTP.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
+
+mod answers;
+mod bodies;
+mod console;
+mod probes;
+mod restoration;
+mod routes;
+mod seats;
+pub(crate) mod stream;
+mod upgrade;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use reprise_auth::{Bearer, Need};
+use reprise_node::{Config, Request, RequestKind};
+use reprise_types::json::{write_result, write_rows};
+use reprise_types::protocol::Rows;
+use reprise_types::{Bytes, Error, ErrorCode, Identity, WorldNonce, wire};
+use rustls::ServerConfig;
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::either::Either;
+
+use self::answers::Answers;
+pub(crate) use self::answers::{Caller, Charge, Unread};
+use self::bodies::{Bodies, Body};
+use self::console::Historian;
+pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
+use self::probes::Probe;
+use self::routes::Open;
+pub(crate) use self::seats::{Seat, Seats};
+use crate::front::clients::{Answer, Asked, Mail};
+use crate::front::metrics::Gauges;
+use crate::front::postgres;
+use crate::front::visitors::{Visit, Visitors};
+use crate::runtime::clock;
+use crate::runtime::mailbox::Mailbox;
+use crate::runtime::router::Addresses;
+use crate::{Settings, limits};
+
+type HttpRequest = hyper::Request<Incoming>;
+type HttpResponse = hyper::Response<Full<Bytes>>;
+
+/// Held by each request and WebSocket that a gateway has.
+pub(crate) type Pass = OwnedRwLockReadGuard<()>;
+
+pub(crate) struct Front {
+    threads: Arc<Addresses>,
+    gauges: Arc<Gauges>,
+    requests: AtomicUsize,
+    seats: Seats,
+    config: Config,
+    tls: Option<Arc<ServerConfig>>,
+    visitors: Visitors,
+    /// Shared by every [`Pass`], and taken whole to close.
+    door: Arc<RwLock<()>>,
+    bodies: Arc<Bodies>,
+    pub(crate) answers: Answers,
+    historian: Historian,
+    /// The players who have signed in by PostgreSQL's protocol.
+    pub(crate) postgres_places: postgres::Places,
+}
+
+impl Front {
+    pub(crate) fn new(
+        threads: Arc<Addresses>,
+        gauges: Arc<Gauges>,
+        settings: &Settings,
+        sockets: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            seats: Seats::new(threads.waiting_writes.clone(), &settings.config.tuning),
+            answers: Answers::new(threads.unsent.clone()),
+            threads,
+            gauges,
+            requests: AtomicUsize::new(0),
+            config: settings.config.clone(),
+            tls: settings.defences.public_tls.clone(),
+            visitors: Visitors::new(settings.defences.addresses.clone(), sockets),
+            door: Arc::default(),
+            postgres_places: postgres::Places::default(),
+            bodies: Arc::default(),
+            historian: Historian::default(),
+        })
+    }
+
+    pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let (stream, visit) = self.visitors.accept(&listener).await;
+            let (front, visit) = (self.clone(), Arc::new(visit));
+            tokio::spawn(async move {
+                // A connection that fails is the client's own affair.
+                tokio::select! {
+                    _ = front.converse(stream, visit.clone()) => {}
+                    () = visit.unread.until_in_the_way() => {}
+                }
+                drop(place);
+            });
+        }
+    }
+
+    /// Waits for the requests in flight to be answered, and for the WebSockets to be sent elsewhere.
+    /// From now until the result is dropped, other requests are told that they did not run, which a
+    /// connection cut by the exit could not tell them.
+    pub(crate) async fn close(&self) -> impl Sized {
+        self.door.write().await
+    }
+
+    pub(crate) fn tls(&self) -> Option<&Arc<ServerConfig>> {
+        self.tls.as_ref()
+    }
+
+    async fn converse(self: Arc<Self>, stream: TcpStream, visit: Arc<Visit>) -> io::Result<()> {
+        let (deadline, mut first) = (Instant::now() + limits::HANDSHAKE_TIMEOUT, [1]);
+        stream.set_nodelay(true)?;
+        // Hyper would keep an answer for ever for a client that does not read it.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits::UNREAD_TIMEOUT))?;
+        timeout_at(deadline, stream.peek(&mut first)).await??;
+        let stream = match (first, &self.tls) {
+            ([postgres::FIRST_BYTE], _) => {
+                return postgres::converse(&self, stream, &visit, deadline).await;
+            }
+            (_, Some(config)) => timeout_at(deadline, stream::secure(stream, config)).await??,
+            (_, None) => Either::Left(stream),
+        };
+
+        let service = service_fn(|request: HttpRequest| async {
+            let method = request.method().clone();
+            let response = self.answer(request, &visit).await.unwrap_or_else(refusal);
+            Ok::<_, Infallible>(console::share(&method, response))
+        });
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new());
+        builder.header_read_timeout(limits::HEADER_TIMEOUT);
+        builder.max_buf_size(limits::MAX_HEADER_BYTES);
+        // The buffer may overshoot, and is measured only while the headers are incomplete.
+        builder.max_header_size(limits::MAX_HEADER_BYTES);
+        let connection = builder.serve_connection(TokioIo::new(stream), service);
+        connection.with_upgrades().await.map_err(io::Error::other)
+    }
+
+    async fn answer(
+        self: &Arc<Self>,
+        mut request: HttpRequest,
+        visit: &Arc<Visit>,
+    ) -> Result<HttpResponse, Error> {
+        if let Some(probe) = Probe::of(&request) {
+            return self.probe(probe, &mut request, visit).await;
+        }
+        if let Some(response) = console::serve(&request) {
+            return Ok(response);
+        }
+        if let Some(world) = Historian::subject(&request) {
+            return self.history(&world, &mut request, visit).await;
+        }
+        let (world, token, kind, body) = match routes::read_open(&request) {
+            Some(Open::Connect(world)) => {
+                let (gateway, seat) = self.seats.take(self.pass()?, visit.clone());
+                return upgrade::accept(
+                    request,
+                    world,
+                    self.threads.gateways[gateway].clone(),
+                    seat,
+                );
+            }
+            Some(Open::Ask(kind)) => {
+                visit.arrive()?;
+                (String::new(), None, kind, None)
+            }
+            None => {
+                let (bearer, token) = self.authenticate(&mut request, visit).await?;
+                if let Some((world, need)) = routes::need_for_body(&request)
+                    && let meant = (world.as_str(), routes::nonce(&request).ok().flatten())
+                    && let Err(error) = self.permit(&bearer, &token, meant, need).await
+                {
+                    _ = routes::body(&mut request, 0).await;
+                    return Err(error);
+                }
+                let body = self.bodies.begin(bearer.identity);
+                request.extensions_mut().insert(body.clone());
+                let (world, kind) = routes::read(&mut request, bearer.identity).await?;
+                body.grow(decoded_bytes(&kind))?;
+                (world, Some(token), kind, Some(body))
+            }
+        };
+        let asked = Box::new(Request {
+            nonce: routes::nonce(&request)?,
+            world,
+            token,
+            address: visit.address(),
+            kind,
+        });
+        let caller = body.as_ref().map(|it| it.caller());
+        let answer = match body.filter(|it| it.is_large()) {
+            Some(body) => self.ask_with_large(body, asked).await?,
+            None => self.ask(asked).await?,
+        };
+        // Those who have not signed in get only small answers.
+        let caller = Caller(caller.unwrap_or(Identity::guest(0)), visit);
+        let hold = |text| self.answers.hold(caller, text, ErrorCode::Unknown);
+        // A call has run by now, so its caller must not be told that it did not.
+        let body = match answer {
+            Answer::Json(json) => hold(json.to_string().into())?,
+            Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
+            Answer::Rows(rows) => self.write_rows(caller, &rows).await?,
+            Answer::Value(at, ty, value) if value.len() <= limits::MAX_INLINE_VALUE_BYTES => {
+                hold(write_result(at, &ty, &value, limits::JSON_VALUE_BYTES))?
+            }
+            Answer::Value(at, ty, value) => {
+                let write = || self.answers.hold_result(caller, (at, &ty, &value));
+                self.answers.write_large(caller.0, write).await?
+            }
+        };
+        Ok(respond_with_text(200, body))
+    }
+
+    async fn write_rows(&self, caller: Caller<'_>, found: &Rows) -> Result<Bytes, Error> {
+        let hold = |text| self.answers.hold(caller, text, ErrorCode::Throttled);
+        let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
+        // Names are repeated for each row, so only writing a few rows shows whether they are small.
+        if found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
+            && packed_bytes <= limits::MAX_INLINE_JSON_BYTES
+            && let Ok(text) = write_rows(found, limits::SMALL_ANSWER_BYTES)
+        {
+            return hold(text);
+        }
+        let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
+        let waiting = self.answers.hold_rows(caller, found)?;
+        let write = || {
+            drop(waiting);
+            match write_rows(found, limits::UNMEASURED_JSON_BYTES) {
+                Ok(text) => hold(text),
+                Err(_) => self.answers.hold_measured(caller, found, limit),
+            }
+        };
+        self.answers.write_large(caller.0, write).await
+    }
+
+    /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
+    async fn authenticate(
+        &self,
+        request: &mut HttpRequest,
+        visit: &Visit,
+    ) -> Result<(Bearer, String), Error> {
+        let identified = self.identify(routes::bearer_token(request), visit);
+        if identified.is_err() {
+            _ = timeout(limits::HANDSHAKE_TIMEOUT, routes::body(request, 0)).await;
+        }
+        identified
+    }
+
+    /// Also returns a token that a gateway can check cheaply. A failure counts against the address.
+    pub(crate) fn identify(
+        &self,
+        token: Result<&str, Error>,
+        visit: &Visit,
+    ) -> Result<(Bearer, String), Error> {
+        let now = clock::now();
+        visit.check(now.steady)?;
+        let identified = token.and_then(|token| {
+            let mut bearer = self.config.auth.identify(token, now.wall)?;
+            let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
+            Ok((bearer, token))
+        });
+        identified.inspect_err(|_| visit.charge(now.steady))
+    }
+
+    /// Fails if this is an issued token that does not allow `need` by now. Its signature says only that it
+    /// was good once, so this comes before whatever is done for it without a gateway.
+    pub(crate) async fn permit(
+        &self,
+        bearer: &Bearer,
+        token: &str,
+        (world, nonce): (&str, Option<WorldNonce>),
+        need: Need,
+    ) -> Result<(), Error> {
+        if !bearer.is_revocable() {
+            return Ok(());
+        }
+        let request = Request {
+            nonce,
+            world: world.to_owned(),
+            token: Some(token.to_owned()),
+            address: None,
+            kind: RequestKind::Permit(need),
+        };
+        self.ask(Box::new(request)).await.map(drop)
+    }
+
+    /// The gateway holds a body until it has answered, so hanging up must not end the charge for it.
+    async fn ask_with_large(
+        self: &Arc<Self>,
+        body: Arc<Body>,
+        request: Box<Request>,
+    ) -> Result<Answer, Error> {
+        let front = self.clone();
+        let asking = tokio::spawn(async move {
+            let _charged = body;
+            front.ask(request).await
+        });
+        asking.await.map_err(|_| stopping(ErrorCode::Unknown))?
+    }
+
+    pub(crate) async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
+        let _in_flight = self.pass()?;
+        let (responder, response) = oneshot::channel();
+        let gateway = self.next_gateway();
+        gateway.post([Mail::Request(request, responder)]);
+        (Asked { gateway, response }.answer().await).ok_or_else(|| stopping(ErrorCode::Unknown))?
+    }
+
+    fn pass(&self) -> Result<Pass, Error> {
+        (self.door.clone().try_read_owned()).map_err(|_| stopping(ErrorCode::Unavailable))
+    }
+
+    fn next_gateway(&self) -> &Mailbox<Mail> {
+        let gateways = &self.threads.gateways;
+        &gateways[self.requests.fetch_add(1, Ordering::Relaxed) % gateways.len()]
+    }
+}
+
+/// What a request holds beside its body. Only a step of a restore is decoded before a gateway has it.
+fn decoded_bytes(kind: &RequestKind) -> usize {
+    match kind {
+        RequestKind::Restore { step, .. } => wire::Size::of(step).decoded_bytes(),
+        _ => 0,
+    }
+}
+
+fn stopping(code: ErrorCode) -> Error {
+    code.because("this node is shutting down")
+}
+
+fn respond(status: u16, body: &Value) -> HttpResponse {
+    respond_with_text(status, format!("{body}\n").into())
+}
+
+fn respond_with_text(status: u16, json: Bytes) -> HttpResponse {
+    let builder = hyper::Response::builder().status(status);
+    let builder = builder.header(CONTENT_TYPE, "application/json");
+    let response = builder.body(json.into());
+    response.expect("the status and the header are valid")
+}
+
+fn redirect(node: &str, uri: &hyper::Uri) -> HttpResponse {
+    let message = format!("this node has no copy of that world; ask {node}");
+    let mut response = refusal(ErrorCode::Elsewhere.because(message));
+    let path = uri.path_and_query().map_or("", |path| path.as_str());
+    let location = format!("{node}{path}").try_into().ok();
+    (response.headers_mut()).extend(location.map(|location| (LOCATION, location)));
+    response
+}
+
+fn refusal(error: Error) -> HttpResponse {
+    let mut body = json!({"error": {"code": error.code.name(), "message": error.message}});
+    if let Some(wait_ms) = error.retry_after_ms {
+        body["error"]["retry_after_ms"] = wait_ms.into();
+    }
+    let mut response = respond(error.code.http_status(), &body);
+    let seconds = error.retry_after_ms.map(|wait_ms| wait_ms.div_ceil(1000));
+    (response.headers_mut()).extend(seconds.map(|seconds| (RETRY_AFTER, seconds.into())));
+    response
+}

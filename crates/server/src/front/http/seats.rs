@@ -1,0 +1,118 @@
+//! Which gateway a new socket goes to.
+//!
+//! Every batch of changes wakes each gateway that has a watcher, and a wake-up costs as much as
+//! several writes. So players are packed onto as few gateways as can serve them promptly.
+//!
+//! A gateway's *load* is its sockets plus the writes that are waiting for them. It has room while
+//! that is less than the writes that it could make in the longest write delay. So one whose players
+//! are all watching something busy is full at half that delay, and one whose players are all idle
+//! takes twice as many, and can still keep to the bound if they all wake up.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use reprise_node::{Tuning, WaitingWrites};
+
+use super::Pass;
+use crate::front::visitors::Visit;
+
+/// Counts a socket against its gateway, until it is dropped.
+pub(crate) struct Seat {
+    _counted: Arc<()>,
+    _pass: Pass,
+    visit: Arc<Visit>,
+}
+
+pub(crate) struct Seats {
+    /// For each gateway, something that each of its seats holds.
+    sockets: Vec<Arc<()>>,
+    waiting_writes: Arc<WaitingWrites>,
+    full_load: usize,
+}
+
+impl Seat {
+    pub(crate) fn address(&self) -> Option<IpAddr> {
+        self.visit.address()
+    }
+}
+
+impl Seats {
+    pub(crate) fn new(waiting_writes: Arc<WaitingWrites>, tuning: &Tuning) -> Self {
+        Self {
+            sockets: waiting_writes.counts().map(|_| Arc::new(())).collect(),
+            waiting_writes,
+            full_load: tuning.write_delay.div_duration_f64(tuning.write_gap) as usize,
+        }
+    }
+
+    /// The first gateway that has room, or else the one with the least load.
+    pub(crate) fn take(&self, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
+        let gateways = self.sockets.iter().zip(self.waiting_writes.counts());
+        let loads = gateways.map(|(sockets, waiting)| Arc::strong_count(sockets) + waiting);
+        let best = (loads.enumerate()).min_by_key(|(_, load)| self.full_load.max(*load));
+        let (gateway, _) = best.expect("there is a gateway");
+        let _counted = self.sockets[gateway].clone();
+        (
+            gateway,
+            Seat {
+                _counted,
+                _pass,
+                visit,
+            },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use reprise_node::GatewayId;
+
+    use super::*;
+
+    /// Two gateways that could each make `writes` in the longest delay.
+    fn seats(writes: u32) -> Seats {
+        let write_gap = Duration::from_secs(1);
+        let tuning = Tuning {
+            write_gap,
+            write_delay: write_gap * writes,
+            ..Tuning::default()
+        };
+        Seats::new(Arc::new(WaitingWrites::new(2)), &tuning)
+    }
+
+    /// Also says how many went to the first gateway.
+    fn take(seats: &Seats, count: usize) -> (usize, Vec<(usize, Seat)>) {
+        let door = Arc::new(tokio::sync::RwLock::new(()));
+        let pass = || door.clone().try_read_owned().unwrap();
+        let take = |_| seats.take(pass(), Arc::new(Visit::unlimited()));
+        let taken: Vec<_> = (0..count).map(take).collect();
+        (taken.iter().filter(|it| it.0 == 0).count(), taken)
+    }
+
+    #[test]
+    fn one_gateway_fills_before_the_next_and_then_they_share() {
+        let seats = seats(100);
+        let [early, later, last] = [100; 3].map(|count| take(&seats, count));
+        assert_eq!([early.0, later.0, last.0], [100, 0, 50]);
+
+        drop(later);
+        assert_eq!(take(&seats, 100).0, 0);
+    }
+
+    #[test]
+    fn a_gateway_whose_writes_are_waiting_is_full_sooner() {
+        let seats = seats(100);
+        let _early = take(&seats, 60);
+        seats.waiting_writes.set(GatewayId(0), 60);
+        assert_eq!(take(&seats, 100).0, 0);
+        seats.waiting_writes.set(GatewayId(0), 0);
+        assert_eq!(take(&seats, 100).0, 40);
+    }
+
+    #[test]
+    fn where_no_change_may_wait_every_gateway_is_used_from_the_start() {
+        assert_eq!(take(&seats(0), 10).0, 5);
+    }
+}

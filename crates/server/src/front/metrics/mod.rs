@@ -1,0 +1,204 @@
+//! The shell's own figures, and the page on which they join the actors'.
+
+mod process;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reprise_metrics::{Count, Family, Histogram, Page};
+use reprise_node::metrics::Metrics;
+use reprise_node::{Report, Severity};
+use reprise_types::{Moment, Revision, WorldId};
+
+use crate::Settings;
+use crate::front::visitors::Visitors;
+use crate::runtime::clock;
+use crate::runtime::router::Addresses;
+
+const FLUSHES: Family = Family(
+    "reprise_log_flush_seconds",
+    "How long each flush of the log took.",
+);
+const FLUSHING: Family = Family(
+    "reprise_log_flushing_seconds",
+    "How long the flush that is under way has taken so far.",
+);
+const WRITES: Family = Family(
+    "reprise_log_writes_total",
+    "The writes that those flushes carried.",
+);
+const CONNECTIONS: Family = Family(
+    "reprise_connections",
+    "Open connections from clients, of every kind.",
+);
+const CONNECTION_LIMIT: Family = Family("reprise_connections_limit", "How many there may be.");
+const TURNED_AWAY: Family = Family(
+    "reprise_connections_refused_total",
+    "Connections that were closed unread, for being over a limit.",
+);
+const REVISION: Family = Family(
+    "reprise_newest_revision",
+    "The newest revision that this node will run.",
+);
+const EXPIRY: Family = Family(
+    "reprise_certificate_expiry_time_seconds",
+    "When the first of this node's certificates expires, in seconds since 1970.",
+);
+const QUEUE: Family = Family(
+    "reprise_queue_length",
+    "What is waiting for a kind of thread.",
+);
+const CORES: Family = Family(
+    "reprise_pinned_cores",
+    "The cores that busy worlds have to themselves.",
+);
+const PEER: Family = Family("reprise_peer_up", "Whether another node is within reach.");
+const EVENTS: Family = Family(
+    "reprise_events_total",
+    "Warnings and errors in the node's log, by their `event`.",
+);
+
+/// Everything that is measured.
+pub(crate) struct Gauges {
+    pub(crate) actors: Arc<Metrics>,
+    pub(crate) log: LogGauges,
+    data: PathBuf,
+    revision: Revision,
+    expiry: Option<Duration>,
+    reported: Mutex<Reported>,
+}
+
+/// Written by the log's thread.
+#[derive(Default)]
+pub(crate) struct LogGauges {
+    flushes: Histogram,
+    writes: Count,
+    flushing_since: Mutex<Option<Moment>>,
+}
+
+#[derive(Clone, Default)]
+struct Reported {
+    peers: BTreeMap<String, bool>,
+    events: BTreeMap<(String, Option<WorldId>), u64>,
+    /// How many of those were left when the deleted worlds' were last removed.
+    kept: usize,
+}
+
+impl Reported {
+    fn count(&mut self, subject: (String, Option<WorldId>), is_deleted: impl Fn(WorldId) -> bool) {
+        *self.events.entry(subject).or_default() += 1;
+        if self.events.len() > 2 * self.kept {
+            (self.events).retain(|(_, world), _| !world.is_some_and(&is_deleted));
+            self.kept = self.events.len();
+        }
+    }
+}
+
+impl LogGauges {
+    pub(crate) fn time_flush<T>(&self, writes: u64, flush: impl FnOnce() -> T) -> T {
+        let began_at = *self.flushing_since.lock().insert(clock::steady());
+        let result = flush();
+        *self.flushing_since.lock() = None;
+        self.flushes.record(clock::steady().since(began_at));
+        self.writes.add(writes);
+        result
+    }
+
+    fn write(&self, page: &mut Page, now: Moment) {
+        let since = self.flushing_since.lock().unwrap_or(now);
+        page.add(FLUSHING, &[], now.since(since).as_secs_f64());
+        page.add_histogram(FLUSHES, &[], &self.flushes);
+        page.add(WRITES, &[], self.writes.get());
+    }
+}
+
+impl Gauges {
+    pub(crate) fn new(actors: Arc<Metrics>, settings: &Settings) -> Self {
+        Self {
+            actors,
+            log: LogGauges::default(),
+            data: settings.data.clone(),
+            revision: settings.config.machine.revision,
+            expiry: settings.defences.expiry,
+            reported: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn note(&self, report: &Report) {
+        let mut reported = self.reported.lock();
+        if let Report::Link { peer, up } = report {
+            reported.peers.insert(peer.clone(), *up);
+        }
+        if report.severity() != Severity::Info {
+            reported.count(report.subject(), |it| self.actors.is_deleted(it));
+        }
+    }
+
+    pub(crate) fn page(&self, threads: &Addresses, visitors: &Visitors) -> String {
+        let (mut page, now) = (Page::default(), clock::steady());
+        self.actors.write(&mut page, now);
+        self.log.write(&mut page, now);
+        self.write_reported(&mut page);
+        process::write(&mut page, &self.data);
+        page.add(REVISION, &[], self.revision);
+        if let Some(expiry) = self.expiry {
+            page.add(EXPIRY, &[], expiry.as_secs());
+        }
+
+        let (open, limit, refused) = visitors.census();
+        page.add(CONNECTIONS, &[], open);
+        page.add(CONNECTION_LIMIT, &[], limit);
+        page.add(TURNED_AWAY, &[], refused);
+
+        for (queue, length) in [
+            ("replicator", threads.replicator.waiting()),
+            (
+                "gateway",
+                threads.gateways.iter().map(|it| it.waiting()).sum(),
+            ),
+            ("executor", threads.executors.waiting()),
+            ("views", threads.views.waiting()),
+            ("job", threads.jobs.waiting() + threads.readers.waiting()),
+        ] {
+            page.add(QUEUE, &[("queue", queue)], length);
+        }
+        page.add(CORES, &[], threads.executors.pinned_cores());
+        page.to_string()
+    }
+
+    fn write_reported(&self, page: &mut Page) {
+        let Reported { peers, events, .. } = self.reported.lock().clone();
+        for (peer, is_up) in peers {
+            page.add_flag(PEER, &[("peer", &peer)], is_up);
+        }
+        for ((event, world), count) in events {
+            // A world that has been deleted has no name, and is no longer of interest.
+            if let Some(world) = world.map_or(Some(String::new()), |it| self.actors.name(it)) {
+                page.add(EVENTS, &[("event", &event), ("world", &world)], count);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_warnings_of_deleted_worlds_are_not_counted_for_ever() {
+        let mut reported = Reported::default();
+        let subject = |world| ("serving".to_owned(), Some(WorldId(world)));
+
+        for newest in 2..1000 {
+            for world in [1, newest] {
+                reported.count(subject(world), |it| (2..newest).contains(&it.0));
+            }
+        }
+
+        assert!(reported.events.len() <= 4);
+        assert_eq!(reported.events[&subject(1)], 998);
+    }
+}

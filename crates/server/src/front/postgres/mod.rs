@@ -1,0 +1,152 @@
+//! Reading a world by PostgreSQL's protocol, on the public port. `docs/POSTGRES.md` describes it.
+//!
+//! The database is the world, and the password is a token. Each query goes to a gateway as one over
+//! HTTP does, token and all, so there are no rules of access here to get wrong.
+
+mod places;
+mod session;
+mod statement;
+mod values;
+mod wire;
+
+use std::io;
+
+use pgwire::messages::response::{GssEncResponse, SslResponse};
+use pgwire::messages::startup::{
+    Authentication, NegotiateProtocolVersion, ParameterStatus, Startup,
+};
+use pgwire::messages::{
+    PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
+};
+use reprise_node::RequestKind;
+use reprise_types::{Error, ErrorCode};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
+
+use self::places::Place;
+pub(crate) use self::places::Places;
+use self::session::Session;
+use self::statement::Reader;
+use self::wire::Wire;
+use crate::front::http::Front;
+use crate::front::visitors::Visit;
+
+/// A first message begins with its length, which is short. HTTP and TLS never begin so.
+pub(crate) const FIRST_BYTE: u8 = 0;
+/// Version 3.0.
+const PROTOCOL: i32 = 3 << 16;
+
+/// What drivers expect to be told, and decide by.
+const SETTINGS: [(&str, &str); 7] = [
+    ("server_version", "15.0 (Reprise)"),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("default_transaction_read_only", "on"),
+];
+
+/// The client must have given its password by the deadline.
+pub(crate) async fn converse(
+    front: &Front,
+    stream: TcpStream,
+    visit: &Visit,
+    deadline: Instant,
+) -> io::Result<()> {
+    let (mut wire, claim) = timeout_at(deadline, greet(front, Wire::new(stream))).await??;
+    let (reader, _place) = match sign_in(front, visit, claim).await {
+        Ok(admitted) => admitted,
+        Err(error) => {
+            wire.say_error("FATAL", &error);
+            return wire.flush().await;
+        }
+    };
+
+    wire.say(Backend::Authentication(Authentication::Ok));
+    for (name, value) in SETTINGS {
+        wire.say(Backend::ParameterStatus(ParameterStatus::new(
+            name.into(),
+            value.into(),
+        )));
+    }
+    Session::new(wire, reader).run().await
+}
+
+/// A world's name, and a password.
+type Claim = Result<(String, String), Error>;
+
+async fn greet(front: &Front, mut wire: Wire) -> io::Result<(Wire, Claim)> {
+    use SslNegotiationMetaMessage::{PostgresGss, PostgresSsl};
+
+    let mut tls = front.tls();
+    let startup = loop {
+        match wire.hear().await? {
+            Frontend::Startup(startup) => break startup,
+            Frontend::SslNegotiation(PostgresSsl(_)) => match tls.take() {
+                Some(config) => wire = wire.secure(config).await?,
+                None => wire.say(Backend::SslResponse(SslResponse::Refuse)),
+            },
+            Frontend::SslNegotiation(PostgresGss(_)) => {
+                wire.say(Backend::GssEncResponse(GssEncResponse::Refuse));
+            }
+            Frontend::SslNegotiation(_) => {}
+            // A request to cancel, which is not answered. Every query has its own limits.
+            _ => return Err(io::ErrorKind::Unsupported.into()),
+        }
+    };
+    if tls.is_some() {
+        let refusal = ErrorCode::Unauthenticated.because("this node takes passwords only over TLS");
+        return Ok((wire, Err(refusal)));
+    }
+
+    negotiate(&startup, &mut wire);
+    wire.say(Backend::Authentication(Authentication::CleartextPassword));
+    let Frontend::PasswordMessageFamily(password) = wire.hear().await? else {
+        return Err(io::ErrorKind::InvalidData.into());
+    };
+    let password = password.into_password().map_err(io::Error::other)?.password;
+    let world = ["database", "user"]
+        .iter()
+        .find_map(|it| startup.parameters.get(*it));
+    Ok((wire, Ok((world.cloned().unwrap_or_default(), password))))
+}
+
+/// A client that asks for a later version, or for options, is told to do without.
+fn negotiate(startup: &Startup, wire: &mut Wire) {
+    let options = startup
+        .parameters
+        .keys()
+        .filter(|it| it.starts_with("_pq_."));
+    let options: Vec<_> = options
+        .filter(|it| it.len() <= 64)
+        .take(16)
+        .cloned()
+        .collect();
+    if startup.protocol_number_minor > 0 || !options.is_empty() {
+        let ours = NegotiateProtocolVersion::new(PROTOCOL, options);
+        wire.say(Backend::NegotiateProtocolVersion(ours));
+    }
+}
+
+async fn sign_in<'a>(
+    front: &'a Front,
+    visit: &'a Visit,
+    claim: Claim,
+) -> Result<(Reader<'a>, Option<Place<'a>>), Error> {
+    let (world, password) = claim?;
+    let (bearer, token) = front.identify(Ok(&password), visit)?;
+    let reader = Reader {
+        front,
+        visit,
+        world,
+        bearer: bearer.clone(),
+        token,
+    };
+    reader.ask(RequestKind::Schema).await?;
+
+    // Guests cost nothing, and must not be able to shut an administrator out.
+    let place = (!bearer.identity.is_owner())
+        .then(|| front.postgres_places.take(bearer.identity, visit.address()));
+    Ok((reader, place.transpose()?))
+}

@@ -1,0 +1,192 @@
+//! What a statement is, and what comes of running it.
+//!
+//! Besides queries there are the courtesies that drivers send unasked. A transaction does nothing:
+//! each query sees the world as of one position, as under `READ COMMITTED`.
+
+use reprise_auth::{Bearer, Need};
+use reprise_node::{Outline, Request, RequestKind};
+use reprise_types::protocol::Freshness;
+use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
+use serde_json::Value as Json;
+
+use crate::front::clients::Answer;
+use crate::front::http::{Caller, Charge, Front};
+use crate::front::visitors::Visit;
+
+#[derive(Clone)]
+pub(super) enum Statement {
+    Empty,
+    Begin,
+    /// With the word that acknowledges it, as the next is.
+    End(&'static str),
+    Ignored(&'static str),
+    /// Forgets the prepared statement of this name, or all of them.
+    Deallocate(Option<String>),
+    /// `SELECT 1`, by which a pool tests a connection.
+    Ping,
+    ShowTables,
+    Query(String),
+}
+
+/// Rows, packed.
+#[derive(Default)]
+pub(super) struct Found {
+    pub(super) columns: Vec<Field>,
+    pub(super) rows: Vec<Bytes>,
+    pub(super) charge: Charge,
+}
+
+/// Someone who has signed in to a world.
+pub(super) struct Reader<'a> {
+    pub(super) front: &'a Front,
+    pub(super) visit: &'a Visit,
+    pub(super) world: String,
+    pub(super) bearer: Bearer,
+    pub(super) token: String,
+}
+
+impl Statement {
+    pub(super) fn parse(sql: &str) -> Result<Self, Error> {
+        let mut parts = sql.split(';').map(str::trim).filter(|it| !it.is_empty());
+        let Some(first) = parts.next() else {
+            return Ok(Self::Empty);
+        };
+        let Some(statement) = Self::courtesy(first)? else {
+            return Ok(Self::Query(sql.to_owned()));
+        };
+        // A pool resets a connection with several at once. Nothing else may be dropped unseen.
+        match parts.all(|it| matches!(Self::courtesy(it), Ok(Some(Self::Ignored(_))))) {
+            true => Ok(statement),
+            false => Err(ErrorCode::BadQuery.because("send one statement at a time")),
+        }
+    }
+
+    fn courtesy(text: &str) -> Result<Option<Self>, Error> {
+        let capitals = text.to_ascii_uppercase();
+        let words: Vec<_> = capitals.split_whitespace().collect();
+        let is_isolated = words.contains(&"SERIALIZABLE") || words.contains(&"REPEATABLE");
+        Ok(Some(match words[..] {
+            ["BEGIN" | "START" | "SET", ..] if is_isolated => {
+                let advice =
+                    "each query sees the world at a position of its own; use READ COMMITTED";
+                return Err(ErrorCode::BadQuery.because(advice));
+            }
+            ["BEGIN", ..] | ["START", "TRANSACTION", ..] => Self::Begin,
+            ["COMMIT" | "END", ..] => Self::End("COMMIT"),
+            ["ROLLBACK" | "ABORT", ..] => Self::End("ROLLBACK"),
+            ["SET", ..] => Self::Ignored("SET"),
+            ["RESET" | "UNLISTEN", ..] | ["CLOSE", "ALL"] => Self::Ignored("RESET"),
+            ["SELECT", "PG_ADVISORY_UNLOCK_ALL()"] => Self::Ignored("RESET"),
+            ["DEALLOCATE", .., "ALL"] | ["DISCARD", "ALL"] => Self::Deallocate(None),
+            ["DEALLOCATE", _, ..] => {
+                let name = text.split_whitespace().last();
+                Self::Deallocate(name.map(|name| name.trim_matches('"').to_owned()))
+            }
+            ["SELECT", "1"] => Self::Ping,
+            ["SHOW", "TABLES"] => Self::ShowTables,
+            _ => return Ok(None),
+        }))
+    }
+}
+
+impl Reader<'_> {
+    /// Fails if the token has been revoked, or may have been.
+    pub(super) async fn check(&self) -> Result<(), Error> {
+        (self
+            .front
+            .permit(&self.bearer, &self.token, (&self.world, None), Need::Look))
+        .await
+    }
+
+    /// With no columns, if the statement gives no rows.
+    pub(super) async fn outline(&self, statement: &Statement) -> Result<Outline, Error> {
+        let Statement::Query(sql) = statement else {
+            let columns = self.run(statement, Vec::new()).await?.columns;
+            let parameters = Vec::new();
+            return Ok(Outline {
+                parameters,
+                columns,
+            });
+        };
+        match self.ask(RequestKind::Outline { sql: sql.clone() }).await? {
+            Answer::Json(json) => Ok(serde_json::from_value(json).expect("it is an outline")),
+            _ => unreachable!("an outline is JSON"),
+        }
+    }
+
+    pub(super) async fn run(
+        &self,
+        statement: &Statement,
+        arguments: Vec<String>,
+    ) -> Result<Found, Error> {
+        let kind = match statement {
+            Statement::Query(sql) => RequestKind::Sql {
+                sql: sql.clone(),
+                arguments,
+                freshness: Freshness::Latest,
+            },
+            Statement::ShowTables => RequestKind::Schema,
+            Statement::Ping => {
+                self.check().await?;
+                return Ok(Found {
+                    columns: vec![Field::new("?column?", Type::I32)],
+                    rows: vec![1_i32.to_packed().into()],
+                    charge: None,
+                });
+            }
+            _ => return Ok(Found::default()),
+        };
+        Ok(match self.ask(kind).await? {
+            Answer::Rows(found) => Found {
+                charge: (self.front.answers)
+                    .hold_rows(Caller(self.bearer.identity, self.visit), &found)?,
+                columns: found.columns,
+                rows: found.rows,
+            },
+            Answer::Json(schema) => list_columns(&schema),
+            Answer::Elsewhere(_) | Answer::Value(..) => {
+                unreachable!("one is an error here, and no reducer is called")
+            }
+        })
+    }
+
+    pub(super) async fn ask(&self, kind: RequestKind) -> Result<Answer, Error> {
+        let (world, token) = (self.world.clone(), Some(self.token.clone()));
+        match self
+            .front
+            .ask(Box::new(Request {
+                nonce: None,
+                world,
+                token,
+                address: self.visit.address(),
+                kind,
+            }))
+            .await?
+        {
+            Answer::Elsewhere(url) => Err(ErrorCode::Elsewhere.because(format!(
+                "this node has no copy of that world; connect to the host and port of {url}"
+            ))),
+            answer => Ok(answer),
+        }
+    }
+}
+
+fn list_columns(schema: &Json) -> Found {
+    let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
+    let mut rows = Vec::new();
+    for table in schema["tables"].as_array().into_iter().flatten() {
+        for (name, ty) in table["columns"].as_object().into_iter().flatten() {
+            rows.push(
+                (text(&table["name"]), name.clone(), text(ty))
+                    .to_packed()
+                    .into(),
+            );
+        }
+    }
+    let columns = ["table", "column", "type"].map(|name| Field::new(name, Type::String));
+    Found {
+        columns: columns.into(),
+        rows,
+        charge: None,
+    }
+}

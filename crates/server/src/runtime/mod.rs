@@ -1,0 +1,17 @@
+//! What runs the actors: threads, clocks, sockets, and the queues between them.
+
+pub(crate) mod clock;
+pub(crate) mod compiler;
+pub(crate) mod cores;
+pub(crate) mod executors;
+pub(crate) mod jobs;
+pub(crate) mod last_words;
+pub(crate) mod mailbox;
+pub(crate) mod pool;
+pub(crate) mod reactor;
+pub(crate) mod router;
+pub(crate) mod socket;
+pub(crate) mod stopwatch;
+pub(crate) mod supervisor;
+pub(crate) mod tls;
+pub(crate) mod views;
