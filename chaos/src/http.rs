@@ -1,4 +1,4 @@
-//! The HTTP API of one world, as `docs/HTTP.md` describes it.
+//! The HTTP API of one world, as `docs/reference/http.md` describes it.
 
 use std::io::ErrorKind;
 use std::time::Duration;

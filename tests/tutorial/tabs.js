@@ -1,4 +1,4 @@
-// The two tabs of docs/TUTORIAL.md, in headless Chromium. It reads the name of one scene after
+// The two tabs of docs/guide/tutorial.md, in headless Chromium. It reads the name of one scene after
 // another, plays each, and answers "done". A scene that goes wrong ends the process.
 
 import { createInterface } from "node:readline";

@@ -10,7 +10,7 @@ const EXAMPLES: usize = 4;
 
 macro_rules! checks {
     ($($check:ident = $name:literal,)*) => {
-        /// `docs/FAULT-TEST.md` says what each one means.
+        /// `docs/internals/fault-test.md` says what each one means.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub(crate) enum Check {
             $($check,)*

@@ -1,4 +1,4 @@
-//! A view, kept by the rules of `docs/PROTOCOL.md` and with no code from the real client.
+//! A view, kept by the rules of `docs/reference/protocol.md` and with no code from the real client.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

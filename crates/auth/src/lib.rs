@@ -1,4 +1,4 @@
-//! Who someone is, and what they may ask for. `docs/SECURITY.md` gives the rules.
+//! Who someone is, and what they may ask for. `docs/operate/security.md` gives the rules.
 //!
 //! A [`token`] proves who its bearer is without any look-up. What an administrator may do is in the
 //! directory, and is compared with each request's [`need`].

@@ -2,7 +2,7 @@
 //!
 //! The first touch of a huge page takes 0.1 ms on bare metal, and 5 ms or more on a virtual machine
 //! whose host has yet to back it. Giving pages back is slow too, and they must then be faulted in
-//! again. Either would fall on whichever thread happened to allocate. `journal/page-faults.md` has
+//! again. Either would fall on whichever thread happened to allocate. `journal/decisions/page-faults.md` has
 //! the measurements.
 
 #[cfg(target_os = "linux")]

@@ -1,6 +1,6 @@
 //! A model of one world's replication, for the `stateright` checker. Quorums are counted by the product's
 //! own [rules](reprise_replication::rules); Raft, disks, the network and the directory are modelled here.
-//! `journal/modelling-replication.md` says what it covers and what it found.
+//! `journal/decisions/modelling-replication.md` says what it covers and what it found.
 
 mod action;
 mod changes;

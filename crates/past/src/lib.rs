@@ -2,7 +2,7 @@
 //!
 //! The log holds no changes and no outcomes. They are worked out afresh, by the code that a node
 //! runs, and checked against the hashes that the copies logged at the time. That is also why the same
-//! inputs can be given to another module. `docs/TIME-TRAVEL.md` is the user's side of this.
+//! inputs can be given to another module. `docs/guide/time-travel.md` is the user's side of this.
 
 mod abridging;
 mod bisect;

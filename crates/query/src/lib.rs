@@ -1,4 +1,4 @@
-//! Reading a world: a subset of SQL, run once or kept up to date. `docs/SQL.md` is the user's side
+//! Reading a world: a subset of SQL, run once or kept up to date. `docs/guide/sql.md` is the user's side
 //! of this.
 //!
 //! Text becomes a syntax tree in `sql`. `plan` binds that to a schema and a viewer, which gives a

@@ -11,7 +11,7 @@
 //! | `compile`    | jobs that wait on a compiler's process |                      |
 //! | `http`       | requests, until they become WebSockets | the public port      |
 //!
-//! `journal/threads.md` gives the reasons.
+//! `journal/decisions/threads.md` gives the reasons.
 
 mod front;
 mod keys;

@@ -1,4 +1,4 @@
-//! Measures snapshots of Lanternfall's sleepers on real files, for `journal/snapshots.md`:
+//! Measures snapshots of Lanternfall's sleepers on real files, for `journal/decisions/snapshots.md`:
 //!
 //!     cargo run --release -p reprise-snapshot --example snapshots -- GB ROUNDS WRITES_PER_ROUND THREADS
 

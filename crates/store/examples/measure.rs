@@ -1,4 +1,4 @@
-//! Measures the store beside two library maps, for `journal/store.md`. Each run is a process of its
+//! Measures the store beside two library maps, for `journal/decisions/store.md`. Each run is a process of its
 //! own, so that the memory it reports is all its own:
 //!
 //!     cargo run --release -p reprise-store --example measure -- store|imbl|std ROWS ROW_BYTES rising|random

@@ -1,5 +1,5 @@
 //! TLS, as Reprise sets it up: whom a client trusts, what a node presents on each of its ports, and
-//! making a cluster's certificates. `docs/SECURITY.md` says how to use them.
+//! making a cluster's certificates. `docs/operate/security.md` says how to use them.
 
 #[cfg(feature = "node")]
 mod authority;

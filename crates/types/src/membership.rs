@@ -1,7 +1,7 @@
 //! Who votes in a world.
 //!
 //! Raft assumes that a voter never forgets. A machine can, so a voter is not a machine but a [`Life`]:
-//! one copy, for as long as it can prove that it has forgotten nothing. `docs/REPLICATION.md` has the
+//! one copy, for as long as it can prove that it has forgotten nothing. `docs/internals/replication.md` has the
 //! protocol.
 
 use serde::{Deserialize, Serialize};

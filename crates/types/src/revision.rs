@@ -1,5 +1,5 @@
-//! The numbered sets of rules that worlds run under. `docs/OPERATIONS.md` says how a cluster goes
-//! from one to the next, and `docs/FORMATS.md` what one may change.
+//! The numbered sets of rules that worlds run under. `docs/operate/operations.md` says how a cluster goes
+//! from one to the next, and `docs/internals/formats.md` what one may change.
 
 use std::fmt;
 
@@ -31,7 +31,7 @@ impl Revision {
     /// From here on, a module may have subqueries in its rules, scan boxes and count ranges.
     pub const BOXES_AND_SUBQUERIES: Self = Self(4);
     /// From here on, the outcomes that were found to be wrong or unbounded are corrected.
-    /// `docs/OPERATIONS.md` lists them.
+    /// `docs/operate/operations.md` lists them.
     pub const CORRECTIONS: Self = Self(5);
     /// The last that this binary knows.
     pub const NEWEST: Self = Self::CORRECTIONS;

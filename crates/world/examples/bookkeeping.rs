@@ -1,5 +1,5 @@
 //! Measures what a world adds to each call, and how long it takes to freeze. The figures in
-//! `journal/run-once.md` come from `cargo run --release -p reprise-world --example bookkeeping`.
+//! `journal/decisions/run-once.md` come from `cargo run --release -p reprise-world --example bookkeeping`.
 
 use std::hint::black_box;
 use std::sync::Arc;

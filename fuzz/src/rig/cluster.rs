@@ -11,8 +11,8 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{
     ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
 };
-use serde_json::Value as Json;
 use reprise_wal::{Record, Recovered};
+use serde_json::Value as Json;
 
 use super::folder::Memory;
 use super::game::{MODULE, RUNTIME, START};
@@ -218,12 +218,12 @@ impl Process {
                 memory_bytes: 1 << 30,
                 revision: Revision::NEWEST,
             },
-auth: Authenticator {
-            secret: [1; 32],
-            also_accepted: None,
-            admin_token: ADMIN_TOKEN.into(),
-            sign_in: Default::default(),
-},
+            auth: Authenticator {
+                secret: [1; 32],
+                also_accepted: None,
+                admin_token: ADMIN_TOKEN.into(),
+                sign_in: Default::default(),
+            },
             contacts: Vec::new(),
             gateways: 1,
             view_actors: 1,

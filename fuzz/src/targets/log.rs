@@ -1,14 +1,14 @@
 //! Whatever a data folder's log holds. If it opens, it must take a write and read the same again.
 //!
 //! The input is a flaw, and then segments end to end. Their checksums and links are put right as
-//! `docs/FORMATS.md` describes them, and the flaw comes after, so both kinds of damage are tried.
+//! `docs/internals/formats.md` describes them, and the flaw comes after, so both kinds of damage are tried.
 
 use std::sync::Arc;
 
 use reprise_node::Tuning;
 use reprise_types::{Bytes, ClusterId, Epoch, LogIndex, NodeId, WorldId, seal};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use reprise_wal::{Entry, Folder, Log, LogOptions, Owner, Record, RecordBody};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::rig::cluster::Cluster;
 use crate::rig::folder::Memory;

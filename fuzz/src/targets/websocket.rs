@@ -1,7 +1,7 @@
 //! The bytes of a client's socket. How they are split between reads must make no difference.
 
 #[allow(dead_code)]
-#[path = "../../../crates/server/src/clients/websocket.rs"]
+#[path = "../../../crates/server/src/front/clients/websocket.rs"]
 mod framing;
 
 use framing::{Decoder, Message};

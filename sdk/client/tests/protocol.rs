@@ -1,11 +1,11 @@
-//! `docs/PROTOCOL.md` is what other clients are written from, so its numbers must be the code's.
+//! `docs/reference/protocol.md` is what other clients are written from, so its numbers must be the code's.
 
 use reprise_types::input::{Claim, Invocation};
 use reprise_types::protocol::delta::{Operation, write_section};
 use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
 use reprise_types::{Answer, Bytes, Data, ErrorCode, Outcome, Position, QueryId, Sequence, wire};
 
-const DOCUMENT: &str = include_str!("../../../docs/PROTOCOL.md");
+const DOCUMENT: &str = include_str!("../../../docs/reference/protocol.md");
 
 fn assert_shown(frame: &[u8]) {
     let bytes: Vec<_> = frame.iter().map(|byte| format!("{byte:02x}")).collect();

@@ -4,7 +4,7 @@ using System;
 
 namespace Reprise
 {
-    /// <summary>Numbered as in the protocol. docs/HTTP.md says what each means.</summary>
+    /// <summary>Numbered as in the protocol. docs/reference/http.md says what each means.</summary>
     public enum ErrorCode
     {
         Malformed,

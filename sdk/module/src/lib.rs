@@ -1,4 +1,4 @@
-//! Write a world's tables and rules in Rust. `docs/MODULES.md` is the guide.
+//! Write a world's tables and rules in Rust. `docs/guide/modules.md` is the guide.
 //!
 //! ```
 //! use reprise_module::prelude::*;

@@ -1,4 +1,4 @@
-// The TypeScript client for Reprise, for browsers and Node. docs/CLIENTS.md shows how to use it.
+// The TypeScript client for Reprise, for browsers and Node. docs/guide/clients.md shows how to use it.
 
 export { type CallOptions, Client, type LiveQuery, type Reducer } from "./client.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";

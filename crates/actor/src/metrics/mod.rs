@@ -1,4 +1,4 @@
-//! What a node has been doing, for Prometheus. `docs/MONITORING.md` lists it all.
+//! What a node has been doing, for Prometheus. `docs/operate/monitoring.md` lists it all.
 //!
 //! The actors leave their figures here as they work, and a scrape only reads them. So it is answered
 //! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.

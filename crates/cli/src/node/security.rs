@@ -15,7 +15,7 @@ const PRIVATE_NETWORKS: &str =
     "127.0.0.0/8,10.0.0.0/8,172.16.0.0/12,192.168.0.0/16,::1/128,fc00::/7";
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Security (see docs/SECURITY.md)")]
+#[command(next_help_heading = "Security (see docs/operate/security.md)")]
 pub(super) struct Security {
     /// Speak TLS to clients and peers, with the files from `reprise cluster certificates`
     #[arg(long, value_name = "DIR")]
@@ -72,7 +72,8 @@ impl Security {
         );
 
         let is_excused = |address: SocketAddr| address.ip().is_loopback() || self.insecure;
-        let advice = "see docs/SECURITY.md, or add --insecure if the network is wholly your own";
+        let advice =
+            "see docs/operate/security.md, or add --insecure if the network is wholly your own";
         ensure!(
             has_public_tls || is_excused(clients),
             "refusing to take clients on {clients} without --tls; {advice}"

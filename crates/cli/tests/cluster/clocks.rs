@@ -16,7 +16,7 @@ fn skew_file(stage: &Stage, node: usize) -> PathBuf {
     stage.data(node).with_extension("skew")
 }
 
-/// Makes a node's calendar wrong by so many seconds; see `crates/server/src/clock.rs`.
+/// Makes a node's calendar wrong by so many seconds; see `crates/server/src/runtime/clock.rs`.
 pub(crate) fn skew(stage: &Stage, node: usize, seconds: i64) {
     let ahead = skew_file(stage, node);
     let behind = ahead.with_extension("skew.behind");

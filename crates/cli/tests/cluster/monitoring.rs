@@ -76,7 +76,10 @@ fn the_metrics_count_what_players_did_and_name_the_one_who_abuses_a_reducer() {
     output(promtool(&["check", "metrics"]).stdin(file.reopen().unwrap())).unwrap();
 
     let read = |path| std::fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
-    let (alerts, guide) = (read("deploy/alerts.yml"), read("docs/MONITORING.md"));
+    let (alerts, guide) = (
+        read("deploy/alerts.yml"),
+        read("docs/operate/monitoring.md"),
+    );
     metrics_named_in(&alerts).for_each(|name| assert_says(&page, name));
     let names = alerts.lines().filter_map(|it| it.split("- alert: ").nth(1));
     names.for_each(|name| assert_says(&guide, &format!("| `{name}` |")));

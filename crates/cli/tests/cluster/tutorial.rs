@@ -1,4 +1,4 @@
-//! Does what `docs/TUTORIAL.md` says, in an empty folder outside the repository.
+//! Does what `docs/guide/tutorial.md` says, in an empty folder outside the repository.
 //!
 //! Its `sh` blocks are run and its `diff` blocks applied. A `text` block is part of what was printed
 //! last, and a comment names a scene for the two tabs of `tests/tutorial/tabs.js` to play.
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::rig::{assert_says, output, repository};
 
-const TUTORIAL: &str = include_str!("../../../../docs/TUTORIAL.md");
+const TUTORIAL: &str = include_str!("../../../../docs/guide/tutorial.md");
 const USUAL_ADDRESS: &str = "http://127.0.0.1:8000";
 /// A first build has the SDK to compile, perhaps on two busy cores.
 const BUILD_PATIENCE: std::time::Duration = std::time::Duration::from_secs(600);

@@ -1,9 +1,9 @@
 //! Times live queries on a world shaped like Lanternfall's busy one. The figures in
-//! `journal/live-queries.md` come from here.
+//! `journal/decisions/live-queries.md` come from here.
 //!
 //!     cargo run --release -p reprise-query --example matching -- [PLAYERS] [SHAPE]
 //!
-//! Other shapes of game, for `journal/boxes.md` and `journal/derived-queries.md`, are `boxes`,
+//! Other shapes of game, for `journal/decisions/boxes.md` and `journal/decisions/derived-queries.md`, are `boxes`,
 //! `following`, `leaderboard` and `guild`.
 
 // This is a stopwatch, and no part of what the simulator runs.

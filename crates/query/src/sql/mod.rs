@@ -2,7 +2,7 @@
 //!
 //! `sqlparser` reads the tokens, and its `Parser` is driven through our own short grammar instead
 //! of its whole one. So whatever is outside the subset is refused by construction, and the parse
-//! never backtracks. `journal/parsing-sql.md` has the reasons.
+//! never backtracks. `journal/decisions/parsing-sql.md` has the reasons.
 
 mod condition;
 mod cursor;

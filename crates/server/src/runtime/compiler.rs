@@ -2,7 +2,7 @@
 //!
 //! The compiler's time and memory cannot be told from a module's size, and it cannot be stopped from
 //! within. The child reads the WebAssembly from its standard input, and writes the machine code to its
-//! standard output. `journal/tenants.md` has the numbers.
+//! standard output. `journal/decisions/tenants.md` has the numbers.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};

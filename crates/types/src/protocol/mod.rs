@@ -91,7 +91,7 @@ impl ClientMessage {
             let message = format!("this node speaks protocol {VERSION}, not {version}");
             return Err(ErrorCode::UnsupportedVersion.because(message));
         }
-        let advice = "see docs/PROTOCOL.md for what a frame holds";
+        let advice = "see docs/reference/protocol.md for what a frame holds";
         wire::take(frame)
             .map_err(|error| ErrorCode::Malformed.because(format!("{error}; {advice}")))
     }

@@ -1,5 +1,5 @@
 //! Going from one module to the next: what the new one says of its past, the [`Plan`] that follows
-//! from that, and how far a world has got with it. `docs/UPGRADES.md` is the guide.
+//! from that, and how far a world has got with it. `docs/guide/upgrades.md` is the guide.
 
 mod plan;
 mod steps;

@@ -18,7 +18,7 @@ pub enum OpenError {
     #[error(
         "the log is in format {0}, and this build reads none before format {OLDEST_VERSION}. Keep this folder, \
          start a new cluster with empty ones, and restore each world into it from its archive, by \
-         running `reprise restore` from the release that wrote this folder. See \"Data folders from before format 4\" in docs/BACKUPS.md"
+         running `reprise restore` from the release that wrote this folder. See \"Data folders from before format 4\" in docs/operate/backups.md"
     )]
     EarlierFormat(u64),
     /// A file passes its checksums and still makes no sense.

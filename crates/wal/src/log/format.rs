@@ -1,4 +1,4 @@
-//! The bytes of a segment: a header, then frames. See `docs/FORMATS.md`.
+//! The bytes of a segment: a header, then frames. See `docs/internals/formats.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

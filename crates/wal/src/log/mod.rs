@@ -1,7 +1,7 @@
 //! The log that all of a node's worlds share.
 //!
 //! It is a chain of frames in numbered segment files. A frame holds whatever was appended since the
-//! last one, and is read back wholly or not at all. `journal/log.md` and `journal/damage.md` give the
+//! last one, and is read back wholly or not at all. `journal/decisions/log.md` and `journal/decisions/damage.md` give the
 //! reasons.
 
 mod carry;

@@ -180,7 +180,7 @@ impl Fleet {
     }
 }
 
-/// `--nocapture` prints the counts in `journal/placement.md`.
+/// `--nocapture` prints the counts in `journal/decisions/placement.md`.
 #[test]
 fn a_fleet_of_any_size_is_even_and_gives_each_node_a_few_dozen_partners_at_most() {
     for (nodes, worlds) in [(12, 400), (100, 4000)] {

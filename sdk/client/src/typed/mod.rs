@@ -1,5 +1,5 @@
 //! What the bindings from `reprise generate` are made of: a [`Client`] with typed tables, reducers
-//! and queries. `docs/CLIENTS.md` shows them in use.
+//! and queries. `docs/guide/clients.md` shows them in use.
 //!
 //! The client's task unpacks each update into tables behind one lock, so any thread can read them
 //! without waiting for the task, and sees them all at one position.

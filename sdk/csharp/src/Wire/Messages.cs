@@ -1,4 +1,4 @@
-// What a client and a node say to each other. docs/PROTOCOL.md gives the layouts.
+// What a client and a node say to each other. docs/reference/protocol.md gives the layouts.
 
 using System;
 using System.Collections.Generic;

@@ -1,4 +1,4 @@
-// What a client and a node say to each other. docs/PROTOCOL.md gives the layouts.
+// What a client and a node say to each other. docs/reference/protocol.md gives the layouts.
 
 import { ERROR_CODES, malformed, RepriseError } from "../errors.js";
 import { Reader, Writer } from "./bytes.js";

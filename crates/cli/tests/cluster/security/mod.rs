@@ -1,4 +1,4 @@
-//! What `docs/SECURITY.md` promises, tried by those who would break it.
+//! What `docs/operate/security.md` promises, tried by those who would break it.
 
 mod compilers;
 mod confinement;

@@ -1,5 +1,5 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
-//! `docs/HTTP.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
+//! `docs/reference/http.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
 mod answers;
 mod bodies;

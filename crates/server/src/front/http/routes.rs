@@ -260,7 +260,9 @@ fn steps(path: &str) -> Vec<&str> {
 
 fn unknown_path(http: &HttpRequest) -> Error {
     let (method, path) = (http.method(), http.uri().path());
-    ErrorCode::UnknownPath.because(format!("there is no `{method} {path}`; see docs/HTTP.md"))
+    ErrorCode::UnknownPath.because(format!(
+        "there is no `{method} {path}`; see docs/reference/http.md"
+    ))
 }
 
 fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {

@@ -1,4 +1,4 @@
-//! Reading a world by PostgreSQL's protocol, on the public port. `docs/POSTGRES.md` describes it.
+//! Reading a world by PostgreSQL's protocol, on the public port. `docs/reference/postgres.md` describes it.
 //!
 //! The database is the world, and the password is a token. Each query goes to a gateway as one over
 //! HTTP does, token and all, so there are no rules of access here to get wrong.

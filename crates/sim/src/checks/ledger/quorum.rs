@@ -1,4 +1,4 @@
-//! Who is enough to elect a primary or commit an entry. This restates `docs/REPLICATION.md`, and shares
+//! Who is enough to elect a primary or commit an entry. This restates `docs/internals/replication.md`, and shares
 //! no code with the rule that it checks.
 
 use std::collections::BTreeSet;

@@ -1,5 +1,5 @@
 //! The web console's files, which are in the binary. They hold no secret and need no token. The page
-//! asks for one, and then reads what any administrator may: `docs/CONSOLE.md` lists its requests.
+//! asks for one, and then reads what any administrator may: `docs/operate/console.md` lists its requests.
 
 mod history;
 

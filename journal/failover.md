@@ -1,80 +1,0 @@
-# Failover: the election is the small part
-
-No player may wait more than 500 ms, whatever happens to a node. `./x bench failover` deals the faults
-to the busy world. The last two runs met the target, and the first did not.
-
-## A cut that nobody hears
-
-Closing a proxy's sockets tells both ends at once, which no real cut does. So nftables drops packets on
-loopback, on their way in. All the nodes have one address, so the harness reads a node's connections
-from `/proc` and names them by their ports. Without nftables a pause stands in, and the report says so.
-
-## Where the time went
-
-A killed primary was replaced within 15 ms of its peers noticing, and a paused one within 175 ms of the
-pause. Players waited far longer: 1,328 ms after a *replica* was paused, with no election at all. A
-profile in slices of 50 ms showed why. The 2,466 players who moved each resumed 49 queries on the
-world's own thread, which stayed at or near a full core for the next second. The later a player's turn
-came, the more they had missed. In another run that made the copy lag, so that it sent its own players
-away too. The gateways meanwhile parsed every query afresh.
-
-Three changes followed.
-
-- **Resumes run on other threads** ("Resume views on other threads, a round at a time"). A history's
-  segments are shared, and whichever job needs an index builds it. We did not use the existing way of
-  loading a large view elsewhere, which looks up each loading feed after every batch: for 256 players
-  that is 12,500 searches. A round freezes the world once, and keeps later changes once for each feed.
-  The price is that resumes now share their threads with large queries.
-- **Plans are shared**, if a query reads only public tables and cannot mention `:caller`.
-- **A node that is stopping sends its players away one by one**, over a second at most, and serves
-  them until then. That is why views take over a second to be "current" after SIGTERM: the clock runs
-  until a view's last move, though it was live all along.
-
-We have no fair figure from before and after. The runs that we compared shared the machine with a load
-of 55 to 100: the paused replica's worst gap went from 1,328 ms to 643, and the paused primary's from
-492 to 1,587. The profile did show the work leaving the world's thread.
-
-**A mistake that the simulator caught.** A resume was charged its whole budget, and we raised the
-budget. One simulated player was then told to wait 21 s before reading again. It is now charged what it
-reads.
-
-## Measured
-
-One run on an otherwise idle 32-core EPYC virtual machine, each fault once, with 5,000 players and 1 GB,
-at "Charge a resume for what it reads, not for what it may". It had no nftables, so the cut is a pause.
-Nothing was wrong, lost, duplicated or missed. 12,670 views were resumed and 36 reloaded.
-
-| Fault, in ms | Primary: worst gap | Longest stall | 99% of views | Replica: worst gap | Longest stall | 99% of views |
-|---|---|---|---|---|---|---|
-| Killed | **941** | 53 | 249 | 403 | 11 | 390 |
-| Paused | 365 | 188 | 844 | 247 | 5 | 379 |
-| Paused, for a cut | 338 | 195 | 672 | 254 | 29 | 43 |
-| Disk stalled | 331 | 232 | 314 | 411 | 4 | 60 |
-| `reprise failover` | 58 | 5 | 55 | | | |
-| SIGTERM | **1,368** | 24 | 1,144 | 43 | 6 | 138 |
-
-Reply p99 was 21 ms before any fault, 24 with a replica dead and 28 with its disk stalled. Some replicas
-had few players when their turn came, which flatters their column.
-
-A later run of `ad211cf`, on an idle 32-core Xeon with real cuts, dealt 13 faults once each (all but `isolate`). The worst gap
-was 328 ms: 264 to 328 for the primary's faults, and 24 to 222 for a replica's. 99% of views were current in 785 ms, and
-nothing was lost, duplicated or missed. The machine differs as well as the code, so this does not show what mended it.
-
-The whole scenario, five times each, is in [docs/PERFORMANCE.md](../docs/PERFORMANCE.md). One fault in 55 passed the limit: 580 ms, with the primary's
-disk stalled. Its players wait 190 ms for the hand-over, and are then all sent elsewhere at once, which takes as long as after a kill. We have not
-timed the two parts apart. A node with a stalled disk can still execute what the others commit, so it could send them away gradually, as a stopping node does. That is not built.
-
-## What is still in doubt
-
-- **Two gaps in the first run were over the limit, and we are not sure why.** After the kill, 99% of views were current
-  in 249 ms, so the long wait was either a few players' or came later. Both faults end with a restart,
-  which counts as part of them.
-  One cause is likely, from reading the code. A copy that had replayed up to the entry it was given at its start began to serve,
-  though the world had moved on meanwhile, so newcomers waited out the rest. It now asks again until the gap is small.
-  A run on a small world did not show that wait even before the change, so this is unconfirmed.
-- **A busy machine turns a failover into refusals.** With real cuts, at a load of about 50 from other
-  work, a run of eight faults lost and duplicated nothing, but 47,858 of 2.7 million actions were missed,
-  nearly all refused as overloaded. That was before "Refuse calls for lagging copies only when new work
-  swamps them, not after a compile or a replay", and has not been repeated since.
-- In the later run a player waited 328 ms around `reprise failover`, though the world stalled for only 11. We have not looked.
-- Half an hour at full load had no election, but that was before the fleet was added.
