@@ -100,7 +100,7 @@ impl Rig {
     fn converting() -> Self {
         let process = rig::process(Tuning::default(), NOW);
         let mut rig = Self::new(process.clone(), World::new(process.runtime.clone()));
-        let (node, revision) = (process.config.node, Revision::CORRECTIONS);
+        let (node, revision) = (process.config.node, Revision(5));
         rig.log(Input::Revise(vec![Pledge { node, revision }]));
         rig.ask(sea("id <> 1"));
         rig.ask(Action::Invoke(Invocation {

@@ -5,7 +5,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::Sieve;
 use reprise_types::{
-    Error, ErrorCode, Field, Identity, Revision, Schema, Table, TableId, Type, Visibility,
+    Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Type, Visibility,
 };
 use serde::{Deserialize, Serialize};
 
@@ -111,7 +111,7 @@ impl Catalog {
             .all(Condition::is_of_first_revision)
         {
             true => Revision::FIRST,
-            false => Revision::BOXES_AND_SUBQUERIES,
+            false => Features::SINCE.subqueries_in_rules,
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use reprise_store::Store;
 use reprise_types::limits::{MAX_RESULT_BYTES, MAX_ROW_BYTES};
 use reprise_types::{
-    Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision, SessionId,
-    TableId, Timestamp, Trigger, abi, probe,
+    Bytes, Failure, Features, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision,
+    SessionId, TableId, Timestamp, Trigger, abi, probe,
 };
 
 use crate::host::Host;
@@ -200,7 +200,7 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
 /// A migration function's result is a row, and is kept in no receipt.
 #[inline(always)]
 fn max_result_bytes(reducer: &Reducer, revision: Revision) -> usize {
-    match reducer.trigger == Trigger::Migration && revision >= Revision::CORRECTIONS {
+    match reducer.trigger == Trigger::Migration && Features::at(revision).large_migration_rows {
         true => MAX_ROW_BYTES,
         false => MAX_RESULT_BYTES,
     }

@@ -1,6 +1,6 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
-use reprise_types::{Bytes, Failure, Revision, abi, probe};
+use reprise_types::{Bytes, Failure, Features, abi, probe};
 use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 
 use crate::host::Host;
@@ -88,7 +88,7 @@ impl Machine {
         enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
     ) -> Result<Ran, HostFault> {
         interrupt::check()?;
-        let counts_joins = self.host().revision >= Revision::CORRECTIONS;
+        let counts_joins = Features::at(self.host().revision).frames_weigh_joins;
         self.panel().start(fuel, MAX_STACK_BYTES, counts_joins);
         let ended = enter(self);
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use reprise_types::upgrade::Heritage;
-use reprise_types::{Bytes, Revision, Schema, abi, probe, wire};
+use reprise_types::{Bytes, Features, Revision, Schema, abi, probe, wire};
 use wasmtime::{InstancePre, Linker, Trap};
 
 use crate::host::Host;
@@ -66,7 +66,7 @@ impl Module {
         let linked = (linker.instantiate_pre(&compiled.code)).map_err(HostFault::from)?;
 
         // A module that is in a log must load as it always has, so the stricter count only marks it.
-        let strictly = prepare(&linked, Revision::CORRECTIONS);
+        let strictly = prepare(&linked, Features::SINCE.frames_weigh_joins);
         let fits_the_stack = strictly.is_ok() && compiled.has_true_weights;
         let (image, description) = match strictly {
             Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST)?,
@@ -121,7 +121,7 @@ impl Module {
     pub fn revision(&self) -> Revision {
         let mut imports = self.linked.module().imports();
         match imports.any(|it| matches!(it.name(), "scan_box" | "count_range")) {
-            true => Revision::BOXES_AND_SUBQUERIES,
+            true => Features::SINCE.box_scans,
             false => Revision::FIRST,
         }
     }

@@ -17,7 +17,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use reprise_types::upgrade::{self, Descent};
-use reprise_types::{Bytes, IndexId, ReducerId, Revision, TableId, probe};
+use reprise_types::{Bytes, Features, IndexId, ReducerId, Revision, TableId, probe};
 
 use crate::draft::Draft;
 use crate::limits::CONVERTED_BYTES_PER_US;
@@ -50,7 +50,7 @@ impl Migration {
     /// Reads no rows yet.
     pub fn new(plan: Arc<upgrade::Plan>, revision: Revision) -> Self {
         let drafts = plan.descents().map(|(id, it)| (id, draft(&plan, id, it)));
-        let with_copies = revision >= Revision::CORRECTIONS;
+        let with_copies = Features::at(revision).upgrades_build_index_copies;
         Self {
             drafts: (drafts.filter(|(_, it)| it.tree_count(with_copies) > 0)).collect(),
             revision,
@@ -221,7 +221,8 @@ impl Migration {
                 draft.add(&converted, tables)?;
                 *self.rekeyed.entry(id).or_default() += is_rekeyed(&self.plan, id, row, &converted);
                 let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
-                let trees = draft.tree_count(self.revision >= Revision::CORRECTIONS);
+                let trees =
+                    draft.tree_count(Features::at(self.revision).upgrades_build_index_copies);
                 work_us += u64::from(function_us) + (trees + size_us) as u64;
             }
         }

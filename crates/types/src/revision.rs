@@ -9,6 +9,7 @@ use crate::{Data, Malformed, NodeId, Reader, Type};
 
 /// Covers whatever a new binary does differently that copies must agree on. A binary runs every
 /// revision up to its newest, since archives are replayed long after they were written.
+/// [`Features`](crate::Features) says what each revision does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revision(pub u32);
 
@@ -24,17 +25,8 @@ pub struct Pledge {
 impl Revision {
     /// Where every world's log begins.
     pub const FIRST: Self = Self(1);
-    /// From here on, a write that moves no index entry pays for only the primary key.
-    pub const CHEAP_UPDATES: Self = Self(2);
-    /// From here on, each caller has only a share of the room for keyed receipts.
-    pub const SHARED_RECEIPTS: Self = Self(3);
-    /// From here on, a module may have subqueries in its rules, scan boxes and count ranges.
-    pub const BOXES_AND_SUBQUERIES: Self = Self(4);
-    /// From here on, the outcomes that were found to be wrong or unbounded are corrected.
-    /// `docs/OPERATIONS.md` lists them.
-    pub const CORRECTIONS: Self = Self(5);
     /// The last that this binary knows.
-    pub const NEWEST: Self = Self::CORRECTIONS;
+    pub const NEWEST: Self = Self(5);
 
     /// The newest that all of these nodes can run.
     pub fn common_to(pledges: &[Pledge]) -> Self {

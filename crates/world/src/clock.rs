@@ -3,7 +3,7 @@
 
 use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Identity, Position, Revision, SessionId, Timestamp, whereabouts};
+use reprise_types::{Features, Identity, Position, Revision, SessionId, Timestamp, whereabouts};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::inputs::Spent;
@@ -89,7 +89,8 @@ impl Clock {
     /// positions from 0 again, so they alone would give one client the id that another still holds.
     pub(crate) fn new_session(&mut self) -> SessionId {
         let is_counted = self.position.0 <= MAX_COUNTED_POSITION;
-        if self.session_offset == 0 && is_counted && self.revision >= Revision::CORRECTIONS {
+        if self.session_offset == 0 && is_counted && Features::at(self.revision).offset_session_ids
+        {
             self.session_offset = session_offset(self.seed);
         }
         SessionId(self.high_mark().0)

@@ -303,8 +303,7 @@ mod tests {
             },
             0,
         );
-        let room =
-            |keys: &Keys| (keys.ledger).room_for(caller, (Some(0), 0), Revision::SHARED_RECEIPTS);
+        let room = |keys: &Keys| (keys.ledger).room_for(caller, (Some(0), 0), Revision(3));
         while room(keys) == RoomFor::AnyResult && count < 10_000 {
             keys.keep(caller, count, Timestamp(0), &receipt);
             count += 1;

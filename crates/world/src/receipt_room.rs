@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::{Identity, Revision};
+use reprise_types::{Features, Identity, Revision};
 
 use crate::limits::{
     FEW_RECEIPT_BYTES, KEYED_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_GUEST_RECEIPT_BYTES,
@@ -49,7 +49,7 @@ struct Held {
 impl Held {
     /// Before revision 5, only the rows counted.
     fn weight(self, revision: Revision) -> u64 {
-        match revision >= Revision::CORRECTIONS {
+        match Features::at(revision).receipts_weigh_overhead {
             true => self.bytes + self.rows * KEYED_RECEIPT_BYTES,
             false => self.bytes,
         }
@@ -80,7 +80,7 @@ impl Ledger {
 
     /// What a caller's receipts weigh, and then only the large ones.
     pub(crate) fn held_by(&self, caller: Identity) -> (u64, u64) {
-        let held = |sums: &Sums| sums.held_by(caller, Revision::CORRECTIONS);
+        let held = |sums: &Sums| sums.held_by(caller, Features::SINCE.receipt_rooms_by_kind);
         (held(&self.every), held(&self.large))
     }
 
@@ -89,7 +89,7 @@ impl Ledger {
         &self,
         (quota_bytes, loan_bytes): (Option<u64>, u64),
     ) -> (u64, u64) {
-        let revision = Revision::CORRECTIONS;
+        let revision = Features::SINCE.receipt_rooms_by_kind;
         let room = room(quota_bytes, revision);
         let free = |sums: &Sums| guests_room(room).saturating_sub(sums.guests.weight(revision));
         let lent = self.left_of_loan(loan_bytes, room, revision);
@@ -150,7 +150,7 @@ impl Sums {
         let held = self.held_by(caller, revision);
         let all = self.all.weight(revision) - self.held_by(Identity::OWNER, revision);
         let [guests, tokens] = [self.guests, self.tokens].map(|it| it.weight(revision));
-        let is_by_kind = revision >= Revision::CORRECTIONS;
+        let is_by_kind = Features::at(revision).receipt_rooms_by_kind;
         let guests_room = guests_room(room);
         match caller {
             Identity::OWNER => true,
@@ -180,7 +180,7 @@ fn is_within_share(held: u64, taken: u64, room: u64) -> bool {
 /// The room for receipts in a world with this quota. Those who hold little may take as much again.
 pub(crate) fn room(quota_bytes: Option<u64>, revision: Revision) -> u64 {
     let mut bytes = quota_bytes.unwrap_or(u64::MAX);
-    if revision >= Revision::CORRECTIONS {
+    if Features::at(revision).receipt_room_is_a_fraction {
         bytes /= QUOTA_PER_KEYED_RECEIPT_BYTE;
     }
     bytes.clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES)

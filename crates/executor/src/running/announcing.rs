@@ -5,7 +5,7 @@ use reprise_actor::{
 };
 use reprise_disk::snapshot::Label;
 use reprise_types::probe::reached;
-use reprise_types::{Guarded, LogLevel, Moment, Revision, WorldId};
+use reprise_types::{Features, Guarded, LogLevel, Moment, WorldId};
 
 use super::Running;
 use crate::limits::MAX_LOG_LINES;
@@ -132,7 +132,7 @@ impl Running {
     /// It comes before their answers, which end their reservations.
     fn report_guests(&mut self) {
         let changed = self.world.take_changed_guests();
-        if self.world.revision() >= Revision::CORRECTIONS {
+        if Features::at(self.world.revision()).receipt_rooms_by_kind {
             let free = self.world.free_for_guests();
             if self.free_for_guests.replace(free) != Some(free) || !changed.is_empty() {
                 (self.process.addresses).report(self.applied.world, free, &changed);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, Revision, WorldId};
+use reprise_types::{Epoch, Features, LogIndex, Moment, NodeId, Position, WorldId};
 use reprise_world::directory::{self, Departure, calls};
 
 use super::delivery::Delivery;
@@ -50,7 +50,7 @@ impl Departures {
             && directory::copy(listing.tables(), world, node).is_none()
             && directory::placement(listing.tables(), world).is_some()
             && directory::departure(listing.tables(), world).is_none()
-            && listing.revision() >= Revision::CORRECTIONS;
+            && Features::at(listing.revision()).directory_notes_departures;
         if !is_vouched_for || planted("feed-removed-copy") {
             self.unlisted.remove(&node);
             return false;

@@ -11,7 +11,7 @@ use reprise_actor::Progress;
 use reprise_types::input::Input;
 use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::probe::planted;
-use reprise_types::{Identity, Moment, Revision, WorldId};
+use reprise_types::{Features, Identity, Moment, WorldId};
 use reprise_world::directory::{self, Duty, WORLDS_MEMORY_PERCENT};
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,9 @@ fn crowding(staged: impl Iterator<Item = (Identity, u64)>, memory_bytes: u64) ->
 impl Capper {
     /// The input that changes the world's cap, if it should change.
     pub(super) fn review(&mut self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
-        if turn.world == WorldId::DIRECTORY || progress.revision < Revision::CORRECTIONS {
+        if turn.world == WorldId::DIRECTORY
+            || !Features::at(progress.revision).full_nodes_cap_growth
+        {
             return None;
         }
         let mut cap = progress.cap_bytes;
@@ -123,7 +125,7 @@ impl Capper {
 /// What an upgrade's drafts and indexes of visible rows may come to. Even on a full node, a small one can be made.
 pub(super) fn room_for_upgrade(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
     let free = free_but_for_drafts(progress, turn)?;
-    (progress.revision >= Revision::CORRECTIONS).then_some(free.max(LEAST_CAP_BYTES))
+    (Features::at(progress.revision).bounded_conversion).then_some(free.max(LEAST_CAP_BYTES))
 }
 
 /// A world's own drafts go when its upgrade ends, either way. A node with nothing left does not say how far

@@ -5,7 +5,7 @@
 
 use reprise_actor::Progress;
 use reprise_types::input::Input;
-use reprise_types::{Revision, WorldId};
+use reprise_types::{Features, WorldId};
 
 use super::fullness::least_of_voters;
 use super::turn::Turn;
@@ -14,7 +14,7 @@ use crate::limits::{LEAST_BORROWING_BYTES, LEAST_LOAN_BYTES, SPARE_BYTES_PER_LEN
 /// The input that changes the world's loan, if it should change.
 pub(super) fn review(progress: &Progress, turn: &Turn<'_>) -> Option<Input> {
     let (receipts, loan) = (progress.receipt_bytes, progress.receipt_loan_bytes);
-    if turn.world == WorldId::DIRECTORY || progress.revision < Revision::CORRECTIONS {
+    if turn.world == WorldId::DIRECTORY || !Features::at(progress.revision).receipt_loans {
         return None;
     }
     let spare = match receipts >= LEAST_BORROWING_BYTES / if loan > 0 { 2 } else { 1 } {

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use reprise_query::Catalog;
 use reprise_store::{Audit, Change, Direction, KeyRange, Migration, Sieve, Store};
 use reprise_types::upgrade::{Heritage, Plan};
-use reprise_types::{Data, Field, IndexId, Revision, Schema, TableId, Type, Visibility};
+use reprise_types::{Data, Features, Field, IndexId, Revision, Schema, TableId, Type, Visibility};
 
 use crate::game::table;
 
@@ -165,7 +165,7 @@ fn after_any_upgrades_and_writes_they_are_as_if_built_from_scratch_and_no_switch
             let tried = rows_tried(&mut store, &catalog);
 
             assert_as_if_built_from_scratch(&store, &catalog);
-            let is_owed = is_sieved && revision >= Revision::CORRECTIONS;
+            let is_owed = is_sieved && Features::at(revision).upgrades_build_index_copies;
             assert!(!is_owed || tried == 0, "seed {seed} read {tried} rows");
         }
     }
@@ -236,7 +236,7 @@ fn cost_of(
 
 #[test]
 fn a_new_name_for_a_column_that_the_rule_does_not_test_costs_nothing() {
-    for revision in [Revision::BOXES_AND_SUBQUERIES, Revision::CORRECTIONS] {
+    for revision in [Revision(4), Revision(5)] {
         for rule in ["a <> 1", "id = 7 OR a = 0", "\"a\"<1"] {
             let old = renamed(rule, ["a", "b"]).0;
             assert_eq!(cost_of(&old, renamed(rule, ["a", "aa"]), revision), [1, 0]);
@@ -248,7 +248,7 @@ fn a_new_name_for_a_column_that_the_rule_does_not_test_costs_nothing() {
 fn names_that_change_places_under_one_rule_leave_no_row_in_the_wrong_copy() {
     let old = renamed("a <> 1", ["a", "b"]).0;
     for names in [["b", "a"], ["c", "a"]] {
-        let [_, tried] = cost_of(&old, renamed("a <> 1", names), Revision::CORRECTIONS);
+        let [_, tried] = cost_of(&old, renamed("a <> 1", names), Revision(5));
         assert_eq!(tried, 0);
     }
 }
@@ -258,6 +258,6 @@ fn names_that_change_places_under_one_rule_leave_no_row_in_the_wrong_copy() {
 #[should_panic = "the switch read the table"]
 fn before_revision_5_the_switch_to_a_new_rule_reads_no_rows_either() {
     let (old, new) = (renamed("a <> 1", ["a", "b"]), renamed("b <> 1", ["a", "b"]));
-    let [_, tried] = cost_of(&old.0, new, Revision::BOXES_AND_SUBQUERIES);
+    let [_, tried] = cost_of(&old.0, new, Revision(4));
     assert!(tried == 0, "the switch read the table");
 }

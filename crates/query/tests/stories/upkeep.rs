@@ -51,7 +51,7 @@ fn the_switch_of_an_upgrade_does_not_read_a_whole_table() {
     (new.tables[0].columns).push(Field::new("f", Type::Option(Type::U8.into())));
     let plan = Plan::new(game.catalog.schema().clone(), new.into(), &[]).unwrap();
     let (tables, new) = (game.store.tables(), Catalog::new(plan.new.clone()).unwrap());
-    let mut migration = Migration::new(plan.into(), Revision::CORRECTIONS);
+    let mut migration = Migration::new(plan.into(), Revision(5));
     let none = &mut |_, _: &[u8]| Err(String::new());
     assert_eq!(migration.advance(1000, tables, none), Ok(false));
     (new.sieves()).for_each(|(id, sieve)| migration.sieve(id, sieve, tables));

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use reprise_store::{Direction, KeyRange, Store, WriteError};
 use reprise_types::abi::{self, Scanned};
 use reprise_types::limits::MAX_KEY_BYTES;
-use reprise_types::{Failure, IndexId, Revision, Table, TableId, TableKind, row};
+use reprise_types::{Failure, Features, IndexId, Table, TableId, TableKind, row};
 
 use super::Host;
 use super::guest::{Guest, Span};
@@ -149,7 +149,7 @@ impl Host {
         let (earlier_changes, reindexings) = (self.store.pending().len(), self.store.reindexings());
         let written = write(&mut self.store, id, guest.read(bytes)?);
         let is_in_place = written.is_ok() && self.store.reindexings() == reindexings;
-        if is_in_place && self.revision >= Revision::CHEAP_UPDATES {
+        if is_in_place && Features::at(self.revision).cheap_updates {
             guest.refund((indexes - 1) * price::INDEX_WRITE);
         }
         let change = self.store.pending().get(earlier_changes);

@@ -165,7 +165,7 @@ fn values_that_are_made_where_paths_join_are_stopped_by_our_count_on_the_least_s
 fn joins_weigh_nothing_under_the_earlier_revisions() {
     let mut game = Game::new(&copying_function(40), &dive(60));
     let earlier = CallContext {
-        revision: Revision::BOXES_AND_SUBQUERIES,
+        revision: Revision(4),
         ..CONTEXT
     };
 

@@ -9,7 +9,7 @@ use reprise_client::Verdict;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{
-    Error, ErrorCode, Identity, Position, Revision, Sequence, SessionId, Type, Value, json,
+    Error, ErrorCode, Features, Identity, Position, Sequence, SessionId, Type, Value, json,
 };
 use serde_json::Value as Json;
 
@@ -103,7 +103,8 @@ impl SessionCalls {
             .map(|it| (it.position, it.result.clone().map_err(|it| it.kind)))
             .chain(first.map(|run| (run.position, run.result.clone())));
         // Until then a sequel may give a session's id to another client.
-        let has_own_ids = (histories.iter()).all(|it| it.revision() >= Revision::CORRECTIONS);
+        let has_own_ids =
+            (histories.iter()).all(|it| Features::at(it.revision()).offset_session_ids);
         let kept_runs = usize::from(is_inherited) + if has_own_ids { outcomes.len() } else { 0 };
         let is_as_told = kept_runs <= 1
             && match &verdict {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_types::input::{Action, Attempt, Keyed, Packing, Throttled};
-use reprise_types::{ErrorCode, Identity, Revision, Schema, Timestamp, probe};
+use reprise_types::{ErrorCode, Features, Identity, Schema, Timestamp, probe};
 use reprise_world::{attempt_of, hash_of_action};
 
 use super::{Fate, Model, Source, Told};
@@ -58,7 +58,7 @@ impl Model {
                 if fate == Fate::NotRun(ErrorCode::OutdatedClient) {
                     return self.step.told.push((keyed.origin, Told::Answered(fate)));
                 }
-                if is_unkeyed && self.revision >= Revision::CORRECTIONS {
+                if is_unkeyed && Features::at(self.revision).unkeyed_calls_keep_one_bit {
                     self.settled.insert(keyed.key);
                     return self.step.told.push((keyed.origin, Told::Answered(fate)));
                 }

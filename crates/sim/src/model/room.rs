@@ -1,6 +1,6 @@
 //! How much room a world uses, and how much it may.
 
-use reprise_types::{IndexId, Reducer, Revision, Table, TableId, Trigger};
+use reprise_types::{Features, IndexId, Reducer, Revision, Table, TableId, Trigger};
 
 use super::{Model, State};
 
@@ -20,7 +20,7 @@ pub(crate) struct Room {
 impl Model {
     /// What the quota counts of a state. Only a large game has more indexes than are free.
     pub(crate) fn used_bytes(&self, state: &State) -> u64 {
-        let counts = self.game.is_large() && self.revision >= Revision::CORRECTIONS;
+        let counts = self.game.is_large() && Features::at(self.revision).quota_counts_indexes;
         let indexes = if counts { state.index_bytes() } else { 0 };
         state.bytes() + indexes.saturating_sub(FREE_INDEX_BYTES)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reprise_types::input::{Attach, Beginning, Call, Claim, Origin};
 use reprise_types::limits::PRESENCE_GRACE;
-use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Revision, Sequence, SessionId};
+use reprise_types::{BootId, ErrorCode, Features, Identity, NodeId, Position, Sequence, SessionId};
 use reprise_types::{Timestamp, Trigger};
 use reprise_world::limits::{MAX_COUNTED_POSITION, UNKNOWN_POSITIONS};
 
@@ -66,7 +66,7 @@ impl Model {
 
     pub(super) fn end_sessions(&mut self) {
         for (player, spared) in std::mem::take(&mut self.step.endings) {
-            if self.revision >= Revision::CORRECTIONS {
+            if Features::at(self.revision).ends_absent_sessions {
                 (self.sessions)
                     .retain(|id, it| it.identity != player || it.is_present || Some(*id) == spared);
             }
@@ -133,8 +133,8 @@ impl Model {
     }
 
     fn open(&mut self, nonce: u64, attach: &Attach) -> Result<SessionId, ErrorCode> {
-        let draws =
-            self.revision >= Revision::CORRECTIONS && self.position.0 <= MAX_COUNTED_POSITION;
+        let draws = Features::at(self.revision).offset_session_ids
+            && self.position.0 <= MAX_COUNTED_POSITION;
         if draws && self.session_offset == 0 {
             self.session_offset = reprise_world::session_offset(self.seed);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{Identity, ReducerId, Revision, TableId, TableKind, Timestamp, Trigger, Value};
+use reprise_types::{Features, Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
 use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
 use super::{Model, Row, Source};
@@ -40,7 +40,7 @@ impl Model {
             let schema = self.state.schema().clone();
             let argument = [Value::Struct(timer.row.to_vec())];
             let reducer = schema.reducer(timer.reducer);
-            if self.revision >= Revision::CORRECTIONS {
+            if Features::at(self.revision).tracks_firing_timer {
                 self.step.freed_bytes = bytes_before - self.state.bytes();
             }
             drop(self.run(reducer, &argument, Identity::WORLD, Source::World));

@@ -4,7 +4,7 @@
 //! HTTP request, and no leaving.
 
 use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
-use reprise_types::{Error, ErrorCode, Identity, ReducerId, Revision, Timestamp, Trigger};
+use reprise_types::{Error, ErrorCode, Features, Identity, ReducerId, Timestamp, Trigger};
 
 use super::{Game, Rules, cost};
 use crate::Output;
@@ -52,7 +52,7 @@ impl Game {
         let Some(reducer) = self.connect_for(caller) else {
             return Ok(Ok(()));
         };
-        if self.is_paused() && clock.revision >= Revision::CORRECTIONS {
+        if self.is_paused() && Features::at(clock.revision).pause_skips_connect {
             return Ok(self.check_running());
         }
         let finished = self.run_and_roll_back(reducer, caller, clock.time, clock)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Stage;
-use reprise_types::{Position, Reducer, Revision, Schema, Signature, wire};
+use reprise_types::{Features, Position, Reducer, Revision, Schema, Signature, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -26,7 +26,7 @@ pub struct FormerReducers {
 impl Game {
     /// No upgrade after this position has taken a form from a reducer without its being kept.
     pub(crate) fn unrecorded_until(&self, revision: Revision) -> Position {
-        if revision >= Revision::CORRECTIONS {
+        if Features::at(revision).records_former_reducers {
             return self.former.unrecorded_until;
         }
         let latest = self.upgrades.standing();
@@ -37,7 +37,8 @@ impl Game {
     }
 
     pub(crate) fn begin_recording_forms(&mut self, before: Revision, now: Revision) {
-        if before < Revision::CORRECTIONS && now >= Revision::CORRECTIONS {
+        let records = |revision| Features::at(revision).records_former_reducers;
+        if !records(before) && records(now) {
             let former = FormerReducers {
                 unrecorded_until: self.unrecorded_until(before),
                 ..FormerReducers::default()

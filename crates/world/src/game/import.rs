@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use reprise_types::input::Import;
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Field, IndexId, Outcome, Revision, Table, TableId, TableKind,
-    Type, row, wire,
+    Answer, Bytes, Error, ErrorCode, Features, Field, IndexId, Outcome, Revision, Table, TableId,
+    TableKind, Type, row, wire,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -59,7 +59,7 @@ impl Game {
         // A row that is replaced is kept until the transaction has been handed on, and then copied.
         let check_replaced = |bytes: u64| {
             let advice = || format!("an import may replace {MAX_REPLACED_BYTES} bytes of rows");
-            match bytes > MAX_REPLACED_BYTES && revision >= Revision::CORRECTIONS {
+            match bytes > MAX_REPLACED_BYTES && Features::at(revision).bounded_import_replacement {
                 true => Err(ErrorCode::TooLarge.because(advice())),
                 false => Ok(()),
             }

@@ -7,7 +7,9 @@
 use reprise_sandbox::Finished;
 use reprise_store::Migration;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Answer, Bytes, Failure, FailureKind, Outcome, ReducerId, Revision, Trigger};
+use reprise_types::{
+    Answer, Bytes, Failure, FailureKind, Features, Outcome, ReducerId, Revision, Trigger,
+};
 
 use super::Game;
 use crate::clock::Clock;
@@ -172,7 +174,7 @@ impl Game {
 
 /// How much of the quota indexes of this size use.
 fn counted(index_bytes: u64, revision: Revision) -> u64 {
-    match revision >= Revision::CORRECTIONS && !planted("indexes-are-free") {
+    match Features::at(revision).quota_counts_indexes && !planted("indexes-are-free") {
         true => index_bytes.saturating_sub(FREE_INDEX_BYTES),
         false => 0,
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use reprise_sandbox::{Finished, HostFault};
 use reprise_store::{Change, Direction, KeyRange, Row, Store, Tables};
 use reprise_types::{
-    Data, Identity, IndexId, Reader, ReducerId, Revision, Schema, Table, TableId, TableKind,
+    Data, Features, Identity, IndexId, Reader, ReducerId, Schema, Table, TableId, TableKind,
     Timestamp, Trigger, Type, probe, row,
 };
 
@@ -135,7 +135,7 @@ impl Game {
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
             self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         }
-        self.firing = (clock.revision >= Revision::CORRECTIONS).then_some(firing);
+        self.firing = (Features::at(clock.revision).tracks_firing_timer).then_some(firing);
         let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         let has_relapsed = self.firing.take().is_some_and(|it| it.has_relapsed);
         let has_bred = has_relapsed || backlog.is_some_and(|before| self.count_timers() > before);

@@ -5,7 +5,7 @@
 
 use reprise_sandbox::Event;
 use reprise_store::Change;
-use reprise_types::{Bytes, Failure, Revision};
+use reprise_types::{Bytes, Failure, Features, Revision};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,7 +40,7 @@ impl Trace {
 
     #[inline]
     pub(super) fn note_changes(&mut self, changes: &[Change], revision: Revision) {
-        if revision < Revision::CORRECTIONS {
+        if !Features::at(revision).hash_covers_history {
             return;
         }
         for change in changes {
@@ -58,7 +58,7 @@ impl Trace {
         result: &Result<Bytes, Failure>,
         revision: Revision,
     ) {
-        if revision < Revision::CORRECTIONS {
+        if !Features::at(revision).hash_covers_history {
             return;
         }
         (events.iter()).for_each(|event| self.note(Item::Event, event.table.0, &event.row));

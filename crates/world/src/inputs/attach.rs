@@ -7,7 +7,7 @@ use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::{FIRST_ATTEMPT_AT_A_SECOND_SESSION, PRESENCE_GRACE};
 use reprise_types::{
-    BootId, Error, ErrorCode, Failure, Identity, NodeId, Revision, SessionId, Trigger, probe,
+    BootId, Error, ErrorCode, Failure, Features, Identity, NodeId, SessionId, Trigger, probe,
 };
 
 use crate::limits::MAX_SESSIONS;
@@ -142,7 +142,7 @@ impl World {
     }
 
     fn is_short_of_room(&self, attach: &Attach, has_room: fn(&Holdings, Identity) -> bool) -> bool {
-        self.revision() >= Revision::CORRECTIONS
+        Features::at(self.revision()).bounded_sessions
             && !has_room(self.sessions.holdings(), attach.identity)
     }
 
@@ -205,7 +205,7 @@ impl World {
     /// tick, since ticks are what bound the work of many disconnects.
     pub(super) fn end_sessions(&mut self, out: &mut Output) {
         for (Ending { player, reason }, spared) in std::mem::take(&mut self.game.endings) {
-            if self.revision() >= Revision::CORRECTIONS {
+            if Features::at(self.revision()).ends_absent_sessions {
                 let absent = self
                     .sessions
                     .left_by(player)

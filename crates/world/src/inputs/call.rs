@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::Call;
-use reprise_types::{Answer, Error, ErrorCode, Identity, Revision, probe};
+use reprise_types::{Answer, Error, ErrorCode, Features, Identity, probe};
 
 use crate::clock::Clock;
 use crate::game::Game;
@@ -54,8 +54,8 @@ fn answer(
     out: &mut Output,
 ) -> Result<Option<Answer>, HostFault> {
     receipts.acknowledge(call.acknowledged);
-    let has_room =
-        clock.revision < Revision::CORRECTIONS || holdings.has_room_for_call(caller, receipts);
+    let has_room = !Features::at(clock.revision).bounded_sessions
+        || holdings.has_room_for_call(caller, receipts);
 
     Ok(Some(match (receipts.turn(call), &call.invocation) {
         (Turn::PassOver, _) => return Ok(None),

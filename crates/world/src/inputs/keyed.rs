@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
-use reprise_types::{Answer, Error, ErrorCode, Identity, Revision, probe, wire};
+use reprise_types::{Answer, Error, ErrorCode, Features, Identity, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::sent;
@@ -60,7 +60,7 @@ impl World {
 
     /// With no room for a receipt nothing can be promised: a repeat may yet find room.
     pub(super) fn lack_of_room(&self, caller: Identity) -> Option<Error> {
-        if self.revision() < Revision::SHARED_RECEIPTS {
+        if !Features::at(self.revision()).receipt_shares {
             let problem = "the world has no room for more receipts; retry with the same key";
             return (self.keys.is_full() && !caller.is_owner())
                 .then(|| ErrorCode::Unknown.because(problem));

@@ -3,7 +3,7 @@
 
 use reprise_types::input::{Action, Keyed, Packing};
 use reprise_types::upgrade::{Stage, Standing};
-use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Position, Revision, probe};
+use reprise_types::{Answer, Bytes, ErrorCode, Features, Identity, Outcome, Position, probe};
 
 use super::keyed::hash;
 use crate::keys::KeyedReceipt;
@@ -58,7 +58,7 @@ impl World {
     }
 
     fn is_followed(&self, began: Position) -> bool {
-        self.revision() >= Revision::CORRECTIONS
+        Features::at(self.revision()).keeps_followed_upgrades
             && self.upgrade().is_some_and(|latest| latest.began > began)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
-use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Revision, SessionId, probe};
+use reprise_types::{Answer, Bytes, ErrorCode, Features, Identity, Outcome, SessionId, probe};
 
 use crate::game::in_steps;
 use crate::keys::Keys;
@@ -143,7 +143,7 @@ impl World {
     /// A tenant may bring as many as the old world's players and its own token could have had.
     fn carry_receipts(&mut self, receipts: &[Bytes], caller: Identity) -> Result<(), String> {
         // From revision 5, its players may have had a loan.
-        let rooms = if self.revision() >= Revision::CORRECTIONS {
+        let rooms = if Features::at(self.revision()).receipt_loans {
             5
         } else {
             3
@@ -168,7 +168,7 @@ impl World {
     fn has_room_for_sessions(&self, count: usize) -> bool {
         let room = self.room().quota_bytes.unwrap_or(u64::MAX);
         let most = (room / RESTORED_SESSION_BYTES).max(LEAST_RESTORED_SESSIONS);
-        count as u64 <= most || self.revision() < Revision::CORRECTIONS
+        count as u64 <= most || !Features::at(self.revision()).bounded_restored_sessions
     }
 
     /// No session outlives a restore, since its calls may have been undone. But the game must still

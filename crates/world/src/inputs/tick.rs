@@ -4,7 +4,7 @@
 //! together they cannot starve calls. What is left over keeps [`World::next_due`] in the past.
 
 use reprise_sandbox::HostFault;
-use reprise_types::{Revision, SessionId, Timestamp, Trigger, probe};
+use reprise_types::{Features, SessionId, Timestamp, Trigger, probe};
 
 use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US, TIMER_BYTES_PER_US};
 use crate::sessions::Presence;
@@ -90,7 +90,7 @@ impl World {
         out.timers_fired += u32::from(ran.is_some());
 
         // No budget pays for deleting or advancing the timer's own row.
-        let least_us = match self.revision() >= Revision::CORRECTIONS {
+        let least_us = match Features::at(self.revision()).timers_pay_for_bytes {
             true => ((out.part_bytes - bytes_before) / TIMER_BYTES_PER_US) as u32,
             false => 0,
         };

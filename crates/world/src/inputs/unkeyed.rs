@@ -5,7 +5,7 @@
 //! numbers, and lasts for a lifetime after the latest. So they take no room worth counting, and none is refused.
 
 use reprise_types::input::Action;
-use reprise_types::{Answer, ErrorCode, Identity, Revision, wire};
+use reprise_types::{Answer, ErrorCode, Features, Identity, wire};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::World;
@@ -18,7 +18,7 @@ const BLOCK_BYTES: usize = BITS_BYTES + size_of::<u64>();
 
 impl World {
     pub(super) fn keeps_only_a_bit_of(&self, action: &Action) -> bool {
-        action.is_unkeyed_call() && self.revision() >= Revision::CORRECTIONS
+        action.is_unkeyed_call() && Features::at(self.revision()).unkeyed_calls_keep_one_bit
     }
 
     /// What a repeat is told. Its gateway is still waiting only if its copy passed over the first attempt,

@@ -9,7 +9,7 @@ use reprise_world::{Output, World, import_columns};
 use crate::memory::growth_mb;
 use crate::stage::*;
 
-const BEFORE: Revision = Revision::BOXES_AND_SUBQUERIES;
+const BEFORE: Revision = Revision(4);
 
 /// Memory begins with `data`, and the reducers are `bodies`.
 pub(crate) fn module(
@@ -129,7 +129,7 @@ fn with_a_heavy_timer(revision: Revision) -> Stage {
 
 #[test]
 fn a_timers_own_row_counts_towards_its_ticks_work() {
-    let mut stage = with_a_heavy_timer(Revision::CORRECTIONS);
+    let mut stage = with_a_heavy_timer(Revision(5));
     stage.apply([Input::Tick]);
     assert_eq!(stage.out.timers_fired, 3);
 }
@@ -208,7 +208,7 @@ fn rows_converted(stage: &Stage) -> u64 {
 #[test]
 fn an_upgrade_is_given_up_within_a_call_whose_rows_it_has_no_room_or_no_time_for() {
     for (bytes, loops, words) in [(50_000, None, "quota"), (0, Some(2_000_000), "keep up")] {
-        let mut stage = converting(Revision::CORRECTIONS, bytes, loops);
+        let mut stage = converting(Revision(5), bytes, loops);
 
         value(stage.ask(invoke("fill_early", ())));
 
@@ -221,7 +221,7 @@ fn an_upgrade_is_given_up_within_a_call_whose_rows_it_has_no_room_or_no_time_for
 #[test]
 fn an_upgrade_follows_a_large_call_if_its_rows_fit_and_its_function_is_of_a_usual_cost() {
     for (bytes, loops) in [(4000, None), (0, Some(100_000))] {
-        let mut stage = converting(Revision::CORRECTIONS, bytes, loops);
+        let mut stage = converting(Revision(5), bytes, loops);
         value(stage.ask(invoke("fill_early", ())));
         assert_eq!(stage.finish(), Ok(()));
     }
@@ -261,7 +261,7 @@ fn an_upgrade_of_an_earlier_revision_does_not_keep_rows_far_beyond_its_quota() {
 fn a_conversion_begins_again_under_the_corrections_and_a_snapshot_agrees() {
     let mut stage = converting(BEFORE, 0, Some(1));
     let first_slice = rows_converted(&stage);
-    revise(&mut stage, Revision::CORRECTIONS);
+    revise(&mut stage, Revision(5));
     stage.apply([stage.step(100)]);
     assert_eq!(rows_converted(&stage), first_slice);
 
@@ -289,7 +289,7 @@ fn a_small_import_cannot_replace_any_amount_of_large_rows() {
             is_whole,
         })
     };
-    let mut stage = published(module(&schema, &[], &[], &[]), Revision::CORRECTIONS);
+    let mut stage = published(module(&schema, &[], &[], &[]), Revision(5));
     value(stage.ask(Action::SetQuota(Some(1 << 30))));
     for first in (0..270).step_by(10) {
         value(stage.ask(import(first..first + 10, 1_000_000, false)));
@@ -320,7 +320,7 @@ fn an_import_names_wide_columns_by_their_hash_and_is_refused_if_they_have_change
         tables: vec![table("wide", &wide("a"))],
         reducers: Vec::new(),
     };
-    let mut stage = published(module(&schema, &[], &[], &[]), Revision::CORRECTIONS);
+    let mut stage = published(module(&schema, &[], &[], &[]), Revision(5));
     let import = |columns| {
         Action::Import(Import {
             table: "wide".into(),
@@ -350,7 +350,7 @@ fn a_restore_brings_no_more_players_than_the_quota_has_room_for() {
         Action::Restore(open)
     };
     let mut stage = Stage::unpublished();
-    revise(&mut stage, Revision::CORRECTIONS);
+    revise(&mut stage, Revision(5));
     stage.apply([Input::DefaultQuota(1 << 20)]);
     for step in steps {
         value(stage.ask(Action::Restore(step)));
@@ -397,7 +397,7 @@ fn fill(stage: &mut Stage, most: u16) -> usize {
 
 #[test]
 fn indexes_count_towards_the_quota_alike_on_every_copy() {
-    let mut stage = published(indexed(16), Revision::CORRECTIONS);
+    let mut stage = published(indexed(16), Revision(5));
 
     let (calls, taken_mb) = growth_mb(|| fill(&mut stage, 20));
 
@@ -409,7 +409,7 @@ fn indexes_count_towards_the_quota_alike_on_every_copy() {
 
 #[test]
 fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
-    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    let mut stage = published(indexed(2), Revision(5));
     assert_eq!(fill(&mut stage, 20), 20);
     let used_bytes = stage.world.room().used_bytes;
 
@@ -428,7 +428,7 @@ fn an_upgrade_cannot_add_indexes_beyond_the_quota_and_can_always_drop_them() {
 #[test]
 #[should_panic = "U12"]
 fn the_quota_never_refuses_an_upgrade() {
-    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    let mut stage = published(indexed(2), Revision(5));
     assert_eq!(fill(&mut stage, 20), 20);
 
     if let Err(problem) = stage.upgrade(indexed(16), None) {
@@ -439,7 +439,7 @@ fn the_quota_never_refuses_an_upgrade() {
 
 #[test]
 fn an_upgrade_cannot_add_indexes_that_its_nodes_have_no_room_for() {
-    let mut stage = published(indexed(2), Revision::CORRECTIONS);
+    let mut stage = published(indexed(2), Revision(5));
     assert_eq!(fill(&mut stage, 20), 20);
     let cap = stage.world.room().used_bytes;
     stage.apply([Input::DefaultQuota(1 << 30), Input::Cap(Some(cap))]);
@@ -463,7 +463,7 @@ fn step_within(stage: &Stage, room_bytes: u64) -> Input {
 #[test]
 fn an_upgrade_that_is_short_of_room_fails_only_if_its_next_step_is_too() {
     for (room_bytes, fits) in [(0, false), (10 << 20, true)] {
-        let mut stage = converting(Revision::CORRECTIONS, 4000, None);
+        let mut stage = converting(Revision(5), 4000, None);
         value(stage.ask(invoke("fill_early", ())));
         stage.apply([step_within(&stage, 0)]);
         let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
@@ -479,7 +479,7 @@ fn an_upgrade_that_is_short_of_room_fails_only_if_its_next_step_is_too() {
 #[test]
 fn an_upgrade_keeps_to_the_room_of_its_last_step_through_calls_and_snapshots() {
     for (room_bytes, fits) in [(1 << 20, false), (10 << 20, true)] {
-        let mut stage = converting(Revision::CORRECTIONS, 4000, None);
+        let mut stage = converting(Revision(5), 4000, None);
         stage.apply([step_within(&stage, u64::MAX)]);
         stage.apply([step_within(&stage, room_bytes)]);
         let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
@@ -525,7 +525,7 @@ fn a_migration_function_has_the_room_and_the_time_for_the_largest_row() {
         value(stage.ask(invoke("save", ())));
         stage.upgrade(second.clone(), None)
     };
-    assert_eq!(upgrade(Revision::CORRECTIONS), Ok(()));
+    assert_eq!(upgrade(Revision(5)), Ok(()));
     assert!(upgrade(BEFORE).is_err());
 }
 
@@ -539,13 +539,13 @@ fn a_world_has_as_much_room_as_before_once_its_indexes_count() {
     };
     let before = spare(&stage);
 
-    revise(&mut stage, Revision::CORRECTIONS);
+    revise(&mut stage, Revision(5));
 
     let mut twin = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
     for stage in [&mut stage, &mut twin] {
         assert_eq!(spare(stage), before);
         assert!((21..30).contains(&fill(stage, 30)));
-        revise(stage, Revision::CORRECTIONS);
+        revise(stage, Revision(5));
         assert!(spare(stage) < before / 2, "it is given only once");
         value(stage.ask(Action::SetQuota(Some(1 << 30))));
         assert_eq!(stage.world.room().quota_bytes, Some(1 << 30));
@@ -585,7 +585,7 @@ fn with_a_chain_of_timers(tables: u16, gap_us: u64, is_circle: bool) -> Stage {
     }
     (schema.reducers).push(reducer("begin", Trigger::Anyone, Vec::new()));
     bodies.push(set(0));
-    published(module(&schema, &[], &rows, &bodies), Revision::CORRECTIONS)
+    published(module(&schema, &[], &rows, &bodies), Revision(5))
 }
 
 #[test]

@@ -184,7 +184,7 @@ fn deleted_worlds_take_a_row_only_between_worlds_that_exist() {
         // The first few are as an earlier revision has left them.
         if deleted.len() == 5 {
             assert_eq!(directory::deletion_runs(stage.world.tables()).count(), 0);
-            let revision = Revision::CORRECTIONS;
+            let revision = Revision(5);
             let pledges = [1, 2, 3].map(NodeId).map(|node| Pledge { node, revision });
             stage.apply([Input::Revise(pledges.into())]);
         }

@@ -249,7 +249,7 @@ fn a_new_world_has_a_seat_for_each_node_that_has_joined_and_none_of_those_can_be
 #[test]
 fn from_revision_5_no_drain_leaves_a_growing_fleet_fewer_than_three_nodes() {
     let mut fleet = growing_fleet();
-    fleet.stage.apply([revise(&[Revision::CORRECTIONS.0; 4])]);
+    fleet.stage.apply([revise(&[5; 4])]);
 
     for (newcomer, may_go) in [(5, false), (6, true)] {
         for node in [1, 4].map(NodeId) {

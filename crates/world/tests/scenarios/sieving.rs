@@ -64,7 +64,7 @@ fn every_copy_switches_at_one_step_and_reads_no_rows_then_even_if_it_restarted_o
     ];
     for (hidden, module) in upgrades {
         // The first is never given a sieve, as in a replay.
-        let mut copies = vec![filled(Revision::CORRECTIONS), filled(Revision::CORRECTIONS)];
+        let mut copies = vec![filled(Revision(5)), filled(Revision(5))];
         (copies.iter_mut()).for_each(|it| it.begin(module.clone(), None));
         for step in 0_u16.. {
             let mut restarted = World::restore(runtime(), copies[1].world.freeze()).unwrap();
@@ -100,7 +100,7 @@ fn every_copy_switches_at_one_step_and_reads_no_rows_then_even_if_it_restarted_o
 fn under_an_earlier_revision_an_upgrade_takes_as_many_steps_as_it_did() {
     let indexed = sea(1, |it| it.indexes.push(index(1, false)));
     for (module, steps) in [(sea(2, |_| ()), 1), (indexed, 4)] {
-        let mut stage = filled(Revision::BOXES_AND_SUBQUERIES);
+        let mut stage = filled(Revision(4));
         stage.begin(module, None);
         for _ in 0..steps {
             assert!(stage.world.candidate().is_some());
@@ -120,7 +120,7 @@ fn the_copies_are_right_after_an_upgrade_that_fails_is_cancelled_or_outlasts_its
             value(stage.ask(invoke("put", (256 * u16::from(cloak - 1), cloak))));
         }
     };
-    let mut stage = filled(Revision::BOXES_AND_SUBQUERIES);
+    let mut stage = filled(Revision(4));
 
     stage.begin(indexed(true), None);
     advance(&mut stage, 2);
@@ -137,7 +137,7 @@ fn the_copies_are_right_after_an_upgrade_that_fails_is_cancelled_or_outlasts_its
 
     stage.begin(indexed(false), None);
     advance(&mut stage, 2);
-    let (node, revision) = (NodeId(1), Revision::CORRECTIONS);
+    let (node, revision) = (NodeId(1), Revision(5));
     stage.apply([input::Input::Revise(vec![Pledge { node, revision }])]);
     let restarted = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
     let hashes = [stage, restarted].map(|mut it| {
@@ -171,7 +171,7 @@ fn the_sieve_is_tried_on_what_a_migration_function_gives() {
         &[cloak_the_odd.into()],
     );
 
-    let mut stage = filled(Revision::CORRECTIONS);
+    let mut stage = filled(Revision(5));
     let all_bytes = stage.world.sieved_bytes();
     stage.begin(converting, None);
     stage.apply([stage.step(500)]);

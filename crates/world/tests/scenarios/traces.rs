@@ -32,7 +32,7 @@ fn text(text: &str) -> String {
 /// Under the revisions before, the hashes must be those that older binaries logged.
 #[track_caller]
 fn assert_told_apart<const N: usize>(calls: impl Fn(u64) -> [Invocation; N]) {
-    let newest = Revision::CORRECTIONS.0;
+    let newest = Revision::NEWEST.0;
     let [right, twin, wrong] = [8, 8, 9].map(|it| hashes_after(newest, calls(it)));
     assert_eq!(right, twin);
     assert_eq!(right.state, wrong.state);
@@ -66,7 +66,7 @@ fn an_answer_that_has_been_acknowledged_is_in_the_hashes() {
 /// Whether a world is paused is in the same sum as its trace, as are its loan and its sessions' offset.
 #[test]
 fn no_flag_or_counter_passes_for_another_trace() {
-    let right = hashes_after(Revision::CORRECTIONS.0, []);
+    let right = hashes_after(Revision::NEWEST.0, []);
     for (amount, shift) in (1..300).flat_map(|it: u128| (0..120).map(move |shift| (it, shift))) {
         let receipts = Digest(right.receipts.0.wrapping_add(amount << shift));
         let wrong = Hashes { receipts, ..right };

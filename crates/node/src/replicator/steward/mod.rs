@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, Revision, WorldId};
+use reprise_types::{Features, Moment, NodeId, WorldId};
 use reprise_world::directory::{
     self, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
 };
@@ -186,7 +186,7 @@ impl Office {
             news.extend((sighting != row.sighting).then(|| calls::sight(row.id, sighting)));
             // Each is taken once, so a node whose overhead wavers is logged once a round at most.
             if let Some(bytes) = self.overheads.remove(&row.id)
-                && listing.revision() >= Revision::CORRECTIONS
+                && Features::at(listing.revision()).directory_notes_overhead
                 && directory::is_overhead_news(listing.tables(), &row, bytes)
             {
                 news.push(calls::note_overhead(row.id, bytes));

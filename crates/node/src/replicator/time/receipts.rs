@@ -15,7 +15,7 @@ use std::time::Duration;
 use reprise_actor::Progress;
 use reprise_types::input::{Input, MARKS_PER_LIFETIME};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{LogIndex, Moment, Revision, Timestamp};
+use reprise_types::{Features, LogIndex, Moment, Timestamp};
 
 const SAMPLES_PER_LIFETIME: u32 = 120;
 
@@ -66,7 +66,7 @@ impl ReceiptAges {
     /// The mark that a primary should log, if one is due.
     pub(super) fn mark(&self, progress: &Progress) -> Option<Input> {
         let is_due = self.aged.is_none()
-            && progress.revision >= Revision::CORRECTIONS
+            && Features::at(progress.revision).logs_time_served
             && self.marks == progress.service_marks
             && self.samples_since_mark > SAMPLES_PER_LIFETIME / MARKS_PER_LIFETIME;
         is_due.then_some(Input::Served(self.marks))

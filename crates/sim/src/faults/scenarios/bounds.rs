@@ -232,7 +232,7 @@ impl Simulation {
     pub(super) fn replacement_holds_the_revision_back(&mut self) -> Checked {
         // Any older one could not run some games' modules.
         for node in self.settings.node_ids() {
-            self.machine(node).binary = Binary::of(Revision::BOXES_AND_SUBQUERIES);
+            self.machine(node).binary = Binary::of(Revision(4));
         }
         let world = self.play()?;
         let [a, b, replaced] = self.cast(world);

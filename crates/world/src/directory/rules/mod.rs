@@ -7,7 +7,7 @@ mod worlds;
 
 use reprise_store::{Store, WriteError};
 use reprise_types::limits::MAX_NAME_BYTES;
-use reprise_types::{Bytes, Data, Failure, FailureKind, ReducerId, Revision};
+use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision};
 
 use super::chart::Chart;
 use super::schema::Rule;
@@ -31,8 +31,11 @@ pub(crate) fn run(
     revision: Revision,
 ) -> Result<Bytes, Failure> {
     let value = follow(Rule::of(reducer), store, arguments, revision).and_then(|value| {
-        if revision >= Revision::CORRECTIONS {
+        let features = Features::at(revision);
+        if features.directory_notes_departures {
             copies::note_departures(store)?;
+        }
+        if features.directory_joins_deletions {
             deletions::join_runs(store)?;
         }
         Ok(value)

@@ -2,7 +2,7 @@
 
 use reprise_store::Store;
 use reprise_types::membership::MAX_SEATS;
-use reprise_types::{Data, NodeId, Revision, WorldId};
+use reprise_types::{Data, Features, NodeId, Revision, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies, worlds};
 use crate::directory::schema::{BURDENS, NODES, RETIREES};
@@ -112,7 +112,7 @@ pub(super) fn drain(
     if is_draining {
         let can_vote = |it: &NodeRow| it.id != node && it.duty == Duty::Votes && !it.is_draining;
         // A cluster that is still growing has fewer seats than it is owed.
-        let seats = match revision >= Revision::CORRECTIONS {
+        let seats = match Features::at(revision).drain_keeps_all_seats {
             true => MAX_SEATS,
             false => worlds::seats(store.tables())?,
         };

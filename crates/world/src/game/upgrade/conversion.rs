@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_sandbox::{CallContext, Emitted, LoadError, Runtime};
 use reprise_store::{Change, Frontier, Functions, Migration, Store, Tables};
 use reprise_types::upgrade::Plan;
-use reprise_types::{Bytes, Identity, Position, Revision, Timestamp};
+use reprise_types::{Bytes, Features, Identity, Position, Revision, Timestamp};
 
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
@@ -85,7 +85,7 @@ impl Conversion {
         }
         self.bound_memory(tables, quota);
         let (mut most_bytes, mut left_us) = (u64::MAX, u64::MAX);
-        if self.converter.revision >= Revision::CORRECTIONS {
+        if Features::at(self.converter.revision).bounded_conversion {
             most_bytes = room(tables, quota);
             left_us = FOLLOW_US + FOLLOW_US_PER_CHANGE * changes.len() as u64;
         }
@@ -103,7 +103,7 @@ impl Conversion {
     /// Under earlier revisions an upgrade must go on, even when its rows cannot be kept. Later ones give
     /// it up instead, and count its indexes, which a hollow migration does not.
     fn bound_memory(&mut self, tables: &Tables, quota: Option<u64>) {
-        if self.converter.revision < Revision::CORRECTIONS {
+        if !Features::at(self.converter.revision).bounded_conversion {
             self.migration.set_room(room(tables, quota));
         }
     }
@@ -121,7 +121,7 @@ impl Converter {
     fn lend<T>(&mut self, borrow: impl FnOnce(&mut Functions<'_, LoadError>) -> T) -> T {
         let schema = self.void.tables().schema().clone();
         borrow(&mut |reducer, arguments| {
-            let size_us = match self.revision >= Revision::CORRECTIONS {
+            let size_us = match Features::at(self.revision).large_migration_rows {
                 true => (arguments.len() >> 10) as u32 * FUNCTION_US_PER_KIB,
                 false => 0,
             };
@@ -159,10 +159,11 @@ fn room(tables: &Tables, quota: Option<u64>) -> u64 {
     room.saturating_add(FOLLOW_SLACK_BYTES)
 }
 
-/// The revision that migration functions run under, in a world that is at `revision`.
+/// The revision that migration functions run under, in a world that is at `revision`. A conversion
+/// begins again when this changes, so it rises only with what such a function can do.
 fn for_functions(revision: Revision) -> Revision {
-    match revision >= Revision::CORRECTIONS {
-        true => Revision::CORRECTIONS,
+    match Features::at(revision).large_migration_rows {
+        true => Features::SINCE.large_migration_rows,
         false => Revision::FIRST,
     }
 }

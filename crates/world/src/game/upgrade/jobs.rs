@@ -4,7 +4,7 @@
 use reprise_store::Migration;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Blob, Data, Field, Revision, Table, TableId, TableKind, Type, cursor, probe, row,
+    Blob, Data, Features, Field, Table, TableId, TableKind, Type, cursor, probe, row,
 };
 
 use crate::clock::Clock;
@@ -18,7 +18,7 @@ impl Game {
         migration: &Migration,
         clock: &Clock,
     ) -> Result<Option<Stage>, String> {
-        if clock.revision < Revision::CORRECTIONS {
+        if !Features::at(clock.revision).upgrades_wait_for_jobs {
             return Ok(None);
         }
         let since = match self.upgrades.standing().map(|it| &it.stage) {

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
 use reprise_store::{Change, Frontier, Sieve};
 use reprise_types::upgrade::{Plan, Stage, Standing};
-use reprise_types::{Bytes, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire};
+use reprise_types::{
+    Bytes, Features, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -326,13 +328,13 @@ impl Game {
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
         let (live, store) = conversion.finish(self.tables())?;
-        let is_only_new_terms = clock.revision >= Revision::CORRECTIONS
+        let is_only_new_terms = Features::at(clock.revision).same_module_skips_upgrade_reducer
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
         let old = self.tables().schema().clone();
         self.hand_over(next, trigger, clock, out)?;
-        if clock.revision >= Revision::CORRECTIONS {
+        if Features::at(clock.revision).records_former_reducers {
             self.former = Arc::new(self.former.after(&old, self.tables().schema()));
         }
 

@@ -1,0 +1,149 @@
+//! Which revision has which behaviour. Code asks for a behaviour by its name, and never compares a
+//! revision with a number.
+//!
+//! Old logs are replayed under the rules of their day, so a change to what an input does needs a new
+//! row in the table below, with the newest revision. The row of a released revision never changes.
+
+use crate::Revision;
+
+/// Declares [`Features`] from rows that each give a behaviour's name and its first revision.
+macro_rules! features {
+    ($($(#[doc = $doc:literal])+ $name:ident: $since:literal,)+) => {
+        /// The behaviours that differ between revisions.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct Features<T = bool> {
+            $($(#[doc = $doc])+ pub $name: T,)+
+        }
+
+        impl Features {
+            /// The first revision that has each behaviour.
+            pub const SINCE: Features<Revision> = Features {
+                $($name: Revision($since),)+
+            };
+
+            /// The behaviours of a revision. It is always inlined, so reading one field compiles to
+            /// one comparison with a constant.
+            #[inline(always)]
+            pub const fn at(revision: Revision) -> Self {
+                Self {
+                    $($name: revision.0 >= $since,)+
+                }
+            }
+        }
+
+        $(const _: () = assert!(Revision::FIRST.0 < $since && $since <= Revision::NEWEST.0);)+
+    };
+}
+
+features! {
+    // Modules and their prices.
+
+    /// A write that moves no index entry pays for only the primary key.
+    cheap_updates: 2,
+    /// A module may scan boxes and count ranges.
+    box_scans: 4,
+    /// A function's frame also weighs its joins, so deep recursion fails a little sooner.
+    frames_weigh_joins: 5,
+
+    // Visibility rules and the quota.
+
+    /// A visibility rule may have subqueries and `LIKE`.
+    subqueries_in_rules: 4,
+    /// Indexes count towards the quota.
+    quota_counts_indexes: 5,
+    /// A primary caps a world's growth while a node that holds the world is nearly full.
+    full_nodes_cap_growth: 5,
+
+    // Receipts.
+
+    /// Each caller has only a share of the room for keyed receipts.
+    receipt_shares: 3,
+    /// A keyed receipt weighs a fixed overhead as well as its row.
+    receipts_weigh_overhead: 5,
+    /// The room for keyed receipts is a fraction of the quota, and not the whole of it.
+    receipt_room_is_a_fraction: 5,
+    /// Guests, accounts and tokens have separate rooms for receipts, so that none crowds out another.
+    receipt_rooms_by_kind: 5,
+    /// Nodes lend spare memory to a world for keyed receipts.
+    receipt_loans: 5,
+    /// An HTTP call without a key is remembered by one bit, and needs no room for a receipt.
+    unkeyed_calls_keep_one_bit: 5,
+
+    // Sessions.
+
+    /// Sessions and their receipts have a bounded room, with a share for each player.
+    bounded_sessions: 5,
+    /// A session's id is its position plus a number that the world draws once, so that a cluster that is
+    /// founded again gives out other ids.
+    offset_session_ids: 5,
+    /// `end_sessions` also ends the sessions that the game has seen leave.
+    ends_absent_sessions: 5,
+    /// A paused world does not run `connect` for a player's HTTP call.
+    pause_skips_connect: 5,
+
+    // Imports and restores.
+
+    /// An import may replace only a bounded number of bytes.
+    bounded_import_replacement: 5,
+    /// A restore may bring only as many sessions as the quota has room for.
+    bounded_restored_sessions: 5,
+
+    // Timers.
+
+    /// A timer counts towards its tick's work by the bytes that it changes, its own row included.
+    timers_pay_for_bytes: 5,
+    /// A timer's transaction knows the row that it consumed. It is credited with that row against the
+    /// quota, and its table is paused if it is overdue and sets a timer for no later than itself.
+    tracks_firing_timer: 5,
+
+    // Upgrades.
+
+    /// An upgrade fails when it has no room or no time to convert the rows that a call changed, or when its
+    /// drafts outgrow a node's free memory.
+    bounded_conversion: 5,
+    /// A migration function may return a row of any size, and its budget grows with the row.
+    large_migration_rows: 5,
+    /// An upgrade takes steps for the copies of a table's indexes that its visibility rule calls for.
+    upgrades_build_index_copies: 5,
+    /// An upgrade that changes a table's keys waits for the jobs that are part way through that table.
+    upgrades_wait_for_jobs: 5,
+    /// Publishing the live module with another ceiling runs no upgrade reducer.
+    same_module_skips_upgrade_reducer: 5,
+    /// A world remembers the signatures that upgrades have taken from its reducers.
+    records_former_reducers: 5,
+    /// A world keeps the end of an upgrade that another has followed, for a retry of its publish.
+    keeps_followed_upgrades: 5,
+
+    // The directory.
+
+    /// The directory notes each copy that it takes from a world, until the primary has vouched for it.
+    directory_notes_departures: 5,
+    /// The directory joins the records of deleted worlds whose ids are adjacent.
+    directory_joins_deletions: 5,
+    /// The directory records the memory that each node uses beside its worlds.
+    directory_notes_overhead: 5,
+    /// A node may be drained only if a full set of voters remains, even while the cluster is still growing.
+    drain_keeps_all_seats: 5,
+
+    // World time and the state audit.
+
+    /// A primary whose process is young logs how long the world has served, so that receipts expire however
+    /// often nodes restart.
+    logs_time_served: 5,
+    /// The receipts' hash also covers every write, event and result so far.
+    hash_covers_history: 5,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_behaviour_begins_at_its_revision_and_stays() {
+        let revisions = (1..=Revision::NEWEST.0).map(Revision);
+        let with_shares = revisions.filter(|&it| Features::at(it).receipt_shares);
+
+        assert_eq!(Features::SINCE.receipt_shares, Revision(3));
+        assert!(with_shares.eq((3..=Revision::NEWEST.0).map(Revision)));
+    }
+}
