@@ -16,7 +16,7 @@ use crate::settings::random;
 
 /// Of the framing, and of the messages that replicators exchange. A revision may add kinds of message
 /// and leaves this alone, so that its binary can talk to the one before.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// No message of a handshake is longer.
 pub(super) const MAX_HANDSHAKE_BYTES: usize = 128;
 
@@ -80,7 +80,7 @@ impl Handshake {
     }
 
     /// Takes the other side's next message. An error says why it is refused.
-    pub(super) fn step(&mut self, message: &[u8]) -> Result<Step, &'static str> {
+    pub(super) fn step(&mut self, message: &[u8]) -> Result<Step, String> {
         if let Some(theirs) = &self.theirs {
             let mut secrets = [&self.secret].into_iter().chain(&self.other_secret);
             let is_proven = secrets.any(|secret| proof(secret, theirs, &self.ours) == *message);
@@ -88,32 +88,35 @@ impl Handshake {
                 node: theirs.node,
                 is_confined: theirs.is_confined,
             });
-            return proven.ok_or("it does not know this cluster's secret");
+            return proven.ok_or_else(|| "it does not know this cluster's secret".into());
         }
 
         let stranger = |_| "it is not a Reprise node";
         // The rest of a hello differs between versions.
-        if wire::take::<u32>(&mut &*message).map_err(stranger)? != VERSION {
-            return Err("it speaks another version of the peer protocol");
+        let version = wire::take::<u32>(&mut &*message).map_err(stranger)?;
+        if version != VERSION {
+            return Err(format!(
+                "it speaks version {version} of the peer protocol, and this node speaks version {VERSION}"
+            ));
         }
         let theirs: Hello = wire::decode(message).map_err(stranger)?;
         if theirs.cluster != self.ours.cluster {
-            return Err("it belongs to another cluster");
+            return Err("it belongs to another cluster".into());
         }
         // Otherwise a stranger could get our proof on one connection and present it on another.
         if theirs.node == self.ours.node {
-            return Err("it claims to be this node");
+            return Err("it claims to be this node".into());
         }
         // Or dial two nodes, and have each answer the other's challenge.
         if theirs.has_dialled == self.ours.has_dialled {
-            return Err("someone stands between two nodes, and has dialled both");
+            return Err("someone stands between two nodes, and has dialled both".into());
         }
         // Before any proof, or a node that has taken over the address would give up its link for this one.
         if self.dialled.is_some_and(|it| it != theirs.node) {
-            return Err("it is not the node that was dialled");
+            return Err("it is not the node that was dialled".into());
         }
         if theirs.is_confined && self.ours.is_confined {
-            return Err("two confined readers cannot prove themselves to each other");
+            return Err("two confined readers cannot prove themselves to each other".into());
         }
         if theirs.is_confined {
             self.secret = link_key(&self.secret, theirs.node);
@@ -127,4 +130,31 @@ impl Handshake {
 
 fn proof(secret: &[u8; 32], prover: &Hello, judge: &Hello) -> blake3::Hash {
     blake3::keyed_hash(secret, &wire::encode(&("peer proof", prover, judge)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_refusal_of_an_older_peer_names_both_versions() {
+        let credentials = Credentials {
+            cluster: ClusterId(1),
+            node: NodeId(1),
+            secret: [7; 32],
+            other_secret: None,
+            is_confined: false,
+            tls: None,
+        };
+        let (mut handshake, _) = Handshake::start(&credentials, None).unwrap();
+        let older = Hello {
+            version: 5,
+            ..handshake.ours
+        };
+
+        assert_eq!(
+            handshake.step(&wire::encode(&older)).err().unwrap(),
+            "it speaks version 5 of the peer protocol, and this node speaks version 6"
+        );
+    }
 }

@@ -293,8 +293,8 @@ fn take_frame<'a>(bytes: &mut &'a [u8], limit: usize) -> io::Result<Option<&'a [
     Ok(Some(message))
 }
 
-fn refuse(reason: &'static str) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, reason)
+fn refuse(reason: impl Into<String>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, reason.into())
 }
 
 #[cfg(test)]
