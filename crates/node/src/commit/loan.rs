@@ -5,7 +5,7 @@
 
 use reprise_actor::Progress;
 use reprise_types::input::Input;
-use reprise_types::{Revision, WorldId};
+use reprise_types::{Features, WorldId};
 
 use crate::fleet::fullness::least_of_voters;
 use crate::limits::{LEAST_BORROWING_BYTES, LEAST_LOAN_BYTES, SPARE_BYTES_PER_LENT_BYTE};
@@ -14,7 +14,7 @@ use crate::replicator::turn::Turn;
 /// The input that changes the world's loan, if it should change.
 pub(crate) fn review(progress: &Progress, turn: &Turn<'_>) -> Option<Input> {
     let (receipts, loan) = (progress.receipt_bytes, progress.receipt_loan_bytes);
-    if turn.world == WorldId::DIRECTORY || progress.revision < Revision::CORRECTIONS {
+    if turn.world == WorldId::DIRECTORY || !Features::at(progress.revision).receipt_loans {
         return None;
     }
     let spare = match receipts >= LEAST_BORROWING_BYTES / if loan > 0 { 2 } else { 1 } {
