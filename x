@@ -9,6 +9,7 @@ usage() {
 Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
+  check [BASE]  In about a minute, check what has changed since main, or since BASE
   test          Check formatting and lints, and run every test
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
@@ -85,12 +86,16 @@ prepare_lints() {
     fi
 }
 
+prepare_npm() {
+    have node && have npm || install_packages nodejs npm
+    [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
+}
+
 # What the TypeScript and C# clients, and the pages, are checked and tested with.
 prepare_clients() {
-    have node && have npm || install_packages nodejs npm
+    prepare_npm
     have mcs && have monodis && have cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
     have chromium || install_packages chromium fonts-dejavu-core
-    [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }
 
 # Installing Debian's package would start a Prometheus server, so only the one tool is taken from it.
@@ -124,7 +129,72 @@ prepare_known_bugs() {
     have ip && have nft || install_packages iproute2 nftables
 }
 
+prepare_nextest() {
+    cargo nextest --version &>/dev/null || cargo install --locked cargo-nextest
+}
+
+# The files that differ from where this branch left BASE, whether or not they are committed.
+changed_files() {
+    git diff --name-only --no-renames "$(git merge-base "$1" HEAD)"
+    git ls-files --others --exclude-standard
+}
+
+# For each file on standard input, the package of this workspace that holds it.
+packages_of_files() {
+    jq --raw-input --raw-output --null-input --slurpfile cargo <(cargo metadata --no-deps --format-version 1) '
+        $cargo[0] as $cargo
+        | [$cargo.packages[] | {name, folder: (.manifest_path | ltrimstr($cargo.workspace_root + "/") | rtrimstr("Cargo.toml"))}]
+        | sort_by(.folder | length) as $packages
+        | [inputs as $file | $packages | map(select(.folder as $folder | $file | startswith($folder))) | last | values | .name]
+        | unique[]'
+}
+
+# The test programs that start no real node. Choosing packages instead would change the features of
+# third-party crates, and build those again.
+quick_targets() {
+    cargo metadata --no-deps --format-version 1 |
+        jq --raw-output '[.packages[].targets[] | select(.kind == ["test"]).name] - ["cluster"] | unique[] | "--test=" + .'
+}
+
+# What `check` runs whatever has changed: twenty seeds, the recorded old data, which is the only test
+# program of the CLI that it builds, and the scenarios without their searches of random histories.
+always_checked='test(=the_first_seeds_keep_every_promise) | package(reprise-cli) & kind(test)
+    | binary_id(reprise-world::scenarios)
+    | binary_id(reprise-replication::scenarios) - test(/^histories::|no_cut_or_reboot_has|gives_no_room_and_keeps_none/)'
+
+# What takes too long for `check`, even when its package has changed.
+never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_promise) | binary_id(reprise-model::bounded)'
+
 check() {
+    local files packages
+    have jq || install_packages jq
+    prepare_lints
+    prepare_nextest
+    files=$(changed_files "${1:-main}")
+    packages=$(packages_of_files <<<"$files")
+    echo "Changed: $(xargs <<<"${packages:-no package}")"
+
+    checked_tests=$always_checked
+    for package in $packages; do
+        checked_tests+=" | package(=$package)"
+    done
+    mapfile -t checked_targets < <(quick_targets)
+    checked_targets+=(--locked --workspace --lib --bins)
+
+    cargo fmt --all --check
+    if grep -qE '\.(ts|js|css|html)$|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
+        prepare_npm
+        npm run --silent check
+    fi
+    cargo test --quiet --no-run "${checked_targets[@]}"
+    side_by_side check_lints run_checked_tests
+}
+
+run_checked_tests() {
+    cargo nextest run --cargo-quiet "${checked_targets[@]}" --filterset "($checked_tests) - ($never_checked)"
+}
+
+test_all() {
     prepare_lints
     prepare_promtool
     prepare_clients
@@ -156,9 +226,8 @@ check_format() {
     cargo fmt --all --check
 }
 
-# In a folder of its own, or it would wait for the tests' build.
 check_lints() {
-    cargo clippy --quiet --locked --workspace --all-targets --target-dir "$target/lints" -- -D warnings
+    cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
 }
 
 build_tests() {
@@ -263,7 +332,8 @@ command=${1:-help}
 shift || true
 case $command in
     build) prepare; build "$@" ;;
-    test) prepare; check "$@" ;;
+    check) prepare; check "$@" ;;
+    test) prepare; test_all "$@" ;;
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
     sim-modules) prepare; sim_modules ;;

@@ -31,6 +31,12 @@ fn assert_all_pass(summary: &Summary) {
     }
 }
 
+/// These are the seeds of `./x check`.
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    assert_all_pass(&run(&USUAL, 0..20));
+}
+
 #[test]
 fn the_fixed_seeds_keep_every_promise() {
     let summary = run(&USUAL, 0..200);
