@@ -152,7 +152,7 @@ impl Load {
         };
 
         for number in 0..if is_busy { SOCKET_PLAYERS } else { 1 } {
-            let raw = Box::new(move |seat| raw::play(seat, number % 2 == 1, number >= 2));
+            let raw = Box::new(move |seat| raw::play(seat, number % 2 == 1));
             seat(&mut self.players, format!("raw-{number}"), raw)?;
             seat(
                 &mut self.players,
@@ -233,10 +233,7 @@ fn twin_clients(target: &Target, is_busy: bool) -> Vec<(&'static str, Work)> {
         clients.extend([
             ("reader-twin", with_twin(inspector::query)),
             ("caller-twin", with_twin(|seat, _| caller::play(seat))),
-            (
-                "raw-twin",
-                with_twin(|seat, _| raw::play(seat, true, false)),
-            ),
+            ("raw-twin", with_twin(|seat, _| raw::play(seat, true))),
         ]);
     }
     clients

@@ -2,7 +2,6 @@
 //!
 //! It stays with a silent node far longer than the real client would, asks again about calls whose
 //! answers it has had, and withdraws others. A restless one also hangs up for no reason.
-//! An older one gives no minor version, as the clients of earlier releases do.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +31,6 @@ const LONG_ABSENCE_MS: u64 = 7000;
 struct Player {
     seat: Seat,
     is_restless: bool,
-    is_older: bool,
     token: Option<String>,
     claim: Claim,
     attachment: u64,
@@ -74,16 +72,15 @@ impl Link {
     }
 }
 
-pub(super) fn play(mut seat: Seat, is_restless: bool, is_older: bool) {
+pub(super) fn play(mut seat: Seat, is_restless: bool) {
     let mut player = Player {
         is_restless,
-        is_older,
         token: None,
         claim: Claim::Open {
             nonce: seat.random.random(),
         },
         attachment: 0,
-        view: RawView::new(seat.random.random_range(0..SHELVES), is_older),
+        view: RawView::new(seat.random.random_range(0..SHELVES)),
         calls: BTreeMap::new(),
         last_call: Sequence(0),
         seat,
@@ -113,11 +110,7 @@ impl Player {
     /// Stays on one connection for as long as it lasts, and then leaves without a goodbye.
     fn visit(&mut self) -> Result<()> {
         let node = self.seat.any_node();
-        let mut socket = Socket::open(
-            &self.seat.target.urls[node],
-            &self.seat.world,
-            self.is_older,
-        )?;
+        let mut socket = Socket::open(&self.seat.target.urls[node], &self.seat.world)?;
         let mut link = self.greet();
         let stay = self.seat.random.random_range(0..5_000_000);
         let (mut heard, mut pinged) = (now(), now());
@@ -226,7 +219,6 @@ impl Player {
                     self.seat
                         .note(Note::View(self.view.update(position, &delta)?));
                 }
-                ServerMessage::Spoilt(_) if self.is_older => bail!("an older client got `Spoilt`"),
                 ServerMessage::Update { .. }
                 | ServerMessage::Spoilt(_)
                 | ServerMessage::Pong

@@ -20,7 +20,6 @@ const ECHOES: QueryId = QueryId(0);
 pub(super) struct RawView {
     schema: Arc<Schema>,
     shelf: u64,
-    is_older: bool,
     position: Option<Position>,
     queries: BTreeMap<QueryId, Query>,
     change: Option<Change>,
@@ -40,7 +39,7 @@ enum Change {
 }
 
 impl RawView {
-    pub(super) fn new(shelf: u64, is_older: bool) -> Self {
+    pub(super) fn new(shelf: u64) -> Self {
         let watches = [
             Watch::Head,
             Watch::Letters,
@@ -51,7 +50,6 @@ impl RawView {
         Self {
             schema: Arc::default(),
             shelf,
-            is_older,
             position: None,
             queries: ids
                 .zip(watches.map(|it| Query::new(it, TableId(0))))
@@ -135,10 +133,6 @@ impl RawView {
         match self.change.take().context("an answer to no Subscribe")? {
             Change::Restore => {
                 ensure!(swap.tables.len() == self.queries.len() + 1, "{swap:?}");
-                ensure!(
-                    !(self.is_older && swap.resumed),
-                    "an older client's view is resumed"
-                );
                 is_reloaded = !swap.resumed;
                 for (query, table) in self.queries.values_mut().zip(&swap.tables) {
                     query.table = *table;
@@ -152,8 +146,6 @@ impl RawView {
             }
         }
         let view = self.update(swap.position, &swap.delta)?;
-        // An older client may be sent the events that it missed, and is then owed all of them.
-        is_reloaded &= !self.is_older || view.echoes.is_empty();
         Ok(View {
             is_reloaded,
             ..view

@@ -17,8 +17,7 @@ const WRITING: Duration = Duration::from_secs(1);
 pub(super) struct Socket(WebSocket<TcpStream>);
 
 impl Socket {
-    /// An older client gives no minor version.
-    pub(super) fn open(url: &str, world: &str, is_older: bool) -> Result<Self> {
+    pub(super) fn open(url: &str, world: &str) -> Result<Self> {
         let host = url.trim_start_matches("http://");
         let address = host.to_socket_addrs()?.next().context("no address")?;
         let stream = TcpStream::connect_timeout(&address, OPENING)?;
@@ -26,10 +25,7 @@ impl Socket {
         stream.set_read_timeout(Some(OPENING))?;
         stream.set_write_timeout(Some(WRITING))?;
 
-        let mut url = format!("ws://{host}/v1/worlds/{world}/connect");
-        if !is_older {
-            url += &format!("?minor={MINOR}");
-        }
+        let url = format!("ws://{host}/v1/worlds/{world}/connect?minor={MINOR}");
         let config = WebSocketConfig::default().read_buffer_size(8 << 10);
         let (socket, _) = tungstenite::client::client_with_config(url, stream, Some(config))
             .map_err(|error| anyhow!("{error}"))?;

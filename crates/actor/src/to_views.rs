@@ -87,8 +87,7 @@ pub enum ToViews {
     /// A job has worked out what some views had missed.
     Resumed {
         edition: Edition,
-        /// With each, whether that is only its events, and its rows are still to be loaded.
-        views: Vec<(Ticket, (Missed, bool))>,
+        views: Vec<(Ticket, Missed)>,
     },
     /// Gives back feeds that a `Watch` opened.
     Release {
@@ -109,11 +108,6 @@ pub struct Watch {
     pub recipient: Recipient,
     pub queries: Arc<[LiveQuery]>,
     pub resume_from: Option<Position>,
-    /// The client would build on its rows for good, and a wrong copy may have given it those. So it
-    /// resumes only its events, and gets the rows afresh.
-    pub needs_rows: bool,
-    /// The client may be restoring this view without a position, and would lose it to a final refusal.
-    pub may_be_lost: bool,
     pub purpose: Purpose,
 }
 

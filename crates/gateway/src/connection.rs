@@ -16,12 +16,12 @@ use super::backpressure::Unread;
 use super::calls::Calls;
 use super::flow_control::FlowControl;
 use super::greeting::Greeting;
-use super::leftovers::Leftovers;
 use super::outbox::Outbox;
 use super::progress::Progress;
 use super::queries::{Queries, Query};
-use super::signatures::{Doubt, Informed};
+use super::signatures::Informed;
 use super::unsent::Unsent;
+use super::unversioned::Unversioned;
 use super::venue::Parting;
 use super::view::View;
 use crate::limits::MAX_DETACH_TRIES;
@@ -36,6 +36,8 @@ pub(super) struct Connection {
     pub checks_since_heard: u8,
     pub progress: Progress,
     pub unread: Unread,
+    /// Set if the client gave no minor version.
+    pub unversioned: Option<Unversioned>,
 }
 
 /// What became of a client's message.
@@ -62,9 +64,6 @@ pub(super) struct Player {
     pub may_call: bool,
     pub calls: Calls,
     pub informed: Informed,
-    pub leftovers: Option<Leftovers>,
-    /// Whether the client does all that the newest [minor version](reprise_types::protocol::MINOR) asks.
-    pub is_current: bool,
     pub view: View,
     pub queries_in_flight: usize,
     pub queries: Queries,
@@ -117,7 +116,7 @@ impl Gateway {
             return self.effects.push(Effect::CloseClient(id));
         }
         let ticket = self.issue_ticket(slot);
-        let stage = Stage::Greeting(Box::new(Greeting::new(world, address, minor, self.now)));
+        let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
         self.connections.insert(Connection {
             outbox: Outbox::default(),
             flow: FlowControl::default(),
@@ -127,6 +126,7 @@ impl Gateway {
             checks_since_heard: 0,
             progress: Progress::default(),
             unread: Unread::new(),
+            unversioned: Unversioned::of(minor),
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
@@ -138,10 +138,6 @@ impl Gateway {
         while !rest.is_empty() && self.connections.contains(slot) {
             let (before, waiting_bytes) = (rest, self.connections[slot].outbox.len());
             let message = ClientMessage::take(&mut rest);
-            if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
-                greeting.pinged_with_hello |=
-                    before.len() < frame.len() && matches!(message, Ok(ClientMessage::Ping));
-            }
             match message.and_then(|message| self.on_message(slot, message)) {
                 Ok(Reading::Done) => {}
                 Ok(Reading::Deferred) => return Some(frame.slice_ref(before)),
@@ -159,11 +155,7 @@ impl Gateway {
     /// An error ends the connection.
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
         match (message, self.connections[slot].is_playing()) {
-            (ClientMessage::Ping, is_playing) if self.connections[slot].identity().is_some() => {
-                if is_playing {
-                    let leftovers = &mut self.connections[slot].player().leftovers;
-                    leftovers.take_if(|it| it.are_none_if_pinged());
-                }
+            (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
                 self.on_ping(slot);
             }
             (ClientMessage::Goodbye, _) => {
@@ -192,12 +184,13 @@ impl Gateway {
                 },
                 true,
             ) => {
-                return self.on_call(slot, sequence, acknowledged, Some(invocation));
+                if let Some(unversioned) = &self.connections[slot].unversioned {
+                    unversioned.check_call(&invocation)?;
+                }
+                return Ok(self.on_call(slot, sequence, acknowledged, Some(invocation)));
             }
             (ClientMessage::Withdraw { sequence }, true) => {
-                let leftovers = &mut self.connections[slot].player().leftovers;
-                leftovers.iter_mut().for_each(Leftovers::on_withdraw);
-                return self.on_call(slot, sequence, Sequence(0), None);
+                return Ok(self.on_call(slot, sequence, Sequence(0), None));
             }
             (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),
             (ClientMessage::Adopted { position }, true) => {
@@ -236,36 +229,31 @@ impl Gateway {
         sequence: Sequence,
         acknowledged: Sequence,
         invocation: Option<Invocation>,
-    ) -> Result<Reading, Error> {
+    ) -> Reading {
         let Player {
             world,
             calls,
             may_call,
             informed,
-            leftovers,
             ..
         } = self.connections[slot].player();
         let (world, tuning) = (*world, &self.process.config.tuning);
         let venue = self.venues.get(world);
         calls.acknowledge(acknowledged);
 
-        let numbers = (sequence, acknowledged);
-        let doubt = invocation.as_ref().and_then(|it| {
-            let leftover = Leftovers::doubt(leftovers, it, numbers);
-            (informed.doubt(&it.reducer, numbers, &venue.changed)).or(leftover)
-        });
-        let admitted = match doubt {
-            _ if invocation.is_some() && !*may_call => Err(only_reads()),
-            Some(Doubt::Close(error)) => return Err(error),
-            Some(Doubt::Refuse(error)) => Err(error),
-            None => calls.admit(sequence, invocation, venue, tuning, self.now),
+        let allowed = match &invocation {
+            Some(_) if !*may_call => Err(only_reads()),
+            Some(call) => informed.check(&call.reducer, &venue.changed),
+            None => Ok(()),
         };
+        let admitted =
+            allowed.and_then(|()| calls.admit(sequence, invocation, venue, tuning, self.now));
         match admitted {
             Ok(()) => {}
-            Err(error) if calls.should_wait(&error, self.now) => return Ok(Reading::Deferred),
+            Err(error) if calls.should_wait(&error, self.now) => return Reading::Deferred,
             Err(error) => self.reply(slot, world, sequence, Answer::Refused(error)),
         }
-        Ok(Reading::Done)
+        Reading::Done
     }
 
     /// Writes are most of a gateway's work, so while it is overloaded a reply waits for the next.
@@ -404,6 +392,10 @@ impl Gateway {
 
     /// Tells the client why, and closes its socket.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
+        let error = match self.connections[slot].unversioned {
+            Some(_) => Unversioned::reason_to_close(error),
+            None => error,
+        };
         self.count_refusal(self.connections[slot].world(), &error);
         let connection = &mut self.connections[slot];
         if connection.outbox.backlogged_since.is_some() {

@@ -11,7 +11,6 @@ use reprise_types::{ErrorCode, Position, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
-use super::leftovers::Leftovers;
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
@@ -112,16 +111,10 @@ impl Gateway {
             (NoticeBody::Concluded { end, .. }, _) => self.on_publish_concluded(world, ticket, end),
             (
                 NoticeBody::Attached {
-                    session,
-                    former,
-                    is_past_unknown,
-                    ..
+                    session, former, ..
                 },
                 Some(slot),
-            ) => {
-                let leftovers = Leftovers::of(former, *is_past_unknown);
-                self.welcome(slot, world, (*session, leftovers), position);
-            }
+            ) => self.welcome(slot, world, *session, former, position),
             (
                 &NoticeBody::Attached {
                     session,

@@ -4,37 +4,29 @@
 //! executed everything that the client can have seen elsewhere (promise 5).
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use rand::Rng;
 use reprise_actor::{
     Bearer, Listing, Need, Party, Payer, Proposal, ToReplicator, revoked, unknown_world,
 };
 use reprise_types::input::{Attach, Claim, Input};
-use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
-use reprise_types::protocol::{MINOR, ServerMessage, Welcome};
+use reprise_types::protocol::{ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
-use reprise_world::directory;
 use reprise_world::limits::EXPIRY_STEP;
+use reprise_world::{FormerReducers, directory};
 
 use super::Gateway;
 use super::calls::Calls;
 use super::connection::{Player, Stage};
-use super::leftovers::Leftovers;
 use super::signatures::Informed;
 use super::unsent::Unsent;
 use super::venue::Venue;
 use super::view::View;
-use crate::limits::MAX_COUNTED_ATTEMPT;
 
 pub(super) struct Greeting {
     name: String,
     address: Option<IpAddr>,
-    is_current: bool,
-    /// Whether the client may have been welcomed before, and so have calls and a view from then.
-    may_be_back: bool,
-    /// In one frame. The last release's TypeScript and C# clients do, and send no call that was packed for
-    /// another schema. Its Rust client, which does send those, hands over its hello before it can ping.
-    pub pinged_with_hello: bool,
     pub opened_at: Moment,
     /// `None` until the client has said hello.
     attach: Option<Attach>,
@@ -47,13 +39,10 @@ pub(super) struct Greeting {
 }
 
 impl Greeting {
-    pub(super) fn new(name: String, address: Option<IpAddr>, minor: u32, now: Moment) -> Self {
+    pub(super) fn new(name: String, address: Option<IpAddr>, now: Moment) -> Self {
         Self {
             name,
             address,
-            is_current: minor >= MINOR,
-            may_be_back: false,
-            pinged_with_hello: false,
             opened_at: now,
             attach: None,
             bearer: None,
@@ -102,16 +91,6 @@ impl Gateway {
         let greeting = match &mut self.connections[slot].stage {
             Stage::Greeting(greeting) if greeting.attach.is_none() => greeting,
             _ => return Err(ErrorCode::Malformed.because("say hello only once")),
-        };
-
-        // A welcome leaves a client with a token.
-        greeting.may_be_back = matches!(claim, Claim::Resume(_))
-            || (token.is_some() && attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION);
-        // The world goes by the number alone. A new guest has an identity that no other attempt had,
-        // so there is none to put in order with this one.
-        let attachment = match greeting.may_be_back {
-            true => attachment,
-            false => attachment.min(FIRST_ATTEMPT_AT_A_SECOND_SESSION - 1),
         };
 
         let config = &self.process.config;
@@ -215,7 +194,8 @@ impl Gateway {
         &mut self,
         slot: usize,
         world: WorldId,
-        (session, leftovers): (SessionId, Option<Leftovers>),
+        session: SessionId,
+        former: &Arc<FormerReducers>,
         position: Position,
     ) {
         let connection = &mut self.connections[slot];
@@ -224,9 +204,13 @@ impl Gateway {
         };
         let Attach {
             identity,
+            claim,
             attachment,
             ..
         } = greeting.attach.take().expect("it said hello");
+        if let Some(unversioned) = &mut connection.unversioned {
+            unversioned.on_welcome(claim, former);
+        }
         self.venues.get(world).traffic.arrived.add(1);
         let catalog = self.venues.get(world).catalog.as_ref();
 
@@ -243,9 +227,6 @@ impl Gateway {
         }));
         connection.outbox.say_at(position, &welcome);
         let party = Party::of(identity, greeting.address);
-        let checks_its_calls = greeting.is_current || greeting.pinged_with_hello;
-        let may_have_leftovers =
-            greeting.may_be_back && !checks_its_calls && attachment <= MAX_COUNTED_ATTEMPT;
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,
@@ -257,9 +238,7 @@ impl Gateway {
             may_call: greeting.may_call,
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             informed: Informed::at(position),
-            leftovers: leftovers.filter(|_| may_have_leftovers),
-            is_current: greeting.is_current,
-            view: View::new(greeting.may_be_back),
+            view: View::default(),
             queries_in_flight: 0,
             queries: Default::default(),
         }));

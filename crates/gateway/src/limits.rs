@@ -100,5 +100,3 @@ pub(crate) const SMALL_INPUT_BYTES: usize = 8 << 10;
 pub(crate) const MAX_CHANGED_REDUCERS: usize = 4096;
 /// How long the shell may keep what a closed connection had yet to read.
 pub(crate) const CLOSED_SOCKET_TIME: Duration = Duration::from_secs(1);
-/// A higher `attachment` is a time or the like, and so from no client of ours, which count from 1.
-pub(crate) const MAX_COUNTED_ATTEMPT: u64 = 1 << 30;

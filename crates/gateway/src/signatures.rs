@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Position, Schema, Sequence, Signature};
+use reprise_types::{Error, ErrorCode, Position, Schema, Signature};
 
 use crate::limits::MAX_CHANGED_REDUCERS;
 
@@ -18,16 +18,6 @@ pub(super) struct ChangedReducers(BTreeMap<String, Position>);
 pub(super) struct Informed {
     /// Every change of a reducer up to here.
     pub position: Position,
-    /// The first call that has been refused since then, for having perhaps been packed too early.
-    first_refused: Option<Sequence>,
-}
-
-/// What is done with a call that may have been packed for another form of its reducer.
-pub(super) enum Doubt {
-    Refuse(Error),
-    /// The client has settled such a refusal and still calls, so it is one that never says `Adopted`.
-    /// After a new welcome, its leftovers can be told from its later calls.
-    Close(Error),
 }
 
 impl ChangedReducers {
@@ -48,29 +38,17 @@ impl ChangedReducers {
 
 impl Informed {
     pub(super) fn at(position: Position) -> Self {
-        let first_refused = None;
-        Self {
-            position,
-            first_refused,
-        }
+        Self { position }
     }
 
+    /// Refuses a call that may have been packed for another form of its reducer.
     #[inline]
-    pub(super) fn doubt(
-        &mut self,
-        reducer: &str,
-        (sequence, acknowledged): (Sequence, Sequence),
-        changed: &ChangedReducers,
-    ) -> Option<Doubt> {
-        let is_unknown = |at: &&Position| **at > self.position;
-        changed.0.get(reducer).filter(is_unknown)?;
+    pub(super) fn check(&self, reducer: &str, changed: &ChangedReducers) -> Result<(), Error> {
+        if changed.0.get(reducer).is_none_or(|at| *at <= self.position) {
+            return Ok(());
+        }
         reached("node: a call may have been packed before an upgrade");
-        Some(
-            match acknowledged >= *self.first_refused.get_or_insert(sequence) {
-                true => Doubt::Close(reconnect()),
-                false => Doubt::Refuse(Signature::misfit(reducer)),
-            },
-        )
+        Err(Signature::misfit(reducer))
     }
 }
 

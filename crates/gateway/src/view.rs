@@ -13,6 +13,7 @@ use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId,
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
+use super::unversioned::Unversioned;
 use super::venue::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
@@ -34,8 +35,6 @@ pub(super) struct View {
     unnoted: u32,
     /// Whether it goes on from rows that the client had already, which another copy may have given it.
     pub is_resumed: bool,
-    /// Whether the client may have had a view before this one, and has been given none since.
-    may_be_restoring: bool,
 }
 
 /// What is kept of a query.
@@ -114,13 +113,6 @@ impl Source {
 }
 
 impl View {
-    pub(super) fn new(may_be_restoring: bool) -> Self {
-        Self {
-            may_be_restoring,
-            ..Self::default()
-        }
-    }
-
     pub(super) fn table_of<'a>(&'a self, query: QueryId, schema: &'a Schema) -> &'a Table {
         match &self.queries[&query].1.source {
             Source::Table(table) => schema.table(*table),
@@ -199,9 +191,6 @@ impl Draft {
 
 impl Gateway {
     pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
-        if let Some(leftovers) = &mut self.connections[slot].player().leftovers {
-            leftovers.on_subscribe(&change);
-        }
         let View {
             changes,
             unnoted,
@@ -267,8 +256,6 @@ impl Gateway {
                     recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,
-                    needs_rows: !player.is_current,
-                    may_be_lost: !player.is_current && view.may_be_restoring,
                     purpose: view.purpose(),
                 };
                 self.tell_view_actor(world, ToViews::Watch(watch));
@@ -284,11 +271,15 @@ impl Gateway {
 
     pub(super) fn on_spoilt(&mut self, world: WorldId, ticket: Ticket, place: usize, error: Error) {
         if let Some(slot) = self.slot_of(ticket)
-            && let player = self.connections[slot].player()
-            && let Some(change) = player.view.changes.front().filter(|_| player.is_current)
+            && let is_unversioned = self.connections[slot].unversioned.is_some()
+            && let Some(change) = self.connections[slot].player().view.changes.front()
         {
-            let query = change.add[place].0;
-            self.say(slot, &ServerMessage::Spoilt(query));
+            if !is_unversioned {
+                let query = change.add[place].0;
+                self.say(slot, &ServerMessage::Spoilt(query));
+            } else if let Err(must_update) = Unversioned::check_spoilt(change, &error) {
+                return self.close(slot, must_update);
+            }
         }
         self.on_watching(world, ticket, Err(error));
     }
@@ -313,11 +304,6 @@ impl Gateway {
             return;
         };
         let player = self.connections[slot].player();
-        if !result.as_ref().is_err_and(|it| it.code.is_transient())
-            && let Some(leftovers) = &mut player.leftovers
-        {
-            leftovers.on_subscribed();
-        }
         let view = &mut player.view;
         let change = (view.changes.pop_front()).expect("the view actor answers each change once");
         view.waiting_bytes -= bytes_of(&change);
@@ -364,7 +350,6 @@ impl Gateway {
         let watchers = &mut self.venues.get(world).watchers;
 
         view.is_resumed |= resumed;
-        view.may_be_restoring = false;
         let mut released = Vec::new();
         for query in change.remove {
             if let Some((feed, _)) = view.queries.remove(&query) {
@@ -402,7 +387,7 @@ impl Gateway {
         let (world, viewer, view) = (
             player.world,
             player.identity,
-            std::mem::replace(&mut player.view, View::new(true)),
+            std::mem::take(&mut player.view),
         );
         player.view.unnoted = view.unnoted + 1;
         self.end_view(world, (ticket, viewer), view);

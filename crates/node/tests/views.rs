@@ -347,8 +347,6 @@ impl Rig {
             recipient: AWAITED.recipient(),
             queries: queries.iter().map(plan).collect(),
             resume_from,
-            needs_rows: false,
-            may_be_lost: false,
             purpose: Purpose::FirstView,
         })));
     }

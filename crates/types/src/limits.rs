@@ -37,8 +37,6 @@ pub const MAX_LIVE_QUERIES: usize = 1024;
 pub const MAX_QUERIES_IN_FLIGHT: usize = 32;
 /// How far a session's newest call may be ahead of those that the client has seen settled.
 pub const MAX_UNSETTLED_CALLS: u64 = 4096;
-/// By then a client that counts from 1 may have been welcomed, and told that its session has expired.
-pub const FIRST_ATTEMPT_AT_A_SECOND_SESSION: u64 = 3;
 
 /// How long a player whose connection broke counts as present, and so has to come back.
 pub const PRESENCE_GRACE: Duration = Duration::from_secs(5);

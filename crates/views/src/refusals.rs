@@ -23,7 +23,6 @@ impl Restoring {
     pub(super) fn of(watch: &Watch) -> Self {
         match (watch.resume_from, watch.purpose) {
             (Some(_), _) => Self::Surely,
-            _ if watch.may_be_lost => Self::Surely,
             (None, Purpose::FirstView) => Self::Perhaps,
             (None, _) => Self::No,
         }

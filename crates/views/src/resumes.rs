@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use reprise_actor::{Effect, Missed, Permit, Reader, Ticket, ToViews, Watch};
 use reprise_query::{Budget, FeedChanges, FeedId, LiveQuery, Past};
-use reprise_store::Tables;
 use reprise_types::probe::planted;
 use reprise_types::{Bytes, Position};
 use rustc_hash::FxHashMap;
@@ -41,7 +40,6 @@ pub(super) struct Resume {
 struct Task {
     ticket: Ticket,
     queries: Arc<[LiveQuery]>,
-    needs_rows: bool,
     permit: Permit,
     past: Past,
 }
@@ -86,7 +84,6 @@ impl Resumes {
             tasks.push(Task {
                 ticket,
                 queries: resume.watch.queries.clone(),
-                needs_rows: resume.watch.needs_rows,
                 permit: resume.permit.clone(),
                 past,
             });
@@ -138,37 +135,12 @@ impl Resumes {
     }
 }
 
-impl Task {
-    /// Also says whether the rows were needed and too many, and so left out.
-    fn read(&self, tables: &Tables, budget: &mut Budget) -> (Missed, bool) {
-        if !self.needs_rows {
-            return (self.past.resume(tables, &self.queries, budget), false);
-        }
-        let events = Vec::from_iter(self.queries.iter().filter(|it| it.is_on_events()).cloned());
-        let Some(events) = self.past.resume(tables, &events, budget) else {
-            return (None, false);
-        };
-        let beside_events = |rows: &mut dyn FnMut(&LiveQuery) -> Option<Bytes>| -> Missed {
-            let mut events = events.iter().cloned();
-            let read = |query: &LiveQuery| match query.is_on_events() {
-                true => events.next(),
-                false => rows(query),
-            };
-            self.queries.iter().map(read).collect()
-        };
-        match beside_events(&mut |query| query.load(tables, budget).ok()) {
-            None => (beside_events(&mut |_| Some(Bytes::new())), true),
-            whole => (whole, false),
-        }
-    }
-}
-
 /// It is vital, since no other round could begin if it never answered.
 fn job(tasks: Vec<Task>, budget: Budget, place: Place, reader: &Reader<'_>) -> Effect {
     let (world, edition, tables) = (reader.world, reader.edition, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
-            let read = |left: &mut _| task.read(&tables, left);
+            let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
             (task.ticket, task.permit.spend(budget.clone(), read))
         };
         let views = tasks.iter().map(resume).collect();

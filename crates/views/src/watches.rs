@@ -241,7 +241,7 @@ impl Watches {
     pub(super) fn on_resumed(
         &mut self,
         ticket: Ticket,
-        (missed, lacks_rows): (Missed, bool),
+        missed: Missed,
         reader: &Reader<'_>,
     ) -> Effect {
         let (
@@ -258,27 +258,23 @@ impl Watches {
             self.release(ticket, &feeds);
             return self.load(watch, permit, reader);
         };
-        if lacks_rows {
-            return self.fill(watch, permit, (feeds, Some(missed)), reader);
-        }
         reached("node: a view is resumed");
-        let resumed = !watch.needs_rows;
-        self.finish((ticket, watch.viewer), feeds, Ok(missed), resumed, reader)
+        self.finish((ticket, watch.viewer), feeds, Ok(missed), true, reader)
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
         match self.open(&watch) {
-            Ok(feeds) => self.fill(watch, permit, (feeds, None), reader),
+            Ok(feeds) => self.fill(watch, permit, feeds, reader),
             Err(refusal) => watch.ticket.done(reader.world, refused(refusal)),
         }
     }
 
-    /// Loads the rows of feeds that are open. If their events have been resumed, those go on from `missed`.
+    /// Loads the rows of feeds that are open.
     fn fill(
         &mut self,
         watch: Watch,
         permit: Permit,
-        (feeds, missed): (Vec<FeedId>, Missed),
+        feeds: Vec<FeedId>,
         reader: &Reader<'_>,
     ) -> Effect {
         let restoring = Restoring::of(&watch);
@@ -288,22 +284,16 @@ impl Watches {
             queries,
             ..
         } = watch;
-        let events = |(place, query): (usize, &LiveQuery)| match &missed {
-            Some(missed) if query.is_on_events() => missed[place].to_vec(),
-            _ => Vec::new(),
-        };
-        let events = Vec::from_iter(queries.iter().enumerate().map(events));
 
         let inline = || load(&queries, reader.tables, reader.inline.clone(), &permit);
         if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
             && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
         {
-            let rows = (rows.map(|it| join(it, events))).map_err(|it| restoring.refusal(it));
+            let rows = rows.map_err(|it| restoring.refusal(it));
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
         let (place, edition) = (self.place.clone(), reader.edition);
-        let starts_late =
-            |it: &LiveQuery| it.is_on_events() && missed.is_none() && !planted("load-leaks-events");
+        let starts_late = |it: &LiveQuery| it.is_on_events() && !planted("load-leaks-events");
         let start_late = queries.iter().map(starts_late).collect();
         let job = reader.elsewhere(permit, move |tables, budget, permit| {
             let rows = load(&queries, tables, budget, permit);
@@ -319,7 +309,7 @@ impl Watches {
                 if let Effect::Run(job) = &mut job {
                     job.vital_to = Some(reader.world);
                 }
-                let backlog = Some(events);
+                let backlog = Some(vec![Vec::new(); feeds.len()]);
                 self.loading.insert(
                     ticket,
                     Loading {

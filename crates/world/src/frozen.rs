@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, Runtime};
 use reprise_store::Tables;
-use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
 use reprise_types::{Bytes, Malformed, Position, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
@@ -70,26 +69,21 @@ struct Additions {
 impl Header {
     /// As a snapshot holds it.
     pub fn encode(&self) -> Vec<u8> {
-        let may_be_second = Vec::from_iter(self.sessions.iter().map(|it| it.may_be_second));
-        wire::encode(&(self, &self.additions, may_be_second))
+        // The format has a flag for each session here, which nothing uses. A node of the last release
+        // takes a set flag as a reason for caution.
+        let unused_flags = vec![true; self.sessions.len()];
+        wire::encode(&(self, &self.additions, unused_flags))
     }
 
     /// Reads what [`encode`](Self::encode) wrote, in this release or an earlier one.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let mut header: Self = wire::take(&mut bytes)?;
-        // An earlier release kept only the latest attempt, which is no earlier than the one that opened.
-        let guess = |it: &Session| {
-            it.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION && !it.receipts.show_a_run()
-        };
-        let mut may_be_second = Vec::from_iter(header.sessions.iter().map(|it| guess(it)));
         if !bytes.is_empty() {
-            (header.additions, may_be_second) = wire::decode(bytes)?;
-        }
-        if may_be_second.len() != header.sessions.len() {
-            return Err(Malformed("a header does not say how each session began"));
-        }
-        for (session, it) in header.sessions.iter_mut().zip(may_be_second) {
-            triomphe::Arc::make_mut(session).may_be_second = it;
+            let unused_flags: Vec<bool>;
+            (header.additions, unused_flags) = wire::decode(bytes)?;
+            if unused_flags.len() != header.sessions.len() {
+                return Err(Malformed("a header does not have a flag for each session"));
+            }
         }
         Ok(header)
     }

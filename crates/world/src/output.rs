@@ -119,8 +119,6 @@ pub enum NoticeBody {
         position: Position,
         /// What the client may have packed calls for on earlier connections.
         former: Arc<crate::FormerReducers>,
-        /// Whether it may have packed some for a schema that is not among those.
-        is_past_unknown: bool,
     },
     /// The connection did not get the session that it claimed.
     Rejected(Error),

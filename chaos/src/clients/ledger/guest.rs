@@ -77,7 +77,7 @@ fn send_rubbish(seat: &mut Seat, http: &Http, node: usize) {
     http.post(node, "call/pay", "[".repeat(length * 100).as_bytes());
     let nested = format!("SELECT * FROM entry WHERE {}", "(".repeat(length));
     http.post(node, "sql", nested.as_bytes());
-    if let Ok(mut socket) = Socket::open(&seat.target.urls[node], LEDGER, false) {
+    if let Ok(mut socket) = Socket::open(&seat.target.urls[node], LEDGER) {
         drop(socket.send(noise));
     }
 }

@@ -38,8 +38,6 @@ mod names;
 #[cfg(debug_assertions)]
 mod namesakes;
 mod neighbours;
-mod older_clients;
-mod older_sessions;
 #[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
@@ -71,6 +69,7 @@ mod time_alone;
 mod time_travel;
 mod tutorial;
 mod unindexed;
+mod unversioned;
 mod upgrades;
 mod verify;
 mod views;

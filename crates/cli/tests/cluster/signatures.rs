@@ -127,7 +127,9 @@ fn a_sockets_call_of_a_changed_reducer_runs_only_once_its_client_has_read_of_the
     pay(&mut older, 2, [2, 1]);
 
     assert!(matches!(reply(&mut current), Answer::Ran(_)));
-    assert_eq!(older.last_words().code, ErrorCode::Unavailable);
+    assert!(
+        matches!(reply(&mut older), Answer::Refused(it) if it.code == ErrorCode::OutdatedClient)
+    );
     assert_eq!(
         stage.rows("SELECT payer FROM payment"),
         json!([{"payer": 1}])

@@ -4,8 +4,8 @@ use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, MINOR, ServerMessage, Subscribe};
 use reprise_types::{ErrorCode, Position, QueryId, RequestId, wire};
 
-use crate::older_clients::visited;
 use crate::rig::{Socket, find};
+use crate::unversioned::visited;
 
 /// It makes this many comparisons on every change. A player may have 32.
 fn unindexed(from: u32, comparisons: u32) -> String {
@@ -70,15 +70,12 @@ fn a_view_with_one_query_twice_only_waits_for_its_players_share() {
 #[test]
 fn a_view_that_has_outgrown_the_share_loses_only_its_costliest_query() {
     let (stage, first) = visited();
-    let back = |nonce, minor| Socket::back(&stage, 0, &first, Claim::Open { nonce }, minor);
+    let back = |nonce| Socket::back(&stage, 0, &first, Claim::Open { nonce }, MINOR);
     let view = [unindexed(0, 10), unindexed(100, 20), unindexed(200, 10)];
     let (from, costliest) = (Some(first.position), Some(QueryId(1)));
 
-    let resumed = ask(&mut back(2, MINOR), &view, from);
+    let resumed = ask(&mut back(2), &view, from);
     assert_eq!(resumed, Err((ErrorCode::Throttled, costliest)));
-    let fresh = ask(&mut back(3, MINOR), &view, None);
+    let fresh = ask(&mut back(3), &view, None);
     assert_eq!(fresh, Err((ErrorCode::QueryTooCostly, costliest)));
-    // An older client cannot be told which.
-    let older = ask(&mut back(4, 0), &view, None);
-    assert_eq!(older, Err((ErrorCode::Throttled, None)));
 }

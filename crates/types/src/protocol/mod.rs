@@ -24,7 +24,7 @@ use crate::{
 pub const VERSION: u32 = 1;
 
 /// What a client gives as `minor` in its URL, if it does all that PROTOCOL.md asks under that number.
-/// A node of an earlier release ignores it, as it would not a new field in the hello.
+/// A client that gives none is told to update at the first point where that matters.
 pub const MINOR: u32 = 1;
 
 /// From a client. It says `Hello`, and nothing else but `Ping` until it is welcomed.

@@ -18,17 +18,14 @@ pub struct FormerReducers {
     forms: Vec<Reducer>,
     /// Whether there has been one that found no room.
     is_incomplete: bool,
-    /// No upgrade after this has gone unrecorded.
+    /// No upgrade after this has gone unrecorded. Only the hash reads it, and that is in the state hash.
     unrecorded_until: Position,
     hash: u128,
 }
 
 impl Game {
-    /// No upgrade after this position has taken a form from a reducer without its being kept.
-    pub(crate) fn unrecorded_until(&self, revision: Revision) -> Position {
-        if revision >= Revision::CORRECTIONS {
-            return self.former.unrecorded_until;
-        }
+    /// Where the latest upgrade switched, or else began.
+    fn latest_upgrade(&self) -> Position {
         let latest = self.upgrades.standing();
         latest.map_or(Position(0), |standing| match standing.stage {
             Stage::Switched(position) => position,
@@ -39,7 +36,7 @@ impl Game {
     pub(crate) fn begin_recording_forms(&mut self, before: Revision, now: Revision) {
         if before < Revision::CORRECTIONS && now >= Revision::CORRECTIONS {
             let former = FormerReducers {
-                unrecorded_until: self.unrecorded_until(before),
+                unrecorded_until: self.latest_upgrade(),
                 ..FormerReducers::default()
             };
             self.former = Arc::new(former.hashed());
@@ -75,11 +72,6 @@ impl FormerReducers {
             self.hash = xxh3_128(&wire::encode(&self));
         }
         self
-    }
-
-    /// Whether no recorded upgrade has changed what a call means.
-    pub fn is_empty(&self) -> bool {
-        self.forms.is_empty() && !self.is_incomplete
     }
 
     /// Whether these very bytes may be a call of one of them.

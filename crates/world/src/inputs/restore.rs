@@ -196,7 +196,6 @@ impl World {
                     at: self.clock.time,
                 },
                 receipts: Receipts::default(),
-                may_be_second: false,
             });
         }
     }

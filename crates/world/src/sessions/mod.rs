@@ -205,7 +205,6 @@ impl Sessions {
             &mut slot.trails,
             &self.holdings,
         );
-        session.may_be_second = session.may_be_second && !session.receipts.end_with_a_run();
         let growth = session.receipts.weight().wrapping_sub(weight);
         self.holdings.change(session, growth.cast_signed());
 

@@ -105,17 +105,6 @@ impl Receipts {
         }
     }
 
-    /// Whether any of them is for a call that ran.
-    pub(crate) fn show_a_run(&self) -> bool {
-        (self.kept.iter()).any(|it| matches!(it.answer, Answer::Ran(_)))
-    }
-
-    /// The same for the latest alone.
-    #[inline]
-    pub(super) fn end_with_a_run(&self) -> bool {
-        (self.kept.back()).is_some_and(|it| matches!(it.answer, Answer::Ran(_)))
-    }
-
     pub(crate) fn is_full(&self) -> bool {
         self.kept.len() as u64 >= MAX_UNSETTLED_CALLS
             || self.kept_bytes >= MAX_SESSION_RECEIPT_BYTES

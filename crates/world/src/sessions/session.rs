@@ -17,11 +17,6 @@ pub(crate) struct Session {
     pub(crate) attachment: u64,
     pub(crate) presence: Presence,
     pub(crate) receipts: Receipts,
-    /// Whether its client may have had another before it, and still hold calls from then, which the first
-    /// call to run supersedes. No outcome depends on this and no hash covers it: a copy that began with an
-    /// older snapshot has had to guess.
-    #[serde(skip)]
-    pub(crate) may_be_second: bool,
 }
 
 /// The stages of a session. An `Attach` leads from any but the last to the first, and time leads on

@@ -6,10 +6,7 @@ use reprise_builder::bundled_module;
 use reprise_types::input::{Action, Input, Invocation, Packing};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::upgrade::Stage as Progress;
-use reprise_types::{
-    Answer, Blob, Bytes, Data, ErrorCode, Identity, NodeId, Pledge, Revision, Signature, Timestamp,
-    Type,
-};
+use reprise_types::{Answer, Blob, Bytes, Data, ErrorCode, Identity, Signature, Timestamp, Type};
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_TIMER_CATCH_UP, MAX_WAIT_FOR_JOBS};
 use reprise_world::{NoticeBody, World};
 
@@ -224,31 +221,4 @@ fn ending_a_players_sessions_ends_one_that_the_game_has_seen_leave() {
         stage.rejection(resume(2, session, 2)),
         ErrorCode::SessionExpired
     );
-}
-
-#[test]
-fn a_session_from_before_an_upgrade_that_kept_no_forms_has_an_unknown_past() {
-    let is_unknown = |stage: &mut Stage, attach| match stage.notice(attach) {
-        NoticeBody::Attached {
-            is_past_unknown, ..
-        } => is_past_unknown,
-        body => panic!("{body:?}"),
-    };
-    let mut stage = Stage::unpublished();
-    value(stage.ask(publish(version(1), None)));
-    let [one, two] = [1, 2].map(|player| stage.attached(open(player, 0)));
-    stage.upgrade(version(2), None).unwrap();
-    let later = stage.attached(open(3, 0));
-    for session in [one, two, later] {
-        stage.apply([detach(session, 0, false)]);
-    }
-    assert!(is_unknown(&mut stage, resume(1, one, 1)));
-
-    let (node, revision) = (NodeId(1), Revision::NEWEST);
-    stage.apply([Input::Revise(vec![Pledge { node, revision }])]);
-    stage.upgrade(version(1), None).unwrap();
-    stage.world = World::restore(runtime(), stage.world.freeze()).unwrap();
-
-    assert!(is_unknown(&mut stage, resume(2, two, 1)));
-    assert!(!is_unknown(&mut stage, resume(3, later, 1)));
 }

@@ -1,8 +1,8 @@
 //! Players come and go, and the game sees each arrival and each leaving once.
 
-use reprise_types::input::{Attempt, Call, Claim, Input, Throttled};
+use reprise_types::input::{Claim, Input};
 use reprise_types::limits::{PRESENCE_GRACE, RECEIPT_LIFETIME};
-use reprise_types::{BootId, ErrorCode, Identity, NodeId, Sequence, SessionId};
+use reprise_types::{BootId, ErrorCode, NodeId, SessionId};
 use reprise_world::NoticeBody;
 
 use crate::recorder::{self, UNLUCKY};
@@ -241,84 +241,4 @@ fn a_claim_that_is_abandoned_detaches_only_the_session_that_it_got() {
     assert_eq!(detached(&notices), [(1, ErrorCode::Unavailable)]);
     stage.wait(PRESENCE_GRACE);
     assert_eq!(stage.ran(), ["disconnect(2)"]);
-}
-
-fn has_unknown_past(stage: &mut Stage, attach: Input) -> bool {
-    match stage.notice(attach) {
-        NoticeBody::Attached {
-            is_past_unknown, ..
-        } => is_past_unknown,
-        body => panic!("{body:?}"),
-    }
-}
-
-/// Takes the world through a snapshot's header, of this release or the last.
-fn reload(stage: &mut Stage, is_older: bool) {
-    let mut frozen = stage.world.freeze();
-    let bytes = match is_older {
-        true => reprise_types::wire::encode(&frozen.header),
-        false => frozen.header.encode(),
-    };
-    frozen.header = reprise_world::Header::decode(&bytes).unwrap();
-    stage.world = reprise_world::World::restore(runtime(), frozen).unwrap();
-}
-
-#[test]
-fn only_a_session_that_was_opened_at_a_late_attempt_may_be_a_second_one() {
-    let mut stage = Stage::new();
-    let first = stage.attached(open(1, 2));
-    let second = stage.attached(open(2, 3));
-    stage.apply([detach(first, 2, false), detach(second, 3, false)]);
-    assert!(!has_unknown_past(&mut stage, resume(1, first, 5)));
-    stage.apply([detach(first, 5, false)]);
-
-    reload(&mut stage, false);
-
-    assert!(!has_unknown_past(&mut stage, resume(1, first, 6)));
-    assert!(has_unknown_past(&mut stage, resume(2, second, 7)));
-
-    // A withdrawal leaves a receipt if it is throttled, and supersedes no later call.
-    let throttled = |call| {
-        Input::Throttled(Box::new(Throttled {
-            attempt: Attempt::Call(call),
-            caller: Identity(2),
-            reducer: String::new(),
-            retry_after_ms: 70,
-        }))
-    };
-    let withdrawal = throttled(Call {
-        invocation: None,
-        ..call(second, 1, invocation("act", 0_u8))
-    });
-    stage.apply([withdrawal, detach(second, 7, false)]);
-    assert!(has_unknown_past(&mut stage, resume(2, second, 8)));
-
-    stage.apply([act(second, 2, 0), detach(second, 8, false)]);
-    assert!(!has_unknown_past(&mut stage, resume(2, second, 9)));
-
-    // The doubt does not return once the receipt of that call has gone.
-    let later = throttled(Call {
-        acknowledged: Sequence(2),
-        ..call(second, 3, invocation("act", 0_u8))
-    });
-    stage.apply([later, detach(second, 9, false)]);
-    reload(&mut stage, false);
-    assert!(!has_unknown_past(&mut stage, resume(2, second, 10)));
-}
-
-#[test]
-fn a_session_in_an_older_snapshot_may_be_a_second_one_if_it_had_reached_a_late_attempt() {
-    let mut stage = Stage::unpublished();
-    value(stage.ask(publish(
-        reprise_builder::bundled_module("mischief").unwrap().into(),
-        None,
-    )));
-    let first = stage.attached(open(1, 2));
-    let second = stage.attached(open(2, 3));
-    stage.apply([detach(first, 2, false), detach(second, 3, false)]);
-
-    reload(&mut stage, true);
-
-    assert!(!has_unknown_past(&mut stage, resume(1, first, 5)));
-    assert!(has_unknown_past(&mut stage, resume(2, second, 6)));
 }

@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use reprise_tls::Address;
 use reprise_types::input::Claim;
-use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
-use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
+use reprise_types::protocol::{ClientMessage, MINOR, ServerMessage, VERSION, Welcome};
 use reprise_types::{Error, wire};
 use socket2::{Domain, Type};
 use tungstenite::{Message, WebSocket};
@@ -31,9 +30,15 @@ impl Socket {
         Self::over(TcpStream::connect(address).unwrap(), stage.world())
     }
 
-    /// Like a client of an earlier release, it gives no minor version.
     pub(crate) fn over(stream: TcpStream, world: &str) -> Self {
-        Self::to(stream, &format!("{world}/connect"))
+        Self::to(stream, &format!("{world}/connect?minor={MINOR}"))
+    }
+
+    /// Opens a socket that gives no minor version.
+    pub(crate) fn unversioned(stage: &Stage, node: usize) -> Self {
+        let address = stage.urls[node].trim_start_matches("http://");
+        let path = format!("{}/connect", stage.world());
+        Self::to(TcpStream::connect(address).unwrap(), &path)
     }
 
     fn to(stream: TcpStream, path: &str) -> Self {
@@ -50,7 +55,7 @@ impl Socket {
         claim: Claim,
         minor: u32,
     ) -> Self {
-        static ATTACHMENTS: AtomicU64 = AtomicU64::new(FIRST_ATTEMPT_AT_A_SECOND_SESSION);
+        static ATTACHMENTS: AtomicU64 = AtomicU64::new(3);
         let address = stage.urls[node].trim_start_matches("http://");
         let path = match minor {
             0 => format!("{}/connect", stage.world()),

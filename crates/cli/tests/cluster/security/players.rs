@@ -97,7 +97,7 @@ fn resuming_another_players_view_from_the_past_shows_nothing_of_it() {
             _ => None,
         });
         let delta = String::from_utf8_lossy(&swap.delta);
-        assert_eq!(swap.resumed, minor == MINOR);
+        assert!(swap.resumed);
         assert!(delta.contains("public"), "the past is sent");
         assert!(!delta.contains("secret"));
     }
