@@ -38,6 +38,7 @@ mod names;
 #[cfg(debug_assertions)]
 mod namesakes;
 mod neighbours;
+mod old_releases;
 mod older_clients;
 mod older_sessions;
 #[cfg(debug_assertions)]
