@@ -38,6 +38,7 @@ mod names;
 #[cfg(debug_assertions)]
 mod namesakes;
 mod neighbours;
+mod old_releases;
 #[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
