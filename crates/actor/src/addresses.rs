@@ -12,8 +12,8 @@ use reprise_types::limits::MAX_RESULT_BYTES;
 use reprise_types::{Identity, Moment, WorldId};
 use reprise_world::{GuestBytes, GuestNews};
 
-use crate::Party;
-use crate::limits::{FEW_ADDRESS_BYTES, GUEST_MEMORY, ROOM_SHARE_ONE_IN, USUAL_COPIES};
+use crate::Principal;
+use crate::limits::{FEW_ADDRESS_BYTES, GUEST_MEMORY, ROOM_SHARE_DIVISOR, USUAL_COPIES};
 
 /// A node's accounts, for each world that it runs.
 #[derive(Default)]
@@ -86,7 +86,7 @@ impl Addresses {
     pub fn admit_call(
         &self,
         world: WorldId,
-        caller: (Identity, Party),
+        caller: (Identity, Principal),
         may_be_large: bool,
         now: Moment,
     ) -> Option<Reservation> {
@@ -113,7 +113,7 @@ impl Addresses {
     pub fn admit_session(
         &self,
         world: WorldId,
-        caller: (Identity, Party),
+        caller: (Identity, Principal),
         is_new: bool,
         now: Moment,
     ) -> bool {
@@ -125,7 +125,7 @@ impl Addresses {
     }
 
     /// A connection has closed, and its session is about to count.
-    pub fn note_departure(&self, world: WorldId, caller: (Identity, Party), now: Moment) {
+    pub fn note_departure(&self, world: WorldId, caller: (Identity, Principal), now: Moment) {
         self.with_account(world, caller, now, |_, _| ());
     }
 
@@ -133,11 +133,11 @@ impl Addresses {
     fn with_account<T>(
         &self,
         world: WorldId,
-        (identity, party): (Identity, Party),
+        (identity, party): (Identity, Principal),
         now: Moment,
         act: impl FnOnce(&Account, &Book) -> T,
     ) -> Option<T> {
-        let Party::Guests(address) = party else {
+        let Principal::Guests(address) = party else {
             return None;
         };
         let mut books = self.lock();
@@ -186,7 +186,7 @@ impl Book {
 }
 
 fn is_within_share(held: u64, free: u64) -> bool {
-    held < FEW_ADDRESS_BYTES.max(free / ROOM_SHARE_ONE_IN as u64)
+    held < FEW_ADDRESS_BYTES.max(free / ROOM_SHARE_DIVISOR as u64)
 }
 
 #[cfg(test)]
@@ -195,9 +195,9 @@ mod tests {
 
     const WORLD: WorldId = WorldId(1);
 
-    fn guest(number: u128, host: u8) -> (Identity, Party) {
+    fn guest(number: u128, host: u8) -> (Identity, Principal) {
         let address = IpAddr::from([192, 0, 2, host]);
-        (Identity::guest(number), Party::Guests(address))
+        (Identity::guest(number), Principal::Guests(address))
     }
 
     fn each(bytes: u64) -> GuestBytes {

@@ -25,12 +25,12 @@ pub struct Config {
     /// The directory's first voters, three at most, as this node reaches them. A node that has
     /// joined need know none, since whoever votes in the directory now will call it.
     pub founders: Vec<Member>,
-    /// Whom it calls until its listing has them. A founder that comes back by joining needs these, since
+    /// Whom it calls until its directory snapshot has them. A founder that comes back by joining needs these, since
     /// the earlier founders wait for it to dial.
     pub contacts: Vec<Member>,
     /// Why it may not take part in founding the cluster, if it may not.
     pub objection_to_founding: Option<String>,
-    /// What the steward is told, and which revisions it runs.
+    /// What the fleet controller is told, and which revisions it runs.
     pub machine: Machine,
     /// Its secrets, and which players it lets in.
     pub auth: Authenticator,
@@ -94,7 +94,7 @@ pub struct Tuning {
     /// How often a gateway checks that a client is still there. It gives up after four to five.
     pub heartbeat_interval: Duration,
     /// How long a client may take to read a write and say so, before it is sent merged updates.
-    pub read_patience: Duration,
+    pub read_timeout: Duration,
     /// How long after its commit a change waits, for each write to a client that waits in its gateway...
     pub write_gap: Duration,
     /// ...or for each that waits in any of the node's gateways, if that comes to more.
@@ -117,7 +117,7 @@ pub struct Tuning {
     /// primary logs it, so every copy uses the same.
     pub quota_bytes: u64,
     /// How long a call may wait for its turn before it is refused.
-    pub call_patience: Duration,
+    pub max_queue_wait: Duration,
     /// How long a guest must play without being throttled to have an account of their own.
     pub probation: Duration,
     /// The rows that one player's queries and changes of view may read in a second, on one copy.
@@ -133,7 +133,7 @@ pub struct Tuning {
     /// How many more players than a peer a copy may always have, before any are moved. At least 1.
     pub spare_players: usize,
     /// How long an upgrade waits for every copy within reach to compile its module.
-    pub compile_patience: Duration,
+    pub compile_timeout: Duration,
     /// The work in one slice of an upgrade, in nominal microseconds.
     pub slice_us: u32,
     /// The least time from the start of one slice to the next.
@@ -152,7 +152,7 @@ pub struct Tuning {
     pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
-    /// How often each node tells the steward of its worlds, and the steward makes a plan.
+    /// How often each node tells the fleet controller of its worlds, and the fleet controller makes a plan.
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
     pub repair_grace: Duration,
@@ -180,7 +180,7 @@ impl Default for Tuning {
             token_lease: Duration::from_secs(7),
             request_timeout: Duration::from_secs(5),
             heartbeat_interval: Duration::from_secs(3),
-            read_patience: Duration::from_secs(1),
+            read_timeout: Duration::from_secs(1),
             write_gap: Duration::from_micros(22),
             node_write_gap: Duration::from_micros(12),
             write_delay: Duration::from_millis(36),
@@ -191,7 +191,7 @@ impl Default for Tuning {
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,
-            call_patience: Duration::from_secs(1),
+            max_queue_wait: Duration::from_secs(1),
             probation: Duration::from_secs(30),
             reader_rows_per_s: 400_000,
             queue_delay: Duration::from_millis(50),
@@ -199,7 +199,7 @@ impl Default for Tuning {
             deep_pipeline: 16,
             lost_entries: 1 << 16,
             spare_players: 8,
-            compile_patience: Duration::from_secs(10),
+            compile_timeout: Duration::from_secs(10),
             slice_us: 1000,
             slice_interval: Duration::from_millis(3),
             check_interval: Duration::from_millis(250),

@@ -8,7 +8,7 @@ use reprise_types::{
 };
 use reprise_wal::Record;
 
-use crate::{ExecutorEvent, GatewayEvent, Party, Process, ReplicatorEvent, Report, ViewEvent};
+use crate::{ExecutorEvent, GatewayEvent, Principal, Process, ReplicatorEvent, Report, ViewEvent};
 
 /// Both clocks, read at once.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +109,7 @@ pub struct Job {
     /// Whose module it compiles. Publishers take turns, and other jobs must not queue behind them.
     pub publisher: Option<Identity>,
     /// For whom it reads. Readers take turns too.
-    pub reader: Option<Party>,
+    pub reader: Option<Principal>,
     work: Box<dyn FnOnce() -> Vec<Effect> + Send>,
 }
 
@@ -150,7 +150,7 @@ impl Effect {
     }
 
     /// A job that reads for this party.
-    pub fn read_job(reader: Party, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
+    pub fn read_job(reader: Principal, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
         Self::Run(Job {
             reader: Some(reader),
             ..Job::new("read", || vec![work()])

@@ -6,26 +6,26 @@
 //! of how any actor works.
 
 mod addresses;
-mod breadcrumbs;
 mod calendar;
 mod config;
+mod crash_record;
+mod directory_snapshot;
 mod divergence;
 mod effect;
 pub mod limits;
-mod listing;
+mod memory_pool;
 pub mod metrics;
 mod offenders;
 mod pending;
 mod process;
 mod proposal;
 mod pulse;
-mod quotas;
+mod read_limiter;
 mod reader;
 mod recipient;
 mod refusals;
 mod report;
 mod request;
-mod room;
 mod status;
 pub mod survey;
 mod tally;
@@ -38,18 +38,19 @@ mod to_views;
 mod waiting_writes;
 
 pub use addresses::{Addresses, Reservation};
-pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
 pub use calendar::AgreedCalendar;
 pub use config::{Archiving, Config, Member, Tuning};
+pub use crash_record::{CrashRecord, Reach, quarantine_reason, quarantines};
+pub use directory_snapshot::{DirectorySnapshot, UnauditedDirectory, unknown_world};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
-pub use listing::{Listing, UnauditedListing, unknown_world};
+pub use memory_pool::{Leaving, MemoryPool, PoolPermit, Principal};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Crowding, LostDisks, Process, empty_world};
 pub use proposal::{Checksum, Payer, Proposal};
 pub use pulse::Pulse;
-pub use quotas::{Permit, Quotas};
+pub use read_limiter::{Permit, ReadLimiter};
 pub use reader::{Reader, is_too_costly};
 pub use recipient::{Awaited, Recipient};
 pub use refusals::Refusals;
@@ -60,12 +61,13 @@ pub use report::{
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
 };
-pub use room::{Holding, Leaving, Party, Room};
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};
-pub use timing::{Departures, Stopwatch, Timing, Timings};
-pub use to_executor::{Admit, Edition, ExecutorEvent, Incarnation, Purpose, State, ToExecutor};
+pub use timing::{DisconnectCosts, Stopwatch, Timing, Timings};
+pub use to_executor::{
+    Admit, CatalogVersion, ExecutorEvent, Purpose, State, StateGeneration, ToExecutor,
+};
 pub use to_gateway::{Advance, Done, GatewayEvent, Invitation, Switch, ToGateway, Watching};
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,

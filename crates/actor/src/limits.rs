@@ -8,21 +8,21 @@ pub const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 /// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
-/// A party may hold one part in this many of what is free in a [`Room`](crate::Room).
-pub(crate) const ROOM_SHARE_ONE_IN: usize = 6;
+/// A party may hold one part in this many of what is free in a [`MemoryPool`](crate::MemoryPool).
+pub(crate) const ROOM_SHARE_DIVISOR: usize = 6;
 /// However full a world's room for receipts is, the guests of an address may hold this much of it.
 pub(crate) const FEW_ADDRESS_BYTES: u64 = 128 << 10;
 /// A node knows where a guest who holds nothing came from for this long, by when what it asked for has run.
 pub(crate) const GUEST_MEMORY: std::time::Duration = std::time::Duration::from_secs(60);
 pub(crate) const USUAL_COPIES: u64 = 3;
 /// What closed connections still hold puts no one else in the way, up to one part in this many of the room.
-pub(crate) const LEAVING_ONE_IN: usize = 8;
+pub(crate) const LEAVING_DIVISOR: usize = 8;
 /// The room for all that waits to be sent to clients is one part in this many of a node's memory...
-pub(crate) const UNSENT_ONE_IN: u64 = 8;
+pub(crate) const UNSENT_DIVISOR: u64 = 8;
 /// ...within these bounds. A share of the first holds the largest view.
 pub(crate) const UNSENT_BYTES: (u64, u64) = (512 << 20, 2 << 30);
 /// Those who are not guests may have one part in this many of that, even if guests have taken it all.
-pub(crate) const ACCOUNTS_UNSENT_ONE_IN: usize = 8;
+pub(crate) const ACCOUNTS_UNSENT_DIVISOR: usize = 8;
 /// This much may wait for a connection without being counted in it.
 pub const SMALL_UNSENT_BYTES: usize = 64 << 10;
 /// How long to wait before asking again for what there was no room for.
@@ -45,7 +45,7 @@ pub(crate) const MAX_QUERY_JOBS: usize = 256;
 /// How many of them one player may have.
 pub(crate) const MAX_READER_JOBS: usize = 4;
 /// The guests of an address may have one part in this many of those that are free...
-pub(crate) const ADDRESS_JOBS_ONE_IN: usize = 4;
+pub(crate) const ADDRESS_JOBS_DIVISOR: usize = 4;
 /// ...and may read as fast as this many players.
 pub(crate) const READERS_PER_ADDRESS: u64 = 2;
 /// How far ahead of their allowance a player may read.

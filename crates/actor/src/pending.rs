@@ -38,6 +38,6 @@ impl<T> Promise<T> {
     pub fn keep(self, result: T) -> Effect {
         // If no one wants it any more, this is a better thread to drop it on anyway.
         let _ = self.sender.send(result);
-        Effect::Replicator(ReplicatorEvent::Local(self.world, ToReplicator::Stir))
+        Effect::Replicator(ReplicatorEvent::Local(self.world, ToReplicator::Wake))
     }
 }

@@ -3,15 +3,15 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use reprise_sandbox::Runtime;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{BootId, DiskId, Identity, NodeId, WorldId};
 use reprise_wal::Folder;
 use reprise_world::World;
 
 use crate::metrics::Metrics;
 use crate::{
-    Addresses, AgreedCalendar, Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals,
-    Room, Tally, ToGateway, WaitingWrites,
+    Addresses, AgreedCalendar, Config, CrashRecord, DirectorySnapshot, Effect, GatewayEvent,
+    MemoryPool, Pulse, Refusals, Tally, ToGateway, WaitingWrites,
 };
 
 /// What all the actors of one process share. None of it changes but the counters.
@@ -19,13 +19,13 @@ use crate::{
 pub struct Process {
     pub config: Config,
     pub boot: BootId,
-    pub life: Life,
+    pub life: VoterId,
     pub refusals: Refusals,
     pub pulse: Pulse,
     pub calendar: AgreedCalendar,
     pub lost_disks: LostDisks,
     /// For all that waits to be sent to clients.
-    pub unsent: Room,
+    pub unsent: MemoryPool,
     /// What the worlds' recent changes take.
     pub changes: Tally,
     pub addresses: Addresses,
@@ -36,7 +36,7 @@ pub struct Process {
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,
     pub folder: Arc<dyn Folder>,
-    pub breadcrumbs: Arc<dyn Breadcrumbs>,
+    pub crash_record: Arc<dyn CrashRecord>,
 }
 
 /// The disks that have been declared lost, as the replicator last knew them. A gateway that has synced
@@ -88,9 +88,9 @@ pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 
 impl Process {
     /// What a node knows before it has heard from the directory.
-    pub fn empty_listing(&self) -> Listing {
+    pub fn empty_directory(&self) -> DirectorySnapshot {
         let empty = empty_world(WorldId::DIRECTORY, &self.runtime);
-        (crate::UnauditedListing::of(&empty).audit()).expect("it has no rows")
+        (crate::UnauditedDirectory::of(&empty).audit()).expect("it has no rows")
     }
 
     /// Sends every gateway the same news of a world.

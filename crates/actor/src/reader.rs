@@ -12,7 +12,7 @@ use reprise_types::{Error, ErrorCode, Position, WorldId};
 use crate::limits::{
     MAX_INLINE_BYTES, MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
 };
-use crate::{Edition, Effect, Permit, Tuning};
+use crate::{CatalogVersion, Effect, Permit, Tuning};
 
 /// A world as it stands between two entries.
 #[allow(missing_docs)]
@@ -20,7 +20,7 @@ pub struct Reader<'a> {
     pub world: WorldId,
     pub tables: &'a Tables,
     pub position: Position,
-    pub edition: Edition,
+    pub catalog_version: CatalogVersion,
     pub inline: Budget,
 }
 
@@ -30,7 +30,7 @@ impl<'a> Reader<'a> {
         world: WorldId,
         tables: &'a Tables,
         position: Position,
-        edition: Edition,
+        catalog_version: CatalogVersion,
         tuning: &Tuning,
     ) -> Self {
         let inline = Budget {
@@ -42,7 +42,7 @@ impl<'a> Reader<'a> {
             world,
             tables,
             position,
-            edition,
+            catalog_version,
             inline,
         }
     }

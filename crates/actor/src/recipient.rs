@@ -7,14 +7,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use reprise_types::{Error, ErrorCode};
 
 use crate::limits::{NO_ROOM_WAIT, SMALL_UNSENT_BYTES};
-use crate::{Holding, Party, Room};
+use crate::{MemoryPool, PoolPermit, Principal};
 
 /// Goes with the request to whoever does the reading.
 #[derive(Clone)]
 pub struct Recipient {
-    pub(crate) party: Party,
+    pub(crate) party: Principal,
     pub(crate) is_gone: Arc<AtomicBool>,
-    result: Arc<Mutex<Holding>>,
+    result: Arc<Mutex<PoolPermit>>,
 }
 
 /// Stays with the gateway, until the result has come or is no longer wanted.
@@ -22,7 +22,7 @@ pub struct Awaited(Recipient);
 
 impl Awaited {
     /// The result will take some of `room`.
-    pub fn new(room: &Room, party: Party) -> Self {
+    pub fn new(room: &MemoryPool, party: Principal) -> Self {
         Self(Recipient {
             party,
             is_gone: Arc::default(),
@@ -45,7 +45,7 @@ impl Drop for Awaited {
 
 impl Recipient {
     /// Who pays.
-    pub fn party(&self) -> Party {
+    pub fn party(&self) -> Principal {
         self.party
     }
 

@@ -41,7 +41,7 @@ pub enum Report {
     Seated { world: WorldId },
     /// The world has stopped, since what is left of it may lack acknowledged writes.
     Incomplete { world: WorldId, is_alone: bool },
-    /// A snapshot is durable, and a majority has borne out its hashes.
+    /// A snapshot is durable, and a majority has confirmed its hashes.
     Saved {
         world: WorldId,
         position: Position,
@@ -80,7 +80,7 @@ pub enum Report {
     Throttled { world: WorldId, offence: String },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
     Overloaded { world: WorldId, is_refusing: bool },
-    /// The steward wants a world to have these voters.
+    /// The fleet controller wants a world to have these voters.
     Ordered { world: WorldId, voters: Vec<String> },
     /// A copy's state, snapshots and log are gone.
     Dropped { world: WorldId },
@@ -243,7 +243,7 @@ impl fmt::Display for Report {
             write!(out, "world {world}: ")?;
         }
         match self {
-            Self::Doubt(doubt) => write!(out, "{doubt}; checking with the other nodes"),
+            Self::Doubt(reason) => write!(out, "{reason}; checking with the other nodes"),
             Self::Link { peer, up: true } => write!(out, "node {peer} is within reach"),
             Self::Link { peer, up: false } => write!(out, "node {peer} is out of reach"),
             Self::Role { role, epoch, .. } => {

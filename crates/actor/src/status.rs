@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_archive::Life;
+use reprise_archive::Timeline;
 use reprise_types::Position;
 use reprise_types::whereabouts::Stop;
 use reprise_types::{Epoch, Error, NodeId, Revision};
@@ -65,7 +65,7 @@ pub struct Status {
 #[allow(missing_docs)]
 pub struct ArchiveStatus {
     /// `None` until the directory has said which world this is.
-    pub life: Option<Life>,
+    pub life: Option<Timeline>,
     /// It has seen the log archived through here. A replica looks less often than the primary.
     pub position: Option<Position>,
     /// Why it is failing, or could not restore what the world has committed.

@@ -19,9 +19,9 @@ pub const DIRECTORY_NAME: &str = "(directory)";
 pub struct Inventory {
     /// Which node.
     pub node: NodeId,
-    /// Its listing's [stamp](crate::Listing::stamp).
+    /// Its directory snapshot's [stamp](crate::DirectorySnapshot::stamp).
     pub stamp: (u64, Position),
-    /// The nodes in that listing.
+    /// The nodes in that directory snapshot.
     pub nodes: Vec<Member>,
     /// The worlds in it.
     pub worlds: Vec<(WorldId, String)>,
@@ -96,7 +96,7 @@ impl Survey {
         self.0.iter().max_by_key(|it| it.stamp)
     }
 
-    /// The nodes in the newest listing.
+    /// The nodes in the newest directory snapshot.
     pub fn nodes(&self) -> &[Member] {
         self.newest().map_or(&[], |it| &it.nodes)
     }
@@ -117,7 +117,7 @@ impl Survey {
         self.nodes().iter().filter(|it| !is_known(it.id)).collect()
     }
 
-    /// The directory, and the worlds in the newest listing.
+    /// The directory, and the worlds in the newest directory snapshot.
     pub fn worlds(&self) -> impl Iterator<Item = (WorldId, &str)> {
         let listed = self.newest().into_iter().flat_map(|it| &it.worlds);
         let listed = listed.map(|(id, name)| (*id, name.as_str()));
@@ -137,7 +137,7 @@ impl Survey {
                 .as_ref()
                 .map_or(Verdict::Serves, |it| self.quote(node, it));
         }
-        // Until the directory has a primary or its copies have been read, no listing is known to name every node.
+        // Until the directory has a primary or its copies have been read, no directory snapshot is known to name every node.
         let is_listed = self.first(WorldId::DIRECTORY, Condition::Led).is_some();
         let loader = self
             .first(WorldId::DIRECTORY, Condition::Loading)
@@ -210,7 +210,7 @@ mod tests {
         }
     }
 
-    /// Nodes from 1, each with a copy whose log is so long. The last has the newest listing, of `listed` nodes.
+    /// Nodes from 1, each with a copy whose log is so long. The last has the newest directory snapshot, of `listed` nodes.
     fn survey(listed: u64, copies: &[(u64, Condition)]) -> Survey {
         let member = |id| Member {
             id: NodeId(id),
@@ -251,7 +251,7 @@ mod tests {
     }
 
     #[test]
-    fn no_one_stands_until_every_node_in_the_newest_listing_has_answered_or_is_lost() {
+    fn no_one_stands_until_every_node_in_the_newest_directory_has_answered_or_is_lost() {
         let mut survey = survey(3, &[(0, Incomplete), (5, Incomplete)]);
         assert_eq!(
             survey.judge(WORLD),

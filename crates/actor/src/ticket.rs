@@ -10,13 +10,13 @@ const SLOT_BITS: u32 = 20;
 /// How many connections one gateway can have.
 pub const MAX_SLOTS: usize = 1 << SLOT_BITS;
 
-/// Names a connection or an errand within this process. It holds the gateway, a connection's slot,
+/// Names a connection or a request within this process. It holds the gateway, a connection's slot,
 /// and a serial number, so a late result cannot reach the slot's next tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
 impl Ticket {
-    /// The ticket for a slot, or for an errand.
+    /// The ticket for a slot, or for a request.
     pub fn new(gateway: GatewayId, slot: usize, serial: u64) -> Self {
         Self((serial << SLOT_BITS | slot as u64) << GATEWAY_BITS | u64::from(gateway.0))
     }

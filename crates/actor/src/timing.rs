@@ -28,4 +28,4 @@ pub struct Timing {
 pub type Timings = Vec<((LogIndex, usize), Timing)>;
 
 /// Runs of `disconnect`, by who left. One tick may have several.
-pub type Departures = Vec<(Identity, Timing)>;
+pub type DisconnectCosts = Vec<(Identity, Timing)>;

@@ -12,7 +12,7 @@ use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_wal::Entry;
 use reprise_world::{Audit, Frozen, World};
 
-use crate::{Divergence, Party, Promise, Recipient, Ticket, ViewActorId};
+use crate::{Divergence, Principal, Promise, Recipient, Ticket, ViewActorId};
 
 /// An event for an executor.
 pub enum ExecutorEvent {
@@ -43,7 +43,7 @@ pub enum ToExecutor {
     /// Runs a query once.
     Query {
         ticket: Ticket,
-        edition: Edition,
+        catalog_version: CatalogVersion,
         viewer: Identity,
         recipient: Recipient,
         query: Box<Query>,
@@ -51,7 +51,7 @@ pub enum ToExecutor {
     /// Asks for a frozen view of the tables, for a view actor's mirror.
     Share(ViewActorId),
     /// A view actor has come to the last ping of this state.
-    Pong(Incarnation),
+    Pong(StateGeneration),
     /// Has the executor go on with the events that it has held back.
     Continue,
     /// This player watched a feed that was too costly to follow.
@@ -71,20 +71,20 @@ pub enum ToExecutor {
 pub struct Admit {
     pub ticket: Ticket,
     pub player: Identity,
-    pub party: Party,
+    pub party: Principal,
     /// The node's, since an idle world's time stands still.
     pub time: Timestamp,
 }
 
 /// A world, ready to run.
 pub struct State {
-    pub incarnation: Incarnation,
+    pub generation: StateGeneration,
     pub world: Box<World>,
     /// The last entry that it has run.
     pub index: LogIndex,
     pub epoch: Epoch,
     pub configuration: Configuration,
-    /// Whether it is from a snapshot that a majority has borne out.
+    /// Whether it is from a snapshot that a majority has confirmed.
     pub is_proven: bool,
     /// Who compares hashes until the log has a configuration.
     pub voters: Seats,
@@ -94,9 +94,9 @@ pub struct State {
 
 /// Counts the states that a copy has had in this process, so that news of an old one is ignored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Incarnation(pub u32);
+pub struct StateGeneration(pub u32);
 
-impl Incarnation {
+impl StateGeneration {
     /// The one that follows.
     pub fn next(self) -> Self {
         Self(self.0 + 1)
@@ -105,8 +105,8 @@ impl Incarnation {
 
 /// Rises whenever a copy's plans become void.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Edition {
-    pub incarnation: Incarnation,
+pub struct CatalogVersion {
+    pub generation: StateGeneration,
     pub publishes: u32,
 }
 

@@ -16,10 +16,12 @@ use reprise_types::upgrade::Standing;
 use reprise_types::{
     Bytes, Error, Identity, LogLine, Moment, NodeId, Position, RequestId, WorldId,
 };
-use reprise_world::{Hashes, Notice, Room};
+use reprise_world::{Hashes, Notice, QuotaUsage};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConnectionId, Edition, Incarnation, Listing, Request, Status, Ticket};
+use crate::{
+    CatalogVersion, ConnectionId, DirectorySnapshot, Request, StateGeneration, Status, Ticket,
+};
 
 /// An event for a gateway.
 pub enum GatewayEvent {
@@ -71,17 +73,17 @@ pub enum GatewayEvent {
 /// From the replicator, a view actor or a job. An executor speaks through a view actor.
 pub enum ToGateway {
     /// The directory has changed.
-    Listed(Listing),
-    /// This state of the directory has been given up. The listing is the last that a majority bore out.
-    Withdrawn(Incarnation, Listing),
+    Listed(DirectorySnapshot),
+    /// This state of the directory has been given up. The directory snapshot is the last that a majority confirmed.
+    Withdrawn(StateGeneration, DirectorySnapshot),
     /// Some copy has been found wrong, so a view that was resumed here may have wrong rows.
-    Doubt,
+    InvalidateViews,
     /// These feeds have given way to others, and get no more changes.
     Displaced(Vec<FeedId>),
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.
-    Catalog(Edition, Arc<Catalog>),
+    Catalog(CatalogVersion, Arc<Catalog>),
     /// The world's latest upgrade has moved on.
     Upgrade(Arc<Standing>),
     /// Another node has room for some of the world's players. The gateways count down together how
@@ -124,7 +126,7 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     /// In place of that: the rows do not allow for the view's query at this place.
     Spoilt(usize, Error),
-    Inspected(Position, Hashes, Room),
+    Inspected(Position, Hashes, QuotaUsage),
     /// The copy has run what lies after `since` and up to `position`, and can have no other lines.
     Logs {
         since: Position,
@@ -144,7 +146,7 @@ pub enum Done {
 /// Feeds that are open, with the operations that bring each to `position`.
 pub struct Watching {
     pub position: Position,
-    pub edition: Edition,
+    pub catalog_version: CatalogVersion,
     pub viewer: Identity,
     pub resumed: bool,
     pub feeds: Vec<(FeedId, Bytes)>,
@@ -152,7 +154,7 @@ pub struct Watching {
 
 /// What an upgrade did to a copy's feeds. The gateways have had every change from before it.
 pub struct Switch {
-    pub edition: Edition,
+    pub catalog_version: CatalogVersion,
     pub position: Position,
     pub catalog: Arc<Catalog>,
     pub passage: Arc<Passage>,

@@ -16,7 +16,10 @@ use reprise_types::{
 };
 use reprise_world::Candidate;
 
-use crate::{Departures, Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
+use crate::{
+    CatalogVersion, DirectorySnapshot, DisconnectCosts, Divergence, Proposal, StateGeneration,
+    Ticket, Timings,
+};
 
 /// An event for the replicator.
 pub enum ReplicatorEvent {
@@ -64,11 +67,11 @@ pub enum ToReplicator {
     /// The executor has caught up with some of what it was given.
     Executed(Box<Progress>),
     /// The executor has given up its state.
-    Faulted(Incarnation, Box<Fault>),
+    Faulted(StateGeneration, Box<Fault>),
     /// A view actor's rows have failed their audit, in this way.
-    Corrupted(Incarnation, String),
+    Corrupted(StateGeneration, String),
     /// A job has a result for the copy.
-    Stir,
+    Wake,
     /// An operator says that something is gone for good.
     Loss(Ticket, Loss),
     /// Asks the world's voters whether it has started. Only a yes is answered, to the ticket's gateway.
@@ -92,7 +95,7 @@ pub enum ToReplicator {
         reach: Position,
     },
     /// The directory has changed.
-    Listed(Listing),
+    Listed(DirectorySnapshot),
     /// An operator asks what this node holds.
     Survey(Ticket),
 }
@@ -100,7 +103,7 @@ pub enum ToReplicator {
 /// How far an executor has come, and what the primary should log on the world's behalf.
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
-    pub incarnation: Incarnation,
+    pub generation: StateGeneration,
     pub index: LogIndex,
     pub position: Position,
     pub revision: Revision,
@@ -116,11 +119,11 @@ pub struct Progress {
     pub served_since: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,
     pub cap_bytes: Option<u64>,
-    pub edition: Edition,
+    pub catalog_version: CatalogVersion,
     /// Of the inputs since the last report.
     pub timings: Timings,
     /// The costly runs of `disconnect` among those inputs.
-    pub departures: Departures,
+    pub departures: DisconnectCosts,
     /// The processes that have sessions attached, and how many.
     pub processes: Vec<(NodeId, BootId, usize)>,
     /// The upgrade that is under way.
@@ -132,12 +135,12 @@ pub struct Progress {
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,
     /// What its indexes of visible rows take, which no quota counts.
-    pub sieved_bytes: u64,
+    pub partial_index_bytes: u64,
     /// The part of that which an upgrade has made.
-    pub draft_sieved_bytes: u64,
+    pub draft_partial_index_bytes: u64,
     /// What its keyed receipts weigh, and what they may come to.
     pub receipt_bytes: u64,
-    pub receipt_loan_bytes: u64,
+    pub receipt_limit_bytes: u64,
     /// About how much of them is the parts of each administrator's imports.
     pub staged_bytes: Vec<(reprise_types::Identity, u64)>,
     /// Whether it has rules, and so is neither empty nor half restored.
@@ -145,7 +148,7 @@ pub struct Progress {
     pub is_paused: bool,
     pub checks: CheckProgress,
     /// What the directory said when a majority last had its hashes.
-    pub agreed_listing: Option<Listing>,
+    pub agreed_directory: Option<DirectorySnapshot>,
 }
 
 /// What it would take to replay all that a state has run since it was loaded.
@@ -180,7 +183,7 @@ pub struct CheckProgress {
     /// Another copy has other hashes, and there is no majority to say who is right.
     pub is_disputed: bool,
     /// Some copy has attested other hashes than ours, and no doubt has been logged since.
-    pub is_doubt_owed: bool,
+    pub is_invalidation_owed: bool,
     /// The last entry that held a doubt.
     pub doubted: LogIndex,
     /// Every other voter has the log up to here.

@@ -13,13 +13,14 @@ use reprise_types::{Bytes, Error, Identity, Moment, Position, SessionId};
 use reprise_world::Notice;
 
 use crate::{
-    Edition, GatewayId, Incarnation, Party, Purpose, Quotas, Recipient, Ticket, ToGateway,
+    CatalogVersion, GatewayId, Principal, Purpose, ReadLimiter, Recipient, StateGeneration, Ticket,
+    ToGateway,
 };
 
 /// An event for a view actor.
 pub enum ViewEvent {
     /// News of one of the copy's states, from the executor or one of its jobs.
-    Executor(Incarnation, FromExecutor),
+    Executor(StateGeneration, FromExecutor),
     /// A gateway wants something, or one of its own jobs has ended.
     Local(ToViews),
 }
@@ -33,7 +34,7 @@ pub enum FromExecutor {
     /// The tables as they are at this point, for the mirror to be checked against and to start from.
     Tables(Tables),
     /// The next entry says that some copy has been found wrong.
-    Doubt,
+    InvalidateViews,
     /// For a gateway, once it has had everything before.
     Forward(GatewayId, ToGateway),
     /// To be answered at once, so that the executor knows that everything before has been handled.
@@ -46,13 +47,13 @@ pub enum FromExecutor {
 
 /// A world as it is just after a module became live.
 pub struct Published {
-    pub edition: Edition,
+    pub catalog_version: CatalogVersion,
     pub position: Position,
     pub catalog: Arc<Catalog>,
     pub tables: Tables,
     /// How feeds carry over, if it was an upgrade. Otherwise they all end.
     pub passage: Option<Arc<Passage>>,
-    pub quotas: Quotas,
+    pub read_limiter: ReadLimiter,
 }
 
 /// What some entries did.
@@ -81,18 +82,18 @@ pub enum ToViews {
     /// A job has read the first rows for a `Watch`.
     Loaded {
         ticket: Ticket,
-        edition: Edition,
+        catalog_version: CatalogVersion,
         rows: Result<Vec<Bytes>, Unloaded>,
     },
     /// A job has worked out what some views had missed.
     Resumed {
-        edition: Edition,
+        catalog_version: CatalogVersion,
         views: Vec<(Ticket, Missed)>,
     },
     /// Gives back feeds that a `Watch` opened.
     Release {
         ticket: Ticket,
-        edition: Edition,
+        catalog_version: CatalogVersion,
         viewer: Identity,
         feeds: Vec<FeedId>,
     },
@@ -101,9 +102,9 @@ pub enum ToViews {
 /// Queries that a connection wants to add to its view.
 pub struct Watch {
     pub ticket: Ticket,
-    pub edition: Edition,
+    pub catalog_version: CatalogVersion,
     pub viewer: Identity,
-    pub party: Party,
+    pub party: Principal,
     pub session: SessionId,
     pub recipient: Recipient,
     pub queries: Arc<[LiveQuery]>,

@@ -96,7 +96,7 @@ mod tests {
     use reprise_types::Epoch;
 
     use super::*;
-    use crate::{Life, MemoryBucket, Stretch};
+    use crate::{MemoryBucket, Stretch, Timeline};
 
     fn entry(history: u8, index: u64) -> Entry {
         Entry::sealed(Epoch(index / 3), &[history, index as u8])
@@ -104,7 +104,7 @@ mod tests {
 
     /// It has entries 1 to 9, in segments that overlap, or hold just one.
     fn archive(history: u8) -> Archive {
-        let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Life::first(7));
+        let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(7));
         for (after, last) in [(0, 3), (3, 4), (4, 5), (4, 8), (8, 9)] {
             let entries = (after + 1..=last).map(|it| entry(history, it)).collect();
             let after = LogIndex(after);

@@ -3,7 +3,7 @@
 //! A file is named for what it holds, and never changes its meaning. So any copy may write any of
 //! them at any time, twice if it likes, and no lock or lease is needed: a primary that has been
 //! deposed without knowing it can only add what is true. That holds within one history, so a world
-//! whose log has gone back goes on in a new [`Life`]. `docs/operate/backups.md` has the layout.
+//! whose log has gone back goes on in a new [`Timeline`]. `docs/operate/backups.md` has the layout.
 //!
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
@@ -26,7 +26,7 @@ pub use bucket::{Bucket, MemoryBucket};
 pub use error::ArchiveError;
 pub use lending::Origin;
 pub use log::{Coverage, Stretch};
-pub use names::{Life, SegmentName, SnapshotName};
+pub use names::{SegmentName, SnapshotName, Timeline};
 pub use retention::Policy;
 pub use survey::{Survey, Tail};
 pub use upload::Upload;
@@ -41,14 +41,14 @@ type Result<T, E = ArchiveError> = std::result::Result<T, E>;
 pub struct Archive {
     bucket: Arc<dyn Bucket>,
     world: String,
-    life: Life,
+    life: Timeline,
     /// Files under another name or life would be another world's, so a flipped bit must not go unnoticed.
-    twin: (String, Life),
+    twin: (String, Timeline),
 }
 
 impl Archive {
     /// Touches no file.
-    pub fn new(bucket: Arc<dyn Bucket>, world: &str, life: Life) -> Self {
+    pub fn new(bucket: Arc<dyn Bucket>, world: &str, life: Timeline) -> Self {
         Self {
             bucket,
             world: world.to_owned(),
@@ -80,16 +80,16 @@ impl Archive {
     }
 
     /// Another life of the same name. Touches no file.
-    pub fn in_life(&self, life: Life) -> Self {
+    pub fn in_life(&self, life: Timeline) -> Self {
         Self::new(self.bucket.clone(), self.place().0, life)
     }
 
     /// Which world of that name it is.
-    pub fn life(&self) -> Life {
+    pub fn life(&self) -> Timeline {
         self.place().1
     }
 
-    fn place(&self) -> (&str, Life) {
+    fn place(&self) -> (&str, Timeline) {
         assert!(
             (&self.world, self.life) == (&self.twin.0, self.twin.1),
             "this machine's memory is corrupted: an archive's name differs from its twin"
@@ -137,7 +137,7 @@ mod tests {
     use super::*;
 
     fn archive() -> Archive {
-        Archive::new(Arc::new(MemoryBucket::default()), "w", Life::first(7))
+        Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(7))
     }
 
     #[test]
@@ -153,6 +153,6 @@ mod tests {
     fn a_flipped_bit_does_not_give_a_world_another_name() {
         let mut archive = archive();
         archive.world = "v".to_owned();
-        archive.in_life(Life::first(8));
+        archive.in_life(Timeline::first(8));
     }
 }

@@ -11,7 +11,7 @@ pub(crate) const PACKS: &str = "packs";
 
 /// Tells apart the histories that have had one name. Of one world's, a later one sorts later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Life {
+pub struct Timeline {
     /// Which world: another cluster's has another, and so has one that was restored.
     pub nonce: u64,
     /// The era of its log, which rises when a loss is accepted.
@@ -20,7 +20,7 @@ pub struct Life {
     pub branch: u32,
 }
 
-impl Life {
+impl Timeline {
     /// The one that a world begins with.
     pub fn first(nonce: u64) -> Self {
         Self {
@@ -148,7 +148,7 @@ impl fmt::Display for PieceName {
     }
 }
 
-impl fmt::Display for Life {
+impl fmt::Display for Timeline {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{:016x}", self.nonce)?;
         match (self.era, self.branch) {
@@ -159,7 +159,7 @@ impl fmt::Display for Life {
     }
 }
 
-impl FromStr for Life {
+impl FromStr for Timeline {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {

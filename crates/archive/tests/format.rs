@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reprise_archive::{Archive, ArchiveError, Bucket, Life, MemoryBucket, Stretch};
+use reprise_archive::{Archive, ArchiveError, Bucket, MemoryBucket, Stretch, Timeline};
 use reprise_types::{Bytes, Epoch, LogIndex};
 use reprise_wal::Entry;
 use xxhash_rust::xxh3::xxh3_128;
@@ -11,7 +11,7 @@ const PATH: &str = "ember/0000000000000007/log/00000000000000000002_0";
 const VERSION_2: &[u8] = include_bytes!("segment-v2");
 
 fn archive(bucket: &Arc<MemoryBucket>) -> Archive {
-    Archive::new(bucket.clone(), "ember", Life::first(7))
+    Archive::new(bucket.clone(), "ember", Timeline::first(7))
 }
 
 fn stretch(after: u64, last: u64) -> Stretch {

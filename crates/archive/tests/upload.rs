@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_archive::{Archive, ArchiveError, Life, MemoryBucket, Policy, Upload};
+use reprise_archive::{Archive, ArchiveError, MemoryBucket, Policy, Timeline, Upload};
 use reprise_snapshot::Snapshot;
 use reprise_types::WorldId;
 use reprise_wal::Folder;
@@ -33,7 +33,7 @@ fn plan(archive: &Archive, is_sequel: bool) -> Upload {
 #[test]
 fn a_snapshot_whose_first_pieces_have_gone_is_not_listed_and_can_be_sent_again() {
     let bucket = Arc::new(MemoryBucket::default());
-    let archive = Archive::new(bucket.clone(), "w", Life::first(7));
+    let archive = Archive::new(bucket.clone(), "w", Timeline::first(7));
     let rest = plan(&archive, false).step(1).unwrap().unwrap();
 
     bucket.contents().clear();
@@ -49,7 +49,7 @@ fn a_snapshot_whose_first_pieces_have_gone_is_not_listed_and_can_be_sent_again()
 
 #[test]
 fn a_new_snapshot_does_not_hide_that_the_earlier_ones_have_gone() {
-    let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Life::first(7));
+    let archive = Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(7));
 
     let outcome = plan(&archive, true).step(usize::MAX);
 
@@ -60,7 +60,7 @@ fn a_new_snapshot_does_not_hide_that_the_earlier_ones_have_gone() {
 #[test]
 fn a_survey_does_not_count_on_a_snapshot_whose_pieces_have_gone() {
     let bucket = Arc::new(MemoryBucket::default());
-    let archive = Archive::new(bucket.clone(), "w", Life::first(7));
+    let archive = Archive::new(bucket.clone(), "w", Timeline::first(7));
     assert!(matches!(plan(&archive, false).step(usize::MAX), Ok(None)));
     let name = archive.snapshots().unwrap()[0];
 

@@ -1,6 +1,6 @@
 //! `reprise node lost` and `reprise recover`: an operator's word that something is gone.
 //!
-//! The directory may be down, and any one node's listing out of date. So both begin by asking every node.
+//! The directory may be down, and any one node's directory snapshot out of date. So both begin by asking every node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
@@ -21,7 +21,7 @@ const WATCH_POLL: Duration = Duration::from_millis(250);
 /// A node that takes longer has not answered.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for copies that are still reading their disks, or need more than one order.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -55,7 +55,7 @@ impl Recover {
                     let path = format!("{verb}?world={world}&epoch={epoch}&index={index}");
                     let answer = self.cluster.send_to(&urls[&node], &Request::post(path, ""));
                     let obeys = answer.is_ok_and(|it| !list(&it["worlds"]).is_empty());
-                    if obeys && (revived.insert(name.to_owned()) || began.elapsed() < PATIENCE) {
+                    if obeys && (revived.insert(name.to_owned()) || began.elapsed() < TIMEOUT) {
                         news_at = Instant::now();
                     }
                     survey.name(node)
@@ -68,7 +68,7 @@ impl Recover {
                          --only '{name}'"
                     ),
                     Verdict::AwaitNode(node) => {
-                        if began.elapsed() < PATIENCE {
+                        if began.elapsed() < TIMEOUT {
                             news_at = Instant::now();
                         }
                         format!(
@@ -85,7 +85,7 @@ impl Recover {
                     Verdict::Stand(node, last) => {
                         let best = order("accept-loss", node, last);
                         let is_awaited = self.provide_second_copy(&survey, world, name);
-                        if is_awaited && began.elapsed() < PATIENCE {
+                        if is_awaited && began.elapsed() < TIMEOUT {
                             news_at = Instant::now();
                         }
                         format!(
@@ -174,7 +174,7 @@ fn report(
     })
 }
 
-/// Asks the nodes that the operator has named, and then all but `except` of those in the newest listing that
+/// Asks the nodes that the operator has named, and then all but `except` of those in the newest directory snapshot that
 /// any of them has. Returns the answers, and where each came from.
 pub(crate) fn survey(
     cluster: &Cluster,

@@ -18,7 +18,7 @@ pub fn join(newcomer: &Newcomer, retirements: u64) -> Invocation {
     Rule::JoinAfter.call(&(newcomer.clone(), retirements))
 }
 
-/// Notes what the steward sees of a node.
+/// Notes what the fleet controller sees of a node.
 pub fn sight(node: NodeId, sighting: Sighting) -> Invocation {
     Rule::Sight.call(&(node, sighting))
 }

@@ -8,11 +8,11 @@
 //! directory takes a copy away only after it has heard so.
 
 pub mod calls;
-mod chart;
 mod deletions;
 mod growth;
 mod limits;
 mod overheads;
+mod placer;
 mod plan;
 mod rows;
 mod rules;

@@ -35,6 +35,6 @@ pub(crate) const LEAST_NEWS: Weight = Weight {
     work_us_per_s: 5_000,
 };
 /// Nor is a change in a node's overhead of up to one part in this many of its memory.
-pub(crate) const OVERHEAD_NEWS_ONE_IN: u64 = 100;
-/// The weights that the steward logs at once.
+pub(crate) const OVERHEAD_NEWS_DIVISOR: u64 = 100;
+/// The weights that the fleet controller logs at once.
 pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;

@@ -5,7 +5,7 @@ use reprise_types::{Data, NodeId};
 
 use super::schema::OVERHEADS;
 use super::{NodeRow, Overhead, get, key};
-use crate::limits::{LEAST_NEWS, OVERHEAD_NEWS_ONE_IN};
+use crate::limits::{LEAST_NEWS, OVERHEAD_NEWS_DIVISOR};
 
 /// How much of a node's memory its worlds may use.
 pub const WORLDS_MEMORY_PERCENT: u64 = 75;
@@ -21,7 +21,7 @@ pub fn unweighed_bytes(used: u64, listed: u64) -> u64 {
 /// Whether a node's overhead has changed by enough to be logged.
 pub fn is_overhead_news(tables: &Tables, node: &NodeRow, bytes: u64) -> bool {
     let listed = of(tables, node.id);
-    let least = node.sighting.machine.memory_bytes / OVERHEAD_NEWS_ONE_IN;
+    let least = node.sighting.machine.memory_bytes / OVERHEAD_NEWS_DIVISOR;
     listed.abs_diff(bytes) > least || listed > 0 && bytes == 0
 }
 

@@ -1,6 +1,6 @@
-//! What the steward should do next: a function of the directory and of what the nodes have said.
+//! What the fleet controller should do next: a function of the directory and of what the nodes have said.
 //!
-//! Nothing is remembered from one plan to the next, so a new steward carries on where the last
+//! Nothing is remembered from one plan to the next, so a new fleet controller carries on where the last
 //! left off. No plan can do harm, since each world takes its own steps safely or not at all.
 
 use std::cmp::Reverse;
@@ -12,11 +12,11 @@ use reprise_types::membership::MAX_SEATS;
 use reprise_types::probe::planted;
 use reprise_types::{NodeId, WorldId};
 
-use super::chart::{Chart, Site};
+use super::placer::{Placer, Site};
 use super::{Placement, Weight, calls};
 use crate::limits::{LEAST_NEWS, MOST_PARTNERS, MOST_STUCK_COPIES, WEIGHINGS_PER_PLAN};
 
-/// What the steward knows, and the directory does not.
+/// What the fleet controller knows, and the directory does not.
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
     /// The nodes that are out of reach, cannot write, or are too old for the directory's revision.
@@ -69,7 +69,7 @@ pub struct Plan {
 struct Planner<'a> {
     tables: &'a Tables,
     survey: &'a Survey,
-    chart: Chart,
+    placer: Placer,
     /// The copies that each node is fetching.
     arrivals: BTreeMap<NodeId, usize>,
     plan: Plan,
@@ -81,7 +81,7 @@ impl Plan {
         let mut planner = Planner {
             tables,
             survey,
-            chart: Chart::of(tables),
+            placer: Placer::of(tables),
             arrivals: BTreeMap::new(),
             plan: Self::default(),
         };
@@ -171,7 +171,7 @@ impl Planner<'_> {
         // Each joiner that is given up keeps its copy until the move ends, so only a few are tried.
         let is_stuck = |it: &NodeId| self.headway(placement.world, *it) == Some(Headway::Stuck);
         is_stuck(&node)
-            && self.chart.nodes.keys().filter(|it| is_stuck(it)).count() <= MOST_STUCK_COPIES
+            && self.placer.nodes.keys().filter(|it| is_stuck(it)).count() <= MOST_STUCK_COPIES
     }
 
     fn headway(&self, world: WorldId, node: NodeId) -> Option<Headway> {
@@ -184,7 +184,7 @@ impl Planner<'_> {
     }
 
     fn must_empty(&self, node: NodeId) -> bool {
-        let site = self.chart.nodes.get(&node);
+        let site = self.placer.nodes.get(&node);
         let is_lost = self.survey.lost.contains(&node) && !planted("never-repair");
         is_lost || site.is_none_or(|site| site.row.is_draining)
     }
@@ -203,15 +203,15 @@ impl Planner<'_> {
     /// waited for, unless an idle one is as safe.
     fn refuge(&self, placement: &Placement, from: Option<NodeId>) -> Option<NodeId> {
         let others = without(&placement.goal, from);
-        let candidates = self.chart.candidates(&others, placement.weight);
+        let candidates = self.placer.candidates(&others, placement.weight);
         let headway = |node| self.headway(placement.world, node);
         let candidates = candidates.filter(|&(_, node)| {
             let is_moving = headway(node).is_none_or(|it| it == Headway::WasStuck);
             Some(node) != from && self.is_open(node) && is_moving
         });
-        let best = candidates.min_by_key(|&(drawbacks, node)| {
+        let best = candidates.min_by_key(|&(score, node)| {
             let is_stranger = !placement.seating.voters.contains(&node);
-            let risk = (drawbacks.neighbours, drawbacks.is_full);
+            let risk = (score.neighbours, score.is_full);
             let was_stuck = headway(node).is_some();
             let has_recovered =
                 was_stuck && super::copy(self.tables, placement.world, node).is_some();
@@ -222,7 +222,7 @@ impl Planner<'_> {
                 risk,
                 !has_recovered,
                 !self.has_room(node),
-                drawbacks,
+                score,
             )
         });
         best.map(|(_, node)| node)
@@ -248,9 +248,9 @@ impl Planner<'_> {
 
     /// Whether the best move of one copy makes its world safer, what it gains, and where it leads.
     fn best_move(&self, placement: &Placement, from: NodeId) -> Option<((bool, i64), NodeId)> {
-        let (chart, others) = (&self.chart, without(&placement.goal, Some(from)));
-        let (here, weight) = (chart.nodes.get(&from)?, placement.weight);
-        let neighbours = chart.neighbours(here, &others);
+        let (placer, others) = (&self.placer, without(&placement.goal, Some(from)));
+        let (here, weight) = (placer.nodes.get(&from)?, placement.weight);
+        let neighbours = placer.neighbours(here, &others);
 
         let judge = |(&to, there): (&NodeId, &Site)| {
             let gain = here.gain(there, weight);
@@ -258,15 +258,17 @@ impl Planner<'_> {
             if !is_lighter && neighbours == 0 || placement.goal.contains(&to) {
                 return None;
             }
-            let zones = chart.neighbours(there, &others).cmp(&neighbours);
+            let zones = placer.neighbours(there, &others).cmp(&neighbours);
             let is_better = zones.is_lt()
-                || zones.is_eq() && is_lighter && chart.strains(there, &others, MOST_PARTNERS) == 0;
+                || zones.is_eq()
+                    && is_lighter
+                    && placer.strains(there, &others, MOST_PARTNERS) == 0;
             let can_take = self.is_open(to)
                 && !there.is_too_full_for(weight)
                 && self.headway(placement.world, to).is_none();
             (is_better && can_take).then_some(((zones.is_lt(), gain), to))
         };
-        chart.nodes.iter().filter_map(judge).max()
+        placer.nodes.iter().filter_map(judge).max()
     }
 
     fn spread_primaries(&mut self, placements: &[Placement]) {
@@ -309,7 +311,7 @@ impl Planner<'_> {
 
     /// Whether a node may be given a copy, now or when it is less busy.
     fn is_open(&self, node: NodeId) -> bool {
-        let is_known = self.chart.nodes[&node].row.sighting.is_up;
+        let is_known = self.placer.nodes[&node].row.sighting.is_up;
         let is_unfit = self.survey.absent.contains(&node) || self.survey.full.contains(&node);
         is_known && !is_unfit && !self.must_empty(node) && !self.is_out_of_touch(node)
     }
@@ -320,7 +322,7 @@ impl Planner<'_> {
 
     fn order(&mut self, placement: &Placement, from: Option<NodeId>, to: NodeId) {
         let mut placement = placement.clone();
-        self.chart.reassign(&mut placement, from, to);
+        self.placer.reassign(&mut placement, from, to);
         *self.arrivals.entry(to).or_default() += 1;
         self.plan.orders.push(placement);
     }

@@ -1,6 +1,6 @@
 //! The directory's rows, as Rust types. A type's fields are its table's columns.
 
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{
     Data, DiskId, Epoch, Field, LogIndex, Malformed, NodeId, Reader, Revision, Type, WorldId,
 };
@@ -82,9 +82,9 @@ records! {
     NodeLife {
         /// Whose.
         node: NodeId,
-        /// As in [`Life`], or 0 if the node has never been seen.
+        /// As in [`VoterId`], or 0 if the node has never been seen.
         disk: u64,
-        /// As in [`Life`].
+        /// As in [`VoterId`].
         nonce: u64,
     }
 
@@ -123,7 +123,7 @@ records! {
         peer: String,
         /// What it may be given.
         duty: Duty,
-        /// What the steward last saw of it.
+        /// What the fleet controller last saw of it.
         sighting: Sighting,
         /// Whether an operator wants it empty.
         is_draining: bool,
@@ -145,7 +145,7 @@ records! {
         bytes: u64,
     }
 
-    /// What the steward sees of a node.
+    /// What the fleet controller sees of a node.
     Sighting {
         /// Whether it is within reach and can write, or was a moment ago, and can run the directory's revision.
         is_up: bool,
@@ -292,8 +292,8 @@ impl WorldRow {
     }
 }
 
-impl From<Life> for NodeLife {
-    fn from(life: Life) -> Self {
+impl From<VoterId> for NodeLife {
+    fn from(life: VoterId) -> Self {
         Self {
             node: life.node,
             disk: life.disk.0,
@@ -302,7 +302,7 @@ impl From<Life> for NodeLife {
     }
 }
 
-impl From<NodeLife> for Life {
+impl From<NodeLife> for VoterId {
     fn from(NodeLife { node, disk, nonce }: NodeLife) -> Self {
         match disk {
             0 => Self::unknown(node),

@@ -3,7 +3,7 @@
 //! **A snapshot is proven only by a majority's hashes at its own position.** Agreement at a later one
 //! shows nothing, since a later write can hide an error. Hashes are compared only at rounds, and not
 //! every round gets a majority. So while a snapshot is wanted the world is frozen at each round, which
-//! copies no rows, and the first of those states that a majority bears out is the one that is written.
+//! copies no rows, and the first of those states that a majority confirms is the one that is written.
 
 use std::collections::VecDeque;
 
@@ -46,12 +46,12 @@ impl Candidates {
 mod tests {
     use reprise_sandbox::{Compilation, Runtime};
     use reprise_types::input::{Attestation, Batch, Check, Input};
-    use reprise_types::membership::{Configuration, Life};
+    use reprise_types::membership::{Configuration, VoterId};
     use reprise_types::{Epoch, LogIndex, NodeId, Position, Timestamp, WorldId};
     use reprise_world::Output;
 
     use super::*;
-    use crate::Jury;
+    use crate::HashQuorum;
 
     /// A copy that wants a snapshot.
     struct Copy {
@@ -63,15 +63,16 @@ mod tests {
 
     impl Copy {
         fn new(node: u64) -> Self {
-            let configuration = Configuration::founding([1, 2, 3].map(NodeId).map(Life::unknown));
-            let jury = Jury {
+            let configuration =
+                Configuration::founding([1, 2, 3].map(NodeId).map(VoterId::unknown));
+            let hash_quorum = HashQuorum {
                 node: NodeId(node),
                 configuration,
                 founders: configuration.voters,
             };
             Self {
                 world: World::new(Runtime::new(Compilation::Serial).unwrap()),
-                checks: Checks::new(jury, None),
+                checks: Checks::new(hash_quorum, None),
                 candidates: Candidates::default(),
                 label: Label {
                     world: WorldId(1),

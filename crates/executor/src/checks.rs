@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_actor::{CheckProgress, Divergence, UnauditedListing};
+use reprise_actor::{CheckProgress, Divergence, UnauditedDirectory};
 use reprise_types::input::{Attestation, Check};
 use reprise_types::membership::{Configuration, Seats};
 use reprise_types::probe::{planted, reached};
@@ -17,13 +17,13 @@ use crate::limits::{KEPT_TRAIL, MAX_OPEN_ROUNDS, MAX_TRAIL};
 use reprise_store::KEPT_CHANGES;
 
 pub(crate) struct Checks {
-    jury: Jury,
+    hash_quorum: HashQuorum,
     /// The latest rounds, oldest first.
     rounds: VecDeque<Round>,
     /// The last position at which a majority had our hashes.
     agreed: Option<Position>,
     /// What the directory said there, if this is the directory, until it is taken.
-    agreed_listing: Option<UnauditedListing>,
+    agreed_directory: Option<UnauditedDirectory>,
     /// Every write since then.
     trail: VecDeque<Footprint>,
     /// The latest round that each node has attested.
@@ -31,12 +31,12 @@ pub(crate) struct Checks {
     /// What this copy did before it was rebuilt, until the replay has passed that.
     suspicion: Option<Divergence>,
     /// As in [`CheckProgress`].
-    is_doubt_owed: bool,
+    is_invalidation_owed: bool,
     doubted: LogIndex,
 }
 
 /// Whose testimony counts.
-pub(crate) struct Jury {
+pub(crate) struct HashQuorum {
     /// The node whose copy is being judged.
     pub node: NodeId,
     /// The last that the log has had, or the default.
@@ -45,7 +45,7 @@ pub(crate) struct Jury {
     pub founders: Seats,
 }
 
-impl Jury {
+impl HashQuorum {
     fn seats(&self) -> &Seats {
         match self.configuration.voters.is_empty() {
             true => &self.founders,
@@ -56,43 +56,43 @@ impl Jury {
 
 struct Round {
     position: Position,
-    listing: Option<UnauditedListing>,
+    directory: Option<UnauditedDirectory>,
     own: Attestation,
     testimony: BTreeMap<NodeId, Attestation>,
 }
 
 impl Checks {
-    pub(crate) fn new(jury: Jury, suspicion: Option<Divergence>) -> Self {
+    pub(crate) fn new(hash_quorum: HashQuorum, suspicion: Option<Divergence>) -> Self {
         Self {
-            jury,
+            hash_quorum,
             rounds: VecDeque::new(),
             agreed: None,
-            agreed_listing: None,
+            agreed_directory: None,
             trail: VecDeque::new(),
             attested: BTreeMap::new(),
             suspicion,
-            is_doubt_owed: false,
+            is_invalidation_owed: false,
             doubted: LogIndex(0),
         }
     }
 
     /// A majority bore this state out before it was saved, and no round need ever come again.
     pub(super) fn begin_from_proof(&mut self, world: &World) {
-        self.agreed_listing = world.is_directory().then(|| UnauditedListing::of(world));
+        self.agreed_directory = world.is_directory().then(|| UnauditedDirectory::of(world));
     }
 
-    pub(super) fn on_doubt(&mut self, entry: LogIndex) {
-        (self.is_doubt_owed, self.doubted) = (false, entry);
+    pub(super) fn on_invalidate_views(&mut self, entry: LogIndex) {
+        (self.is_invalidation_owed, self.doubted) = (false, entry);
     }
 
     pub(super) fn configuration(&self) -> Configuration {
-        self.jury.configuration
+        self.hash_quorum.configuration
     }
 
     /// Whether a majority has attested these very hashes at this very position.
     pub(super) fn bears_out(&self, position: Position, hashes: Hashes) -> bool {
         let rounds = self.rounds.iter().filter(|it| it.position == position);
-        let mut verdicts = rounds.filter_map(|round| round.majority(&self.jury));
+        let mut verdicts = rounds.filter_map(|round| round.majority(&self.hash_quorum));
         verdicts.any(|it| (it.state, it.receipts) == (hashes.state, hashes.receipts))
             || planted("prove-by-later-round") && Some(position) <= self.agreed
     }
@@ -102,8 +102,8 @@ impl Checks {
         self.rounds.back().map(|round| round.position)
     }
 
-    pub(super) fn take_agreed_listing(&mut self) -> Option<UnauditedListing> {
-        self.agreed_listing.take()
+    pub(super) fn take_agreed_directory(&mut self) -> Option<UnauditedDirectory> {
+        self.agreed_directory.take()
     }
 
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
@@ -122,7 +122,7 @@ impl Checks {
         match check {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
-            Check::Configuration(configuration) => self.jury.configuration = *configuration,
+            Check::Configuration(configuration) => self.hash_quorum.configuration = *configuration,
             Check::Fence | Check::Unfence | Check::End => {}
         }
         Ok(())
@@ -139,14 +139,14 @@ impl Checks {
         else {
             return Ok(());
         };
-        self.is_doubt_owed |= !agree(&attestation, &round.own) && !world.is_directory();
+        self.is_invalidation_owed |= !agree(&attestation, &round.own) && !world.is_directory();
         round.testimony.insert(attestation.node, attestation);
         // A wrong step may be overwritten, so an unproven snapshot can be wrong on the way to a round that
         // agrees. Its borrower and its lender must not outvote a copy that was right all along.
         if Some(round.position) < self.agreed {
             return Ok(());
         }
-        match round.majority(&self.jury) {
+        match round.majority(&self.hash_quorum) {
             Some(majority) if !agree(majority, &round.own) && !planted("ignore-divergence") => {
                 reached("node: a copy is the odd one out");
                 Err(Divergence {
@@ -158,7 +158,7 @@ impl Checks {
             }
             Some(_) => {
                 self.agreed = Some(round.position);
-                self.agreed_listing = round.listing.take().or(self.agreed_listing.take());
+                self.agreed_directory = round.directory.take().or(self.agreed_directory.take());
                 Ok(())
             }
             None => Ok(()),
@@ -177,7 +177,7 @@ impl Checks {
         let ids = (0..tables.schema().tables.len() as u16).map(TableId);
         let tables = ids.map(|table| tables.table_hash(table).0 as u32).collect();
         let own = Attestation {
-            node: self.jury.node,
+            node: self.hash_quorum.node,
             round,
             state: hashes.state,
             receipts: hashes.receipts,
@@ -188,7 +188,7 @@ impl Checks {
             .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
         self.rounds.push_back(Round {
             position: world.position(),
-            listing: world.is_directory().then(|| UnauditedListing::of(world)),
+            directory: world.is_directory().then(|| UnauditedDirectory::of(world)),
             own,
             testimony: BTreeMap::new(),
         });
@@ -215,14 +215,15 @@ impl Checks {
 
     pub(crate) fn progress(&self) -> CheckProgress {
         let latest = self.rounds.back();
-        let is_owed = |round: &&Round| round.testimony.get(&self.jury.node) != Some(&round.own);
+        let is_owed =
+            |round: &&Round| round.testimony.get(&self.hash_quorum.node) != Some(&round.own);
         let mut unsettled = self
             .rounds
             .iter()
             .filter(|it| Some(it.position) > self.agreed);
 
         // No voter wants entries from a read copy.
-        let (node, seats) = (self.jury.node, self.jury.seats());
+        let (node, seats) = (self.hash_quorum.node, self.hash_quorum.seats());
         let others = seats
             .nodes()
             .filter(|&it| it != node && seats.of(node).is_some());
@@ -231,8 +232,8 @@ impl Checks {
             checked: self.checked(),
             agreed: self.agreed,
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
-            is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
-            is_doubt_owed: self.is_doubt_owed,
+            is_disputed: unsettled.any(|round| round.has_dissent(&self.hash_quorum)),
+            is_invalidation_owed: self.is_invalidation_owed,
             doubted: self.doubted,
             held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),
         }
@@ -240,21 +241,25 @@ impl Checks {
 }
 
 impl Round {
-    fn voters<'a>(&'a self, jury: &'a Jury) -> impl Iterator<Item = &'a Attestation> {
+    fn voters<'a>(&'a self, hash_quorum: &'a HashQuorum) -> impl Iterator<Item = &'a Attestation> {
         self.testimony
             .values()
-            .filter(|it| jury.seats().of(it.node).is_some())
+            .filter(|it| hash_quorum.seats().of(it.node).is_some())
     }
 
-    fn majority<'a>(&'a self, jury: &'a Jury) -> Option<&'a Attestation> {
-        let backers = |claim: &Attestation| self.voters(jury).filter(|it| agree(it, claim)).count();
-        self.voters(jury)
-            .find(|claim| backers(claim) >= jury.seats().majority())
+    fn majority<'a>(&'a self, hash_quorum: &'a HashQuorum) -> Option<&'a Attestation> {
+        let backers = |claim: &Attestation| {
+            self.voters(hash_quorum)
+                .filter(|it| agree(it, claim))
+                .count()
+        };
+        self.voters(hash_quorum)
+            .find(|claim| backers(claim) >= hash_quorum.seats().majority())
     }
 
-    fn has_dissent(&self, jury: &Jury) -> bool {
-        self.voters(jury)
-            .any(|it| it.node != jury.node && !agree(it, &self.own))
+    fn has_dissent(&self, hash_quorum: &HashQuorum) -> bool {
+        self.voters(hash_quorum)
+            .any(|it| it.node != hash_quorum.node && !agree(it, &self.own))
     }
 }
 

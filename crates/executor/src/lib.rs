@@ -16,14 +16,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Actor, Effect, ExecutorEvent, Fault, FromExecutor, Incarnation, Now, Process, ReplicatorEvent,
-    Stopwatch, ToExecutor, ToReplicator,
+    Actor, Effect, ExecutorEvent, Fault, FromExecutor, Now, Process, ReplicatorEvent,
+    StateGeneration, Stopwatch, ToExecutor, ToReplicator,
 };
 use reprise_sandbox::Interrupt;
 use reprise_types::{Moment, WorldId, whereabouts};
 use reprise_world::World;
 
-pub(crate) use self::checks::{Checks, Jury};
+pub(crate) use self::checks::{Checks, HashQuorum};
 pub use self::rerun::Rerun;
 use self::running::Running;
 use self::timings::Metered;
@@ -108,8 +108,8 @@ impl Executor {
     }
 
     /// Which of the copy's states that is.
-    pub fn incarnation(&self) -> Option<Incarnation> {
-        self.running.as_ref().map(|running| running.incarnation())
+    pub fn generation(&self) -> Option<StateGeneration> {
+        self.running.as_ref().map(|running| running.generation())
     }
 
     /// The world, for a simulator that means to corrupt it.
@@ -142,8 +142,8 @@ impl Executor {
                 effects.extend((!held.is_empty()).then(|| Effect::discard(held)));
                 self.retire(effects);
             }
-            (ExecutorEvent::Local(ToExecutor::Pong(incarnation)), Some(running)) => {
-                if incarnation == running.incarnation() {
+            (ExecutorEvent::Local(ToExecutor::Pong(generation)), Some(running)) => {
+                if generation == running.generation() {
                     running.on_pong();
                 }
             }
@@ -176,12 +176,12 @@ impl Executor {
 
     /// Nothing that the faulty state has done since it last spoke is ever seen.
     fn give_up(&mut self, fault: Fault, effects: &mut Vec<Effect>) {
-        let incarnation = self
+        let generation = self
             .running
             .as_ref()
             .expect("only a state can be faulty")
-            .incarnation();
-        let faulted = ToReplicator::Faulted(incarnation, Box::new(fault));
+            .generation();
+        let faulted = ToReplicator::Faulted(generation, Box::new(fault));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(self.id, faulted)));
         self.retire(effects);
     }

@@ -19,7 +19,7 @@ pub(crate) const HELD_EVENTS_AT_ONCE: usize = 8;
 pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
 /// The rounds of hash checks that a late attestation can still count in.
 pub(crate) const MAX_OPEN_ROUNDS: usize = 16;
-/// The writes that a copy remembers since its hashes were last borne out, as evidence.
+/// The writes that a copy remembers since its hashes were last confirmed, as evidence.
 pub(crate) const MAX_TRAIL: usize = 1 << 20;
 /// It keeps the room for this many once they have gone.
 pub(crate) const KEPT_TRAIL: usize = 1 << 17;

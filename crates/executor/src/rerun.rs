@@ -13,7 +13,7 @@ use reprise_wal::Entry;
 use reprise_world::{Frozen, Output, World};
 
 use crate::candidates::Candidates;
-use crate::{Checks, Jury};
+use crate::{Checks, HashQuorum};
 
 /// A world that is given committed entries, keeps none of them, and tells no one what they did.
 pub struct Rerun {
@@ -26,7 +26,7 @@ pub struct Rerun {
 impl Rerun {
     /// `world` stands after the entry in `label`. The `founders` vote until the log names others.
     pub fn new(world: World, label: Label, node: NodeId, founders: Seats) -> Self {
-        let jury = Jury {
+        let hash_quorum = HashQuorum {
             node,
             configuration: label.configuration,
             founders,
@@ -34,7 +34,7 @@ impl Rerun {
         Self {
             world,
             applied: label,
-            checks: Checks::new(jury, None),
+            checks: Checks::new(hash_quorum, None),
             candidates: Candidates::default(),
         }
     }
@@ -44,7 +44,7 @@ impl Rerun {
         self.applied.index
     }
 
-    /// Runs the next entries, until a majority bears out a state at entry `first` or later. After an
+    /// Runs the next entries, until a majority confirms a state at entry `first` or later. After an
     /// error it must be dropped.
     pub fn run(
         &mut self,
@@ -52,7 +52,7 @@ impl Rerun {
         first: LogIndex,
         process: &Process,
     ) -> Result<Option<(Label, Frozen)>, String> {
-        let quarantines = quarantines(process.breadcrumbs.aborts(), self.applied.world);
+        let quarantines = quarantines(process.crash_record.aborts(), self.applied.world);
         for entry in entries {
             (self.applied.index.0, self.applied.epoch) = (self.index().0 + 1, entry.epoch);
             let index = self.index();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_actor::{Departures, Stopwatch, Timing, Timings};
+use reprise_actor::{DisconnectCosts, Stopwatch, Timing, Timings};
 use reprise_types::input::Batch;
 use reprise_types::{LogIndex, Trigger};
 use reprise_world::{HostFault, Output, World};
@@ -25,7 +25,7 @@ pub(super) fn apply_timed(
     done: &mut usize,
     output: &mut Output,
     stopwatch: &mut dyn Stopwatch,
-    (timings, departures): (&mut Timings, &mut Departures),
+    (timings, departures): (&mut Timings, &mut DisconnectCosts),
 ) -> Result<bool, HostFault> {
     let (mut place, mut runs, mut costs) = (*done, output.runs.len(), output.costs.len());
     let disconnect = world.tables().schema().reducer_for(Trigger::Disconnect);

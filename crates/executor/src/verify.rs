@@ -12,7 +12,7 @@ use reprise_types::{LogIndex, NodeId, Position, WorldId};
 use reprise_wal::{Entry, Folder, WorldLog};
 use reprise_world::{Output, World};
 
-use crate::{Checks, Jury};
+use crate::{Checks, HashQuorum};
 
 /// A node's data folder, which nothing else is using.
 pub struct Verifier {
@@ -20,7 +20,7 @@ pub struct Verifier {
     pub folder: Arc<dyn Folder>,
     /// Whose it is.
     pub node: NodeId,
-    /// As in [`Breadcrumbs::aborts`](reprise_actor::Breadcrumbs::aborts). The replay stops short of them.
+    /// As in [`CrashRecord::aborts`](reprise_actor::CrashRecord::aborts). The replay stops short of them.
     pub aborts: Vec<(WorldId, Place)>,
     /// Compiles the modules.
     pub runtime: Arc<Runtime>,
@@ -71,7 +71,7 @@ impl Verifier {
         let mut entries = (committed(log).filter(|(index, _)| *index > origin))
             .take_while(|(index, _)| quarantine.is_none_or(|place| *index < place.entry));
         let first = snapshots.last().filter(|it| it.label().index == origin);
-        let jury = Jury {
+        let hash_quorum = HashQuorum {
             node: self.node,
             configuration: first.map(|it| it.label().configuration).unwrap_or_default(),
             founders: log.configuration.voters,
@@ -79,7 +79,7 @@ impl Verifier {
         let mut replay = Replay {
             id,
             world,
-            checks: Checks::new(jury, None),
+            checks: Checks::new(hash_quorum, None),
             snapshots,
         };
         let replayed = entries.try_for_each(|(index, entry)| replay.run(index, entry));

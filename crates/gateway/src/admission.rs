@@ -13,7 +13,7 @@ use reprise_actor::Tuning;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{PATIENCE_DELAYS, PROMPT_ONE_IN};
+use crate::limits::{PROMPT_DIVISOR, QUEUE_TIMEOUT_DELAYS};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -54,9 +54,9 @@ impl Admission {
 
         if self
             .slow_since
-            .is_some_and(|since| now >= since + patience(tuning))
+            .is_some_and(|since| now >= since + timeout(tuning))
         {
-            self.limited_until = Some(now + patience(tuning));
+            self.limited_until = Some(now + timeout(tuning));
         }
         self.limited_until.take_if(|until| *until <= now);
         self.measure(tuning, now);
@@ -86,8 +86,8 @@ impl Admission {
         }
         reached("node: an overloaded gateway refuses a call");
         // Limiting keeps the wait near its target. Far below that, it is not the world that holds calls up.
-        if self.wait > tuning.queue_delay / PROMPT_ONE_IN {
-            self.limited_until = Some(now + patience(tuning));
+        if self.wait > tuning.queue_delay / PROMPT_DIVISOR {
+            self.limited_until = Some(now + timeout(tuning));
         }
         false
     }
@@ -110,8 +110,8 @@ impl Admission {
     }
 }
 
-pub(super) fn patience(tuning: &Tuning) -> Duration {
-    tuning.queue_delay * PATIENCE_DELAYS
+pub(super) fn timeout(tuning: &Tuning) -> Duration {
+    tuning.queue_delay * QUEUE_TIMEOUT_DELAYS
 }
 
 #[cfg(test)]

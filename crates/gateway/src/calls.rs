@@ -13,7 +13,7 @@ use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::probe::reached;
 use reprise_types::{Answer, Error, ErrorCode, Moment, ReducerId, Sequence, SessionId};
 
-use super::venue::Venue;
+use super::world_route::WorldRoute;
 use crate::limits::MAX_SESSION_CALL_BYTES;
 
 pub(super) struct Calls {
@@ -77,9 +77,9 @@ impl Calls {
     }
 
     /// The connection has closed.
-    pub(super) fn release_all(&mut self, venue: &mut Venue) {
+    pub(super) fn release_all(&mut self, route: &mut WorldRoute) {
         while let Some(call) = self.unanswered.pop_front() {
-            self.release(&call, venue);
+            self.release(&call, route);
         }
     }
 
@@ -88,7 +88,7 @@ impl Calls {
         &mut self,
         sequence: Sequence,
         mut invocation: Option<Invocation>,
-        venue: &mut Venue,
+        route: &mut WorldRoute,
         tuning: &Tuning,
         now: Moment,
     ) -> Result<(), Error> {
@@ -99,7 +99,7 @@ impl Calls {
             return Ok(());
         };
         if self.unanswered.len() >= tuning.deep_pipeline {
-            self.deep_until = now + tuning.call_patience;
+            self.deep_until = now + tuning.max_queue_wait;
         }
         if self.unanswered.len() as u64 >= MAX_UNSETTLED_CALLS {
             return Err(ErrorCode::Overloaded.because("the session has too many calls waiting"));
@@ -108,27 +108,27 @@ impl Calls {
         if self.unanswered_bytes >= MAX_SESSION_CALL_BYTES && !self.payer.caller.is_owner() {
             return Err(ErrorCode::Overloaded.because("the session has too many bytes waiting"));
         }
-        venue.check_room(self.unanswered.len(), bytes, tuning)?;
+        route.check_room(self.unanswered.len(), bytes, tuning)?;
 
         // Calls keep their order only within one account, so it changes while none is in flight.
         if self.unanswered.is_empty() && now >= self.newcomer_since + tuning.probation {
             self.payer.address = None;
         }
         let mut payer = self.payer;
-        if let (Some(call), Some(catalog)) = (&invocation, &venue.catalog) {
+        if let (Some(call), Some(catalog)) = (&invocation, &route.catalog) {
             let schema = catalog.schema();
             let reducer = schema.callable(&call.reducer, payer.caller)?;
             schema.reducer(reducer).check_arguments(&call.arguments)?;
-            invocation = invocation.map(|it| it.signed(venue.signatures[usize::from(reducer.0)]));
+            invocation = invocation.map(|it| it.signed(route.signatures[usize::from(reducer.0)]));
             payer = payer.running(reducer, schema);
             self.check_throttled(payer.reducer, now)?;
-            venue.check_time(payer.caller, self.unanswered.len(), tuning, now)?;
+            route.check_time(payer.caller, self.unanswered.len(), tuning, now)?;
         }
 
         if self.unanswered.is_empty() {
             self.stirred_at = now;
         }
-        venue.in_flight.add(bytes);
+        route.in_flight.add(bytes);
         self.unanswered_bytes += bytes;
         let call = Unanswered {
             sequence,
@@ -139,7 +139,7 @@ impl Calls {
             admitted_at: now,
         };
         self.unanswered.insert(place, call);
-        venue.proposals.push(self.input(place));
+        route.proposals.push(self.input(place));
         Ok(())
     }
 
@@ -155,9 +155,9 @@ impl Calls {
         }
     }
 
-    fn release(&mut self, call: &Unanswered, venue: &mut Venue) {
+    fn release(&mut self, call: &Unanswered, route: &mut WorldRoute) {
         self.unanswered_bytes -= call.bytes;
-        venue.in_flight.remove(call.bytes);
+        route.in_flight.remove(call.bytes);
     }
 
     /// Returns whether the client is waiting for this answer. A call may be given more than one.
@@ -165,7 +165,7 @@ impl Calls {
         &mut self,
         sequence: Sequence,
         answer: &Answer,
-        venue: &mut Venue,
+        route: &mut WorldRoute,
         now: Moment,
     ) -> bool {
         let Some(call) = self
@@ -175,7 +175,7 @@ impl Calls {
         else {
             return false;
         };
-        self.release(&call, venue);
+        self.release(&call, route);
         if let Answer::NeverRuns(error) = answer
             && error.code == ErrorCode::Throttled
         {
@@ -183,7 +183,7 @@ impl Calls {
             self.throttled = Some((call.payer.reducer, now + wait, error.clone()));
             self.newcomer_since = now;
         }
-        venue.on_answer(now.since(call.admitted_at));
+        route.on_answer(now.since(call.admitted_at));
         (self.stirred_at, self.retries) = (now, 0);
         sequence > self.acknowledged
     }
@@ -208,10 +208,10 @@ impl Calls {
             .all(|it| it.invocation.is_none() || Checksum::of(&it.invocation) == it.checksum)
     }
 
-    pub(super) fn propose_again(&mut self, venue: &mut Venue, now: Moment) {
+    pub(super) fn propose_again(&mut self, route: &mut WorldRoute, now: Moment) {
         if !self.is_empty() && self.is_intact() {
             reached("node: a gateway proposes calls again");
-            venue
+            route
                 .proposals
                 .extend((0..self.unanswered.len()).map(|place| self.input(place)));
             (self.stirred_at, self.retries) = (now, self.retries + 1);
@@ -259,57 +259,57 @@ mod tests {
 
     #[test]
     fn a_session_waits_for_room_while_it_has_lately_had_many_calls_in_flight() {
-        let (now, mut venue, tuning) = (Moment(0), Venue::default(), Tuning::default());
+        let (now, mut route, tuning) = (Moment(0), WorldRoute::default(), Tuning::default());
         let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
         let busy = ErrorCode::Overloaded.because("busy");
         for number in 1..=tuning.deep_pipeline as u64 + 1 {
             assert!(!calls.should_wait(&busy, now));
-            (calls.admit(Sequence(number), None, &mut venue, &tuning, now)).unwrap();
+            (calls.admit(Sequence(number), None, &mut route, &tuning, now)).unwrap();
         }
-        calls.release_all(&mut venue);
+        calls.release_all(&mut route);
 
         assert!(calls.should_wait(&busy, now));
         assert!(!calls.should_wait(&ErrorCode::DiskFull.because("full"), now));
-        assert!(!calls.should_wait(&busy, now + tuning.call_patience));
+        assert!(!calls.should_wait(&busy, now + tuning.max_queue_wait));
     }
 
     #[test]
     fn a_call_in_which_a_bit_has_flipped_is_not_repeated() {
-        let (now, mut venue) = (Moment(0), Venue::default());
+        let (now, mut route) = (Moment(0), WorldRoute::default());
         let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
         let pay = |amount: u8| Invocation {
             reducer: "pay".to_owned(),
             arguments: vec![amount].into(),
         };
         let tuning = Tuning::default();
-        (calls.admit(Sequence(1), Some(pay(2)), &mut venue, &tuning, now)).unwrap();
-        calls.propose_again(&mut venue, now);
-        assert_eq!(venue.proposals.len(), 2);
+        (calls.admit(Sequence(1), Some(pay(2)), &mut route, &tuning, now)).unwrap();
+        calls.propose_again(&mut route, now);
+        assert_eq!(route.proposals.len(), 2);
 
         calls.unanswered[0].invocation = Some(pay(3));
-        calls.propose_again(&mut venue, now);
+        calls.propose_again(&mut route, now);
 
-        assert_eq!(venue.proposals.len(), 2);
+        assert_eq!(route.proposals.len(), 2);
     }
 
     #[test]
     fn a_call_that_is_given_up_keeps_its_room_until_the_world_answers() {
-        let (now, mut venue) = (Moment(0), Venue::default());
+        let (now, mut route) = (Moment(0), WorldRoute::default());
         let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
-        let send = |calls: &mut Calls, venue: &mut Venue, number: u64| {
+        let send = |calls: &mut Calls, route: &mut WorldRoute, number: u64| {
             let invocation = Some(Invocation {
                 reducer: "say".to_owned(),
                 arguments: vec![0; MAX_SESSION_CALL_BYTES].into(),
             });
             calls.acknowledge(Sequence(number - 1));
-            calls.admit(Sequence(number), invocation, venue, &Tuning::default(), now)
+            calls.admit(Sequence(number), invocation, route, &Tuning::default(), now)
         };
-        send(&mut calls, &mut venue, 1).unwrap();
-        let refusal = send(&mut calls, &mut venue, 2).unwrap_err();
+        send(&mut calls, &mut route, 1).unwrap();
+        let refusal = send(&mut calls, &mut route, 2).unwrap_err();
         assert_eq!(refusal.code, ErrorCode::Overloaded);
 
-        calls.propose_again(&mut venue, now);
-        let Input::Call(repeat) = venue.proposals.pop().unwrap().input else {
+        calls.propose_again(&mut route, now);
+        let Input::Call(repeat) = route.proposals.pop().unwrap().input else {
             panic!("it is not a call");
         };
         assert_eq!(
@@ -318,7 +318,7 @@ mod tests {
         );
 
         let answer = Answer::NeverRuns(ErrorCode::Superseded.because("it was withdrawn"));
-        assert!(!calls.settle(Sequence(1), &answer, &mut venue, now));
-        send(&mut calls, &mut venue, 3).unwrap();
+        assert!(!calls.settle(Sequence(1), &answer, &mut route, now));
+        send(&mut calls, &mut route, 3).unwrap();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Party, Proposal, Ticket};
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Principal, Proposal, Ticket};
 use reprise_auth::only_reads;
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
@@ -23,8 +23,8 @@ use super::queries::{Queries, Query};
 use super::signatures::Informed;
 use super::unsent::Unsent;
 use super::unversioned::Unversioned;
-use super::venue::Parting;
 use super::view::View;
+use super::world_route::Parting;
 use crate::limits::MAX_DETACH_TRIES;
 
 pub(super) struct Connection {
@@ -57,7 +57,7 @@ pub(super) enum Stage {
 pub(super) struct Player {
     pub world: WorldId,
     pub identity: Identity,
-    pub party: Party,
+    pub party: Principal,
     pub unsent: Unsent,
     pub session: SessionId,
     pub attachment: u64,
@@ -208,7 +208,7 @@ impl Gateway {
             ) => {
                 // Another node will answer it, where this one would refuse.
                 let world = self.connections[slot].player().world;
-                if let Some(refusal) = self.venues.get(world).refusal() {
+                if let Some(refusal) = self.routes.get(world).refusal() {
                     return Err(refusal);
                 }
                 self.run_query(
@@ -239,16 +239,16 @@ impl Gateway {
             ..
         } = self.connections[slot].player();
         let (world, tuning) = (*world, &self.process.config.tuning);
-        let venue = self.venues.get(world);
+        let route = self.routes.get(world);
         calls.acknowledge(acknowledged);
 
         let allowed = match &invocation {
             Some(_) if !*may_call => Err(only_reads()),
-            Some(call) => informed.check(&call.reducer, &venue.changed),
+            Some(call) => informed.check(&call.reducer, &route.changed),
             None => Ok(()),
         };
         let admitted =
-            allowed.and_then(|()| calls.admit(sequence, invocation, venue, tuning, self.now));
+            allowed.and_then(|()| calls.admit(sequence, invocation, route, tuning, self.now));
         match admitted {
             Ok(()) => {}
             Err(error) if calls.should_wait(&error, self.now) => return Reading::Deferred,
@@ -271,7 +271,7 @@ impl Gateway {
         let outbox = &mut self.connections[slot].outbox;
         outbox.say(&ServerMessage::Reply { sequence, answer });
 
-        if !self.venues.get(world).admission.is_limiting() {
+        if !self.routes.get(world).admission.is_limiting() {
             self.hurry(slot);
         } else if !outbox.is_scheduled() {
             self.schedule.soon(slot, outbox, self.now);
@@ -376,7 +376,7 @@ impl Gateway {
     fn merge_changes(&mut self, slot: usize, at_least_bytes: usize) {
         let Connection { outbox, stage, .. } = &mut self.connections[slot];
         if let Stage::Playing(player) = stage
-            && let Some(catalog) = &self.venues.get(player.world).catalog
+            && let Some(catalog) = &self.routes.get(player.world).catalog
         {
             outbox.merge(at_least_bytes, |delta| {
                 reached("node: a slow reader's updates are merged");
@@ -446,11 +446,11 @@ impl Gateway {
             } = *player;
             self.count_closed(unsent);
             (self.process.addresses).note_departure(world, (identity, party), self.now);
-            self.venues.get(world).traffic.left.add(1);
-            calls.release_all(self.venues.get(world));
+            self.routes.get(world).traffic.left.add(1);
+            calls.release_all(self.routes.get(world));
             self.end_view(world, (ticket, identity), view);
             // It follows the session's calls through the scheduler, so as not to cut them off.
-            let payer = (self.venues.get(world)).for_hook(calls.payer(), Trigger::Disconnect);
+            let payer = (self.routes.get(world)).for_hook(calls.payer(), Trigger::Disconnect);
             let detach = Input::Detach {
                 session,
                 attachment,
@@ -461,9 +461,9 @@ impl Gateway {
     }
 
     pub(super) fn detach(&mut self, world: WorldId, ticket: Ticket, detach: Proposal) {
-        let venue = self.venues.get(world);
-        venue.proposals.push(detach.clone());
-        venue.partings.insert(
+        let route = self.routes.get(world);
+        route.proposals.push(detach.clone());
+        route.partings.insert(
             ticket,
             Parting {
                 detach,

@@ -6,7 +6,7 @@ use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
     WorldId, WorldNonce, json,
 };
-use reprise_world::{Hashes, Room};
+use reprise_world::{Hashes, QuotaUsage};
 use serde_json::{Value as Json, json};
 
 use super::Gateway;
@@ -63,7 +63,7 @@ pub(super) fn schema(schema: &Schema) -> Json {
 
 impl Gateway {
     pub(super) fn nonce_of(&self, world: WorldId) -> Option<String> {
-        let row = directory::world(self.listing.tables(), world)?;
+        let row = directory::world(self.directory.tables(), world)?;
         Some(WorldNonce(row.nonce).to_string())
     }
 
@@ -71,16 +71,16 @@ impl Gateway {
     pub(super) fn describe_copy(
         &mut self,
         world: Option<WorldId>,
-        asker: Identity,
-        state: Option<(Position, Hashes, Room)>,
+        requester: Identity,
+        state: Option<(Position, Hashes, QuotaUsage)>,
     ) -> Json {
         let nonce = world.and_then(|it| self.nonce_of(it));
-        let venue = &*self.venues.get(world.expect("only a copy is described"));
-        let status = (venue.status.as_ref()).expect("only a copy with a status is described");
-        let catalog = venue.catalog.as_ref().filter(|_| asker.is_owner());
+        let route = &*self.routes.get(world.expect("only a copy is described"));
+        let status = (route.status.as_ref()).expect("only a copy with a status is described");
+        let catalog = route.catalog.as_ref().filter(|_| requester.is_owner());
         // A state hash is a sum over rows, so two of them would let a player test guesses at one.
-        let archive = status.archive.as_ref().filter(|_| asker.is_owner());
-        let shown = state.filter(|_| asker.is_owner());
+        let archive = status.archive.as_ref().filter(|_| requester.is_owner());
+        let shown = state.filter(|_| requester.is_owner());
         let (hashes, room) = shown.map(|(_, hashes, room)| (hashes, room)).unzip();
         let config = &self.process.config;
         json!({
@@ -96,7 +96,7 @@ impl Gateway {
             "revision": status.revision,
             "newest_revision": config.machine.revision,
             "node": config.name,
-            "primary": status.primary.map(|primary| self.listing.name(primary, config)),
+            "primary": status.primary.map(|primary| self.directory.name(primary, config)),
             "votes": status.votes,
             "serving": status.refusal.is_none(),
             "refusal": status.refusal.as_ref().map(|error| &error.message),
@@ -105,9 +105,9 @@ impl Gateway {
             "archive": archive.map(|it| {
                 json!({"life": it.life.map(|it| it.to_string()), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),
-            "overloaded": status.is_outrun || venue.admission.is_limiting(),
+            "overloaded": status.is_outrun || route.admission.is_limiting(),
             "refused": self.process.refusals.describe(),
-            "upgrade": catalog.and(venue.upgrade.as_deref()).map(upgrade),
+            "upgrade": catalog.and(route.upgrade.as_deref()).map(upgrade),
             "throttled": catalog.and(world).map(|it| self.process.metrics.meter(it).describe_throttled()),
         })
     }

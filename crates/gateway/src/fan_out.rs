@@ -14,7 +14,7 @@ use super::Gateway;
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
-        self.venues.get(world).position = advance.position;
+        self.routes.get(world).position = advance.position;
         self.note_delay(world, advance);
         self.note_wait(world);
         self.drop_overrun_watchers(world, advance.changes.overrun());
@@ -29,12 +29,12 @@ impl Gateway {
     }
 
     fn note_delay(&mut self, world: WorldId, advance: &Advance) {
-        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        (venue.admission).on_advance(advance.waiting_since, tuning, self.now);
-        venue.backlog.add(advance.waiting_since);
+        let (route, tuning) = (self.routes.get(world), &self.process.config.tuning);
+        (route.admission).on_advance(advance.waiting_since, tuning, self.now);
+        route.backlog.add(advance.waiting_since);
 
-        let is_refusing = venue.admission.is_limiting();
-        if std::mem::replace(&mut venue.is_reported_overloaded, is_refusing) != is_refusing {
+        let is_refusing = route.admission.is_limiting();
+        if std::mem::replace(&mut route.is_reported_overloaded, is_refusing) != is_refusing {
             self.effects
                 .push(Effect::Report(Report::Overloaded { world, is_refusing }));
         }
@@ -42,7 +42,7 @@ impl Gateway {
 
     /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone.
     fn share_changes(&mut self, world: WorldId, advance: &Advance) {
-        let watchers = &self.venues.get(world).watchers;
+        let watchers = &self.routes.get(world).watchers;
         let mut full = BTreeSet::new();
 
         for (feed, operations) in advance.changes.iter() {
@@ -66,7 +66,7 @@ impl Gateway {
     /// what others do, so its watchers may come back.
     fn drop_overrun_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
         for &feed in feeds {
-            while let Some(watcher) = self.venues.get(world).watchers.first_of(feed) {
+            while let Some(watcher) = self.routes.get(world).watchers.first_of(feed) {
                 let viewer = self.connections[watcher.slot as usize].player().identity;
                 self.tell_executor(world, ToExecutor::Blame(viewer));
                 let message = format!("live query {} is too costly to follow", watcher.query);
@@ -79,7 +79,7 @@ impl Gateway {
     /// These have done nothing wrong, so they may read again at once.
     pub(super) fn drop_displaced_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
         for &feed in feeds {
-            while let Some(watcher) = self.venues.get(world).watchers.first_of(feed) {
+            while let Some(watcher) = self.routes.get(world).watchers.first_of(feed) {
                 let query = watcher.query;
                 let message = format!("live query {query} has given way to a player who had less");
                 self.close(watcher.slot as usize, ErrorCode::Throttled.because(message));
@@ -91,11 +91,11 @@ impl Gateway {
         match (body, self.slot_of(ticket)) {
             (NoticeBody::Reply { sequence, answer }, Some(slot)) => {
                 let connection = &mut self.connections[slot];
-                let venue = self.venues.get(world);
+                let route = self.routes.get(world);
                 if connection
                     .player()
                     .calls
-                    .settle(*sequence, answer, venue, self.now)
+                    .settle(*sequence, answer, route, self.now)
                 {
                     connection.outbox.reach(position);
                     self.reply(slot, world, *sequence, answer.clone());
@@ -103,10 +103,10 @@ impl Gateway {
                 self.try_again(slot);
             }
             (NoticeBody::Answered(answer), _) => {
-                self.on_errand_answered(world, ticket, answer, None)
+                self.on_request_answered(world, ticket, answer, None)
             }
             (NoticeBody::Recalled(answer, returns), _) => {
-                self.on_errand_answered(world, ticket, answer, Some(returns))
+                self.on_request_answered(world, ticket, answer, Some(returns))
             }
             (NoticeBody::Concluded { end, .. }, _) => self.on_publish_concluded(world, ticket, end),
             (
@@ -124,7 +124,7 @@ impl Gateway {
                 None,
             ) => {
                 reached("node: a session is attached to a connection that has gone");
-                if !self.venues.get(world).partings.contains_key(&ticket) {
+                if !self.routes.get(world).partings.contains_key(&ticket) {
                     self.detach(
                         world,
                         ticket,
@@ -139,12 +139,12 @@ impl Gateway {
             }
             (NoticeBody::Rejected(error), Some(slot)) => self.reject(slot, error.clone()),
             (NoticeBody::Rejected(_), None) => {
-                drop(self.venues.get(world).partings.remove(&ticket))
+                drop(self.routes.get(world).partings.remove(&ticket))
             }
             (NoticeBody::Detached(error), slot) => {
                 slot.into_iter()
                     .for_each(|slot| self.close(slot, error.clone()));
-                self.venues.get(world).partings.remove(&ticket);
+                self.routes.get(world).partings.remove(&ticket);
             }
             (NoticeBody::Reply { .. }, None) => {}
         }

@@ -39,7 +39,7 @@ impl FlowControl {
     pub(super) fn on_write(&mut self, bytes: usize, tuning: &Tuning, now: Moment) -> bool {
         self.is_exempt = false;
         self.bytes_since_ping += bytes;
-        let is_suspect = self.window.is_some_and(|it| it < tuning.read_patience);
+        let is_suspect = self.window.is_some_and(|it| it < tuning.read_timeout);
         let is_due = !self.is_pong_owed
             && now >= self.pinged_at + self.window.unwrap_or_default()
             && (is_suspect || self.bytes_since_ping >= tuning.merge_bytes / PINGS_PER_MERGE_BYTES);
@@ -51,7 +51,7 @@ impl FlowControl {
 
     pub(super) fn on_pong(&mut self, tuning: &Tuning, now: Moment) {
         if std::mem::take(&mut self.is_pong_owed) {
-            let widest = tuning.read_patience;
+            let widest = tuning.read_timeout;
             let wider = (self.window.unwrap_or(widest) + widest / WINDOW_STEPS).min(widest);
             let is_late = now.since(self.pinged_at) > widest;
             self.window = Some(if is_late { Duration::ZERO } else { wider });

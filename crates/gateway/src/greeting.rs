@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use rand::Rng;
-use reprise_actor::{Listing, Party, Payer, Proposal, ToReplicator, unknown_world};
+use reprise_actor::{DirectorySnapshot, Payer, Principal, Proposal, ToReplicator, unknown_world};
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
 use reprise_types::input::{Attach, Claim, Input};
@@ -21,8 +21,8 @@ use super::calls::Calls;
 use super::connection::{Player, Stage};
 use super::signatures::Informed;
 use super::unsent::Unsent;
-use super::venue::Venue;
 use super::view::View;
+use super::world_route::WorldRoute;
 
 pub(super) struct Greeting {
     name: String,
@@ -69,11 +69,11 @@ impl Greeting {
         Some((world, payer.propose(Input::Abandon(Box::new(attach)))))
     }
 
-    pub(super) fn propose(&self, venue: &mut Venue) {
+    pub(super) fn propose(&self, route: &mut WorldRoute) {
         if let Some(attach) = self.attach.clone() {
             let payer = Payer::new(attach.identity, self.address);
-            let payer = venue.for_hook(payer, Trigger::Connect);
-            (venue.proposals).push(payer.propose(Input::Attach(Box::new(attach))));
+            let payer = route.for_hook(payer, Trigger::Connect);
+            (route.proposals).push(payer.propose(Input::Attach(Box::new(attach))));
         }
     }
 }
@@ -95,7 +95,7 @@ impl Gateway {
 
         let config = &self.process.config;
         if config.auth.must_sign_in_elsewhere(token.as_deref()) {
-            let world = self.listing.world(&greeting.name);
+            let world = self.directory.world(&greeting.name);
             return Err(self.name_voters(slot, world));
         }
         let date = self.process.calendar.read(self.now).unwrap_or(self.wall);
@@ -115,9 +115,9 @@ impl Gateway {
         if is_revocable {
             self.leases.grant(ticket, self.now);
         }
-        if self.listing.world(&greeting.name).is_some() && !is_revocable {
+        if self.directory.world(&greeting.name).is_some() && !is_revocable {
             self.on_located(slot);
-        } else if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
+        } else if let Some(refusal) = self.routes.get(WorldId::DIRECTORY).refusal() {
             return Err(refusal);
         } else {
             // The world may be new, or the token newly revoked, and this node not have heard.
@@ -131,27 +131,27 @@ impl Gateway {
             return;
         };
         let bearer = greeting.bearer.as_ref().expect("it said hello");
-        let check = |need| bearer.check(need, &greeting.name, self.listing.tables());
+        let check = |need| bearer.check(need, &greeting.name, self.directory.tables());
         if let Err(error) = check(Need::Look) {
             return self.close(slot, error);
         }
         greeting.may_call = check(Need::Act).is_ok();
         let caller = (
             bearer.identity,
-            Party::of(bearer.identity, greeting.address),
+            Principal::of(bearer.identity, greeting.address),
         );
 
-        let Some(world) = self.listing.world(&greeting.name) else {
+        let Some(world) = self.directory.world(&greeting.name) else {
             let error = unknown_world(&greeting.name);
             return self.close(slot, error);
         };
-        if !self.listing.is_here(world, &self.process.config) {
+        if !self.directory.is_here(world, &self.process.config) {
             return self.send_elsewhere(slot, world);
         }
-        let venue = self.venues.get(world);
-        if let Some(refusal) = venue.refusal() {
+        let route = self.routes.get(world);
+        if let Some(refusal) = route.refusal() {
             let node = self.process.config.node;
-            return match self.listing.servers(world).any(|server| server == node) {
+            return match self.directory.servers(world).any(|server| server == node) {
                 true => self.close(slot, refusal),
                 false => self.send_elsewhere(slot, world),
             };
@@ -164,13 +164,14 @@ impl Gateway {
             return self.close(slot, error.retry_after(EXPIRY_STEP));
         }
         (greeting.world, greeting.proposed_at) = (Some(world), self.now);
-        greeting.propose(venue);
+        greeting.propose(route);
     }
 
     /// Closes the connections of the administrators whom the directory has just ceased to list.
-    pub(super) fn expel_revoked(&mut self, before: &Listing) {
+    pub(super) fn expel_revoked(&mut self, before: &DirectorySnapshot) {
         let holders = directory::grants(before.tables()).map(|(holder, _)| holder);
-        let is_revoked = |it: &Identity| directory::grant_to(self.listing.tables(), *it).is_none();
+        let is_revoked =
+            |it: &Identity| directory::grant_to(self.directory.tables(), *it).is_none();
         for holder in holders.filter(is_revoked).collect::<Vec<_>>() {
             let theirs = (self.connections.iter()).filter(|(_, it)| it.identity() == Some(holder));
             for slot in theirs.map(|(slot, _)| slot).collect::<Vec<_>>() {
@@ -211,8 +212,8 @@ impl Gateway {
         if let Some(unversioned) = &mut connection.unversioned {
             unversioned.on_welcome(claim, former);
         }
-        self.venues.get(world).traffic.arrived.add(1);
-        let catalog = self.venues.get(world).catalog.as_ref();
+        self.routes.get(world).traffic.arrived.add(1);
+        let catalog = self.routes.get(world).catalog.as_ref();
 
         let welcome = ServerMessage::Welcome(Box::new(Welcome {
             identity,
@@ -223,10 +224,10 @@ impl Gateway {
                 .expect("a world without a module has no sessions")
                 .schema()
                 .clone(),
-            nodes: self.listing.urls(world, &self.process.config),
+            nodes: self.directory.urls(world, &self.process.config),
         }));
         connection.outbox.say_at(position, &welcome);
-        let party = Party::of(identity, greeting.address);
+        let party = Principal::of(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,

@@ -13,7 +13,7 @@ use reprise_types::probe::planted;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::Gateway;
-use crate::limits::{CLOCK_DRIFT_ONE_IN, RENEWALS_PER_LEASE};
+use crate::limits::{CLOCK_DRIFT_DIVISOR, RENEWALS_PER_LEASE};
 
 pub(super) struct Leases {
     length: Duration,
@@ -21,7 +21,7 @@ pub(super) struct Leases {
     holders: BTreeMap<Ticket, Moment>,
     /// The questions that the directory has yet to answer, with when each was asked.
     asked: VecDeque<(Ticket, Moment)>,
-    /// The listing has every revocation that was committed before this.
+    /// The directory snapshot has every revocation that was committed before this.
     renewed_at: Option<Moment>,
     review_at: Option<Moment>,
 }
@@ -43,7 +43,7 @@ impl Leases {
 
     /// How long after a revocation some node, whose clock may be slow, can still have a lease from before it.
     pub(super) fn longest(&self) -> Duration {
-        self.length + self.length / CLOCK_DRIFT_ONE_IN
+        self.length + self.length / CLOCK_DRIFT_DIVISOR
     }
 
     /// The connection must be given nothing until the directory has answered a question that is asked `now`.
@@ -52,7 +52,7 @@ impl Leases {
         self.keep_renewing(now);
     }
 
-    /// Renewals go on for as long as there is a connection or an errand that needs them.
+    /// Renewals go on for as long as there is a connection or a request that needs them.
     pub(super) fn keep_renewing(&mut self, now: Moment) {
         (self.review_at).get_or_insert(now + self.length / RENEWALS_PER_LEASE);
     }
@@ -67,12 +67,12 @@ impl Leases {
         (now < latest + self.length).then_some(()).ok_or_else(lapse)
     }
 
-    /// The listing has gone back, and may lack a revocation that it had.
+    /// The directory snapshot has gone back, and may lack a revocation that it had.
     pub(super) fn doubt(&mut self) {
         self.renewed_at = None;
     }
 
-    /// Returns whether the answer is to a question of ours. The listing comes before it, and has closed
+    /// Returns whether the answer is to a question of ours. The directory snapshot comes before it, and has closed
     /// the connections of whoever had been revoked when that was asked.
     pub(super) fn on_synced(&mut self, ticket: Ticket) -> bool {
         let Some(&(_, asked_at)) = self.asked.iter().find(|(asked, _)| *asked == ticket) else {
@@ -102,7 +102,7 @@ impl Gateway {
         }
 
         let oldest = self.leases.holders.values().min().copied();
-        if oldest.is_some() || self.has_revocable_errands() {
+        if oldest.is_some() || self.has_revocable_requests() {
             let ticket = self.issue_ticket(0);
             self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
             self.leases.asked.push_back((ticket, now));

@@ -4,10 +4,9 @@
 mod admission;
 mod backpressure;
 mod calls;
+mod client_drain;
 mod connection;
-mod departures;
 mod describe;
-mod errand;
 mod fan_out;
 mod flow_control;
 mod forgetting;
@@ -19,6 +18,7 @@ mod outbox;
 mod planning;
 mod progress;
 mod queries;
+mod requests;
 mod retraction;
 mod retry;
 mod schedule;
@@ -27,17 +27,17 @@ mod signatures;
 mod switch;
 mod unsent;
 mod unversioned;
-mod venue;
 mod view;
 mod whereabouts;
+mod world_route;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, ConnectionId, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId, Listing, Now,
-    Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews,
+    Actor, ConnectionId, DirectorySnapshot, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId,
+    Now, Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews,
     ViewEvent,
 };
 use reprise_types::input::Origin;
@@ -45,16 +45,16 @@ use reprise_types::{Error, ErrorCode, Moment, Timestamp, WorldId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::client_drain::ClientDrain;
 use self::connection::Connection;
-use self::departures::Departures;
-use self::errand::{Arrivals, Errand, Room};
 use self::heartbeat::Heartbeats;
 use self::leases::Leases;
 use self::planning::Planning;
+use self::requests::{Arrivals, PendingRequest, RequestPool};
 use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::unsent::InSockets;
-use self::venue::Venue;
+use self::world_route::WorldRoute;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
 /// Serves some of a node's clients, whichever worlds they want.
@@ -67,18 +67,18 @@ pub struct Gateway {
     wall: Timestamp,
     effects: Vec<Effect>,
 
-    listing: Listing,
+    directory: DirectorySnapshot,
     arrivals: Arrivals,
     trust: Trust,
-    venues: Venues,
+    routes: WorldRoutes,
 
     connections: Slab<Connection>,
     slots: FxHashMap<ConnectionId, usize>,
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
-    errands: BTreeMap<Ticket, Errand>,
-    shares: Vec<errand::Share>,
-    errand_room: Room,
+    pending_requests: BTreeMap<Ticket, PendingRequest>,
+    shares: Vec<requests::Share>,
+    request_room: RequestPool,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
@@ -87,12 +87,12 @@ pub struct Gateway {
     in_sockets: InSockets,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
-    departures: Departures,
+    client_drain: ClientDrain,
 }
 
 #[derive(Default)]
-struct Venues {
-    by_world: BTreeMap<WorldId, Venue>,
+struct WorldRoutes {
+    by_world: BTreeMap<WorldId, WorldRoute>,
     /// Those that may have proposals.
     visited: Vec<WorldId>,
     /// Whether any of them may be of a world that has been deleted.
@@ -163,7 +163,7 @@ impl Actor for Gateway {
         (self.schedule).compare_loads(self.id, &self.process.waiting_writes);
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();
-        if self.venues.may_have_deleted {
+        if self.routes.may_have_deleted {
             self.keep_sweeping();
         }
         effects.append(&mut self.effects);
@@ -173,7 +173,7 @@ impl Actor for Gateway {
         [self.sweep_at, self.schedule.deadline(self.now)]
             .into_iter()
             .flatten()
-            .chain(self.departures.deadline())
+            .chain(self.client_drain.deadline())
             .chain(self.heartbeats.deadline())
             .chain(self.leases.deadline())
             .chain(self.planning.has_waiting().then_some(self.now))
@@ -186,7 +186,7 @@ impl Gateway {
     pub fn new(id: GatewayId, process: Arc<Process>, random: ChaCha12Rng) -> Self {
         Self {
             id,
-            listing: process.empty_listing(),
+            directory: process.empty_directory(),
             trust: Trust::default(),
             schedule: Schedule::new(&process.config.tuning),
             leases: Leases::new(process.config.tuning.token_lease),
@@ -196,19 +196,19 @@ impl Gateway {
             wall: Timestamp::default(),
             effects: Vec::new(),
             arrivals: Arrivals::default(),
-            venues: Venues::default(),
+            routes: WorldRoutes::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
-            errands: BTreeMap::new(),
+            pending_requests: BTreeMap::new(),
             shares: Vec::new(),
-            errand_room: Room::default(),
+            request_room: RequestPool::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             planning: Planning::default(),
             in_sockets: InSockets::default(),
             sweep_at: None,
-            departures: Departures::default(),
+            client_drain: ClientDrain::default(),
         }
     }
 
@@ -216,20 +216,22 @@ impl Gateway {
         match news {
             _ if world == WorldId::DIRECTORY && !self.heeds(&news) => {}
             ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
-            ToGateway::Doubt => self.on_doubt(world),
+            ToGateway::InvalidateViews => self.on_invalidate_views(world),
             ToGateway::Displaced(feeds) => self.drop_displaced_watchers(world, &feeds),
-            ToGateway::Listed(listing) => self.on_listed(listing),
+            ToGateway::Listed(directory) => self.on_listed(directory),
             ToGateway::Status(status) => self.on_status(world, status),
-            ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}
-            ToGateway::Catalog(edition, catalog) => {
+            ToGateway::Catalog(catalog_version, _)
+                if catalog_version < self.routes.get(world).catalog_version => {}
+            ToGateway::Catalog(catalog_version, catalog) => {
                 let error =
                     ErrorCode::Unavailable.because("this copy has been reloaded; reconnect");
                 self.close_all(world, &error, Connection::is_playing);
-                let venue = self.venues.get(world);
-                venue.changed = Default::default();
-                venue.adopt(edition, catalog);
+                let route = self.routes.get(world);
+                route.changed = Default::default();
+                route.adopt(catalog_version, catalog);
             }
-            ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
+            ToGateway::Switched(switch)
+                if switch.catalog_version < self.routes.get(world).catalog_version => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),
             ToGateway::Invited(to, invitation, left) => {
                 self.on_invited(world, to, invitation, &left)
@@ -245,17 +247,17 @@ impl Gateway {
             ToGateway::Done(ticket, Done::Synced) if self.leases.on_synced(ticket) => {}
             ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
                 Some(slot) => self.on_located(slot),
-                None => self.on_errand_done(ticket, done),
+                None => self.on_request_done(ticket, done),
             },
         }
     }
 
     fn on_status(&mut self, world: WorldId, status: Status) {
         let meter = self.process.metrics.meter(world);
-        meter.on_gateway(self.id, &self.venues.get(world).traffic);
+        meter.on_gateway(self.id, &self.routes.get(world).traffic);
 
         let reign = |status: &Status| status.primary.map(|primary| (status.epoch, primary));
-        let old = self.venues.get(world).status.replace(status.clone());
+        let old = self.routes.get(world).status.replace(status.clone());
 
         if let Some(refusal) = &status.refusal {
             let notice = |status: &Status| status.refusal.as_ref().map(|_| status.notice);
@@ -265,7 +267,7 @@ impl Gateway {
             if !status.has_state {
                 self.abandon_reads(world, refusal);
             }
-            self.turn_errands_away(world);
+            self.turn_requests_away(world);
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);
@@ -273,13 +275,13 @@ impl Gateway {
     }
 
     fn submit_proposals(&mut self) {
-        while let Some(world) = self.venues.visited.pop() {
-            let venue = self
-                .venues
+        while let Some(world) = self.routes.visited.pop() {
+            let route = self
+                .routes
                 .by_world
                 .get_mut(&world)
                 .expect("it was visited");
-            let inputs = std::mem::take(&mut venue.proposals);
+            let inputs = std::mem::take(&mut route.proposals);
             if !inputs.is_empty() {
                 self.tell_replicator(world, ToReplicator::Propose(inputs));
                 self.keep_sweeping();
@@ -314,10 +316,10 @@ impl Gateway {
 
     fn count_refusal(&self, world: Option<WorldId>, error: &Error) {
         self.process.refusals.count(error);
-        if let Some(venue) = world.and_then(|world| self.venues.by_world.get(&world))
+        if let Some(route) = world.and_then(|world| self.routes.by_world.get(&world))
             && error.code != ErrorCode::ReducerFailed
         {
-            venue.traffic.count_refusal(error.code);
+            route.traffic.count_refusal(error.code);
         }
     }
 
@@ -350,14 +352,14 @@ impl Gateway {
     }
 }
 
-impl Venues {
-    fn get(&mut self, world: WorldId) -> &mut Venue {
+impl WorldRoutes {
+    fn get(&mut self, world: WorldId) -> &mut WorldRoute {
         if self.visited.last() != Some(&world) {
             self.visited.push(world);
         }
         self.by_world.entry(world).or_insert_with(|| {
             self.may_have_deleted = true;
-            Venue::default()
+            WorldRoute::default()
         })
     }
 }

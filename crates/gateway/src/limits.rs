@@ -8,22 +8,22 @@ pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
 /// failover, a publish or a pause makes a queue too, but one that drains.
-pub(crate) const PATIENCE_DELAYS: u32 = 10;
+pub(crate) const QUEUE_TIMEOUT_DELAYS: u32 = 10;
 /// A refusal does not prolong that while entries wait less than one part in this many of the delay.
-pub(crate) const PROMPT_ONE_IN: u32 = 4;
+pub(crate) const PROMPT_DIVISOR: u32 = 4;
 /// The bytes of one player's unanswered calls.
 pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;
 /// Once half of a gateway's room is taken, the rest is for calls within `SMALL_CALL_BYTES`,
 /// by those with fewer than this.
 pub(crate) const FEW_CALLS: usize = 16;
 /// A gateway that cannot keep up closes the connections that take one part in this many of its work.
-pub(crate) const SHED_ONE_IN: usize = 4;
+pub(crate) const SHED_DIVISOR: usize = 4;
 /// A gateway's unanswered HTTP requests and queries.
-pub(crate) const MAX_ERRANDS: usize = 1 << 13;
+pub(crate) const MAX_PENDING_REQUESTS: usize = 1 << 13;
 /// The memory of their plans, types and packed rows, beside the last one that was let in...
-pub(crate) const MAX_LARGE_ERRAND_BYTES: usize = 128 << 20;
+pub(crate) const MAX_LARGE_REQUEST_BYTES: usize = 128 << 20;
 /// ...for those that take more than this.
-pub(crate) const SMALL_ERRAND_BYTES: usize = 16 << 10;
+pub(crate) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// The memory of the plans of one connection's live queries.
 pub(crate) const MAX_VIEW_PLAN_BYTES: usize = 24 << 20;
 /// The work of finding the indexes for one connection's live queries. See `LiveQuery::intricacy`.
@@ -41,7 +41,7 @@ pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 /// How many times the directory is asked in one `Tuning::token_lease`.
 pub(crate) const RENEWALS_PER_LEASE: u32 = 7;
 /// One node's steady clock is taken to lose no more than one part in this many on another's.
-pub(crate) const CLOCK_DRIFT_ONE_IN: u32 = 14;
+pub(crate) const CLOCK_DRIFT_DIVISOR: u32 = 14;
 /// How long a publish may take, compiling included.
 pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway with fewer connections than this needs only part of its copy's notice to close them.
@@ -86,7 +86,7 @@ pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 
 /// How late a write may be, if nothing wakes its gateway sooner: one part in this many of its delay...
-pub(crate) const WRITE_SLACK_ONE_IN: u32 = 8;
+pub(crate) const WRITE_SLACK_DIVISOR: u32 = 8;
 /// ...and at most this.
 pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.

@@ -19,7 +19,7 @@ use crate::limits::{
 pub(super) struct Planning {
     /// The work that the present turn may still do.
     left: usize,
-    /// Connections and errands, by the work that they have left.
+    /// Connections and requests, by the work that they have left.
     by_work: BTreeSet<(usize, Ticket)>,
     /// The same, by when they came.
     by_arrival: BTreeMap<u64, Ticket>,

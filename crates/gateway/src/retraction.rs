@@ -1,6 +1,6 @@
 //! Ceasing to build on what a copy said, once it has been found wrong.
 
-use reprise_actor::{Done, Incarnation, Listing, ToGateway, ToReplicator};
+use reprise_actor::{DirectorySnapshot, Done, StateGeneration, ToGateway, ToReplicator};
 use reprise_directory as directory;
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Identity, WorldId};
@@ -10,20 +10,20 @@ use super::Gateway;
 /// Which of the directory's states the gateway believes.
 #[derive(Default)]
 pub(super) struct Trust {
-    /// The one that it last heard a listing from.
-    listed_by: Incarnation,
+    /// The one that it last heard a directory snapshot from.
+    listed_by: StateGeneration,
     /// The last that has been given up.
-    withdrawn: Option<Incarnation>,
+    withdrawn: Option<StateGeneration>,
 }
 
 impl Gateway {
     /// What it takes the directory to say.
-    pub fn listing(&self) -> &Listing {
-        &self.listing
+    pub fn directory(&self) -> &DirectorySnapshot {
+        &self.directory
     }
 
     /// Each of these clients comes back, and is not allowed to resume.
-    pub(super) fn on_doubt(&mut self, world: WorldId) {
+    pub(super) fn on_invalidate_views(&mut self, world: WorldId) {
         let error = "a copy that may have served this view was found wrong; reconnect";
         for slot in self.players_of(world) {
             if self.connections[slot].player().view.is_resumed {
@@ -33,22 +33,26 @@ impl Gateway {
         }
     }
 
-    /// Goes back to the `agreed` listing, and undoes what it has begun by a later one.
-    pub(super) fn on_withdrawn(&mut self, state: Incarnation, agreed: Listing) {
+    /// Goes back to the `agreed` directory snapshot, and undoes what it has begun by a later one.
+    pub(super) fn on_withdrawn(&mut self, state: StateGeneration, agreed: DirectorySnapshot) {
         self.trust.withdrawn = Some(state);
         if self.trust.listed_by > state {
             return;
         }
         reached("node: a gateway goes back to the agreed listing");
-        let wrong = std::mem::replace(&mut self.listing, agreed);
-        self.unsync_errands();
+        let wrong = std::mem::replace(&mut self.directory, agreed);
+        self.unsync_requests();
         self.leases.doubt();
 
-        let name = |listing: &Listing, id| directory::world(listing.tables(), id).map(|it| it.name);
-        let grant = |listing: &Listing, it: Identity| directory::grant_to(listing.tables(), it);
+        let name = |directory: &DirectorySnapshot, id| {
+            directory::world(directory.tables(), id).map(|it| it.name)
+        };
+        let grant = |directory: &DirectorySnapshot, it: Identity| {
+            directory::grant_to(directory.tables(), it)
+        };
         let doubtful = self.connections.iter().filter(|(_, it)| {
-            (it.world()).is_some_and(|it| name(&wrong, it) != name(&self.listing, it))
-                || (it.identity()).is_some_and(|it| grant(&wrong, it) != grant(&self.listing, it))
+            (it.world()).is_some_and(|it| name(&wrong, it) != name(&self.directory, it))
+                || (it.identity()).is_some_and(|it| grant(&wrong, it) != grant(&self.directory, it))
         });
         for slot in doubtful.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let error = "this node's directory was found wrong; reconnect";
@@ -58,7 +62,11 @@ impl Gateway {
 
     /// Whether to act on news of the directory. A state's last words may come after its withdrawal.
     pub(super) fn heeds(&mut self, news: &ToGateway) -> bool {
-        let speaker = self.venues.get(WorldId::DIRECTORY).edition.incarnation;
+        let speaker = self
+            .routes
+            .get(WorldId::DIRECTORY)
+            .catalog_version
+            .generation;
         let is_withdrawn = Some(speaker) <= self.trust.withdrawn;
         match *news {
             ToGateway::Listed(_) | ToGateway::Advanced(_) if is_withdrawn => return false,
@@ -72,9 +80,9 @@ impl Gateway {
         true
     }
 
-    /// Why the listing may lack a world that the gateway has been told of, if it may.
-    pub(super) fn listing_lag(&mut self) -> Option<Error> {
+    /// Why the directory snapshot may lack a world that the gateway has been told of, if it may.
+    pub(super) fn directory_lag(&mut self) -> Option<Error> {
         self.trust.withdrawn?;
-        self.venues.get(WorldId::DIRECTORY).refusal()
+        self.routes.get(WorldId::DIRECTORY).refusal()
     }
 }

@@ -16,33 +16,33 @@ impl Gateway {
 
     /// The old primary may have lost any input that has not been answered.
     pub(super) fn on_new_primary(&mut self, world: WorldId) {
-        let venue = self.venues.get(world);
+        let route = self.routes.get(world);
         for (_, connection) in self
             .connections
             .iter_mut()
             .filter(|(_, it)| it.world() == Some(world))
         {
             match &mut connection.stage {
-                Stage::Greeting(greeting) => greeting.propose(venue),
-                Stage::Playing(player) => player.calls.propose_again(venue, self.now),
+                Stage::Greeting(greeting) => greeting.propose(route),
+                Stage::Playing(player) => player.calls.propose_again(route, self.now),
             }
         }
-        venue.proposals.extend(
-            venue
+        route.proposals.extend(
+            route
                 .partings
                 .values()
                 .map(|parting| parting.detach.clone()),
         );
-        self.resume_errands(world);
+        self.resume_requests(world);
     }
 
     pub(super) fn sweep(&mut self) {
         let is_waiting = self.sweep_connections()
             | self.sweep_unsent()
             | self.sweep_partings()
-            | self.sweep_errands()
+            | self.sweep_requests()
             | self.sweep_readiness()
-            | self.sweep_venues();
+            | self.sweep_routes();
         if is_waiting {
             self.keep_sweeping();
         }
@@ -77,16 +77,16 @@ impl Gateway {
                         && now >= greeting.proposed_at + tuning.input_retry
                     {
                         greeting.proposed_at = now;
-                        greeting.propose(self.venues.get(world));
+                        greeting.propose(self.routes.get(world));
                     }
                 }
                 Stage::Playing(player) if !player.calls.is_empty() => {
                     is_waiting = true;
                     // A call that is only queueing is not lost, and repeating it lengthens the queue.
-                    let venue = self.venues.get(player.world);
-                    let retry = tuning.input_retry + venue.admission.wait() * 2;
+                    let route = self.routes.get(player.world);
+                    let retry = tuning.input_retry + route.admission.wait() * 2;
                     if player.calls.is_overdue(retry, now) {
-                        player.calls.propose_again(venue, now);
+                        player.calls.propose_again(route, now);
                         if !player.calls.is_intact() {
                             let problem = "this node's memory has corrupted a call; reconnect";
                             expired.push((slot, ErrorCode::Unavailable.because(problem)));
@@ -105,16 +105,16 @@ impl Gateway {
     }
 
     fn sweep_partings(&mut self) -> bool {
-        let venues = self.venues.by_world.iter();
-        let parting = venues.filter(|(_, it)| !it.partings.is_empty() && it.has_primary());
+        let routes = self.routes.by_world.iter();
+        let parting = routes.filter(|(_, it)| !it.partings.is_empty() && it.has_primary());
         let worlds: Vec<_> = parting.map(|(&world, _)| world).collect();
 
         for &world in &worlds {
-            let venue = self.venues.get(world);
-            venue.partings.retain(|_, parting| {
+            let route = self.routes.get(world);
+            route.partings.retain(|_, parting| {
                 parting.tries_left -= 1;
                 if u32::from(parting.tries_left) % (SWEEPS_PER_RETRY * 2) == 0 {
-                    venue.proposals.push(parting.detach.clone());
+                    route.proposals.push(parting.detach.clone());
                 }
                 parting.tries_left > 0
             });

@@ -14,7 +14,7 @@ use reprise_actor::{GatewayId, Tuning, WaitingWrites};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_ONE_IN};
+use crate::limits::{MAX_WRITE_SLACK, QUIET_DELAYS, WRITE_SLACK_DIVISOR};
 use crate::outbox::Outbox;
 
 /// The slots whose outboxes have something to write.
@@ -91,7 +91,7 @@ impl Schedule {
     /// A little after the next write is due. A busy gateway is woken before then by something else,
     /// which saves it a timer.
     pub(super) fn deadline(&self, now: Moment) -> Option<Moment> {
-        let slack = (self.delay() / WRITE_SLACK_ONE_IN).min(MAX_WRITE_SLACK);
+        let slack = (self.delay() / WRITE_SLACK_DIVISOR).min(MAX_WRITE_SLACK);
         match self.later.front() {
             _ if !self.lonely.is_empty() => Some(now),
             Some(&(due, _)) if due > now => Some(due + slack),

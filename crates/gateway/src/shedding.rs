@@ -11,8 +11,8 @@ use reprise_types::probe::reached;
 use reprise_types::{ErrorCode, Moment};
 
 use super::Gateway;
-use super::admission::patience;
-use crate::limits::SHED_ONE_IN;
+use super::admission::timeout;
+use crate::limits::SHED_DIVISOR;
 
 /// A gateway takes all its mail at each turn, so the time that the mail spans is how long the last
 /// turn took. One long turn may be a pause. Two in a row are not.
@@ -41,10 +41,10 @@ impl Backlog {
 impl Gateway {
     /// Must come before the turn's writes, while each outbox shows what its connection costs.
     pub(super) fn review_backlogs(&mut self) {
-        let (limit, mut is_swamped) = (patience(&self.process.config.tuning), false);
-        for world in &self.venues.visited {
-            let venue = self.venues.by_world.get_mut(world);
-            is_swamped |= venue.is_some_and(|it| it.backlog.is_growing(limit));
+        let (limit, mut is_swamped) = (timeout(&self.process.config.tuning), false);
+        for world in &self.routes.visited {
+            let route = self.routes.by_world.get_mut(world);
+            is_swamped |= route.is_some_and(|it| it.backlog.is_growing(limit));
         }
         if is_swamped {
             self.shed();
@@ -57,11 +57,11 @@ impl Gateway {
             .map(|(slot, it)| (it.outbox.len(), slot))
             .collect();
         costs.sort_unstable_by_key(|&cost| Reverse(cost));
-        let mut excess = costs.iter().map(|(bytes, _)| bytes).sum::<usize>() / SHED_ONE_IN;
+        let mut excess = costs.iter().map(|(bytes, _)| bytes).sum::<usize>() / SHED_DIVISOR;
 
         let error = ErrorCode::Overloaded
             .because("this node cannot keep up, and your view is among its costliest");
-        let error = error.retry_after(patience(&self.process.config.tuning));
+        let error = error.retry_after(timeout(&self.process.config.tuning));
         for (bytes, slot) in costs {
             if excess == 0 {
                 return;

@@ -26,22 +26,22 @@ fn informed_to(connection: &Connection) -> Option<Position> {
 
 impl Gateway {
     fn note_changed_reducers(&mut self, world: WorldId, switch: &Switch) {
-        let venue = self.venues.get(world);
-        let Some(old) = &venue.catalog else {
+        let route = self.routes.get(world);
+        let Some(old) = &route.catalog else {
             return;
         };
         let connections = (self.connections.iter()).filter(|(_, it)| it.world() == Some(world));
         let known_to_all = connections.filter_map(|(_, it)| informed_to(it)).min();
         let known_to_all = known_to_all.unwrap_or(switch.position);
         let schemas = (&**old.schema(), &**switch.catalog.schema());
-        if !venue.changed.note(schemas, switch.position, known_to_all) {
+        if !route.changed.note(schemas, switch.position, known_to_all) {
             self.close_all(world, &reconnect(), Connection::is_playing);
         }
     }
 
     pub(super) fn on_switch(&mut self, world: WorldId, switch: &Switch) {
         self.note_changed_reducers(world, switch);
-        (self.venues.get(world)).adopt(switch.edition, switch.catalog.clone());
+        (self.routes.get(world)).adopt(switch.catalog_version, switch.catalog.clone());
         let [dropped, kept] = [false, true].map(|is_kept| message(switch, is_kept));
 
         let players = self.connections.iter();

@@ -1,12 +1,12 @@
 //! Counting what waits for each client against the room that the node has for all of them.
 //!
 //! A view or an answer is refused if it does not fit. Changes cannot be, so a connection is closed
-//! once its party is [in the way](Holding::is_in_the_way).
+//! once its party is [in the way](PoolPermit::is_in_the_way).
 
 use std::collections::VecDeque;
 
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
-use reprise_actor::{Holding, Leaving, Ticket};
+use reprise_actor::{Leaving, PoolPermit, Ticket};
 use reprise_types::Moment;
 
 use super::Gateway;
@@ -15,7 +15,7 @@ use crate::limits::CLOSED_SOCKET_TIME;
 
 /// One player's part.
 pub(super) struct Unsent {
-    holding: Holding,
+    holding: PoolPermit,
     /// The last frame, which a full socket keeps whole until all of it has gone.
     frame_bytes: usize,
 }
@@ -30,7 +30,7 @@ pub(super) struct InSockets {
 }
 
 impl Unsent {
-    pub(super) fn new(holding: Holding) -> Self {
+    pub(super) fn new(holding: PoolPermit) -> Self {
         let frame_bytes = 0;
         Self {
             holding,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use reprise_actor::{Awaited, Edition, Purpose, Switch, Ticket, ToViews, Watch, Watching};
+use reprise_actor::{Awaited, CatalogVersion, Purpose, Switch, Ticket, ToViews, Watch, Watching};
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
@@ -14,7 +14,7 @@ use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId,
 use super::Gateway;
 use super::planning::{Planning, work_for};
 use super::unversioned::Unversioned;
-use super::venue::Watcher;
+use super::world_route::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
 #[derive(Default)]
@@ -240,8 +240,8 @@ impl Gateway {
         let (Some(mut draft), Some(change)) = (view.draft.take(), view.changes.front()) else {
             return;
         };
-        let venue = self.venues.get(world);
-        let catalog = (venue.catalog.as_deref()).expect("a world with players has a module");
+        let route = self.routes.get(world);
+        let catalog = (route.catalog.as_deref()).expect("a world with players has a module");
 
         match draft.extend(change, (catalog, viewer), &mut self.planning) {
             Ok(true) => {
@@ -249,7 +249,7 @@ impl Gateway {
                 let awaited = Awaited::new(&self.process.unsent, player.party);
                 let watch = Watch {
                     ticket,
-                    edition: venue.edition,
+                    catalog_version: route.catalog_version,
                     viewer,
                     party: player.party,
                     session: player.session,
@@ -292,14 +292,14 @@ impl Gateway {
     ) {
         let Some(slot) = self.slot_of(ticket) else {
             if let Ok(Watching {
-                edition,
+                catalog_version,
                 viewer,
                 feeds,
                 ..
             }) = result
             {
                 let feeds = feeds.into_iter().map(|(feed, _)| feed).collect();
-                self.release(world, (ticket, viewer), edition, feeds);
+                self.release(world, (ticket, viewer), catalog_version, feeds);
             }
             return;
         };
@@ -340,14 +340,14 @@ impl Gateway {
     ) -> Swap {
         let Watching {
             position,
-            edition,
+            catalog_version,
             viewer,
             resumed,
             feeds,
         } = watching;
         let slot = ticket.slot() as u32;
         let view = &mut self.connections[ticket.slot()].player().view;
-        let watchers = &mut self.venues.get(world).watchers;
+        let watchers = &mut self.routes.get(world).watchers;
 
         view.is_resumed |= resumed;
         let mut released = Vec::new();
@@ -371,7 +371,7 @@ impl Gateway {
             }
         }
 
-        self.release(world, (ticket, viewer), edition, released);
+        self.release(world, (ticket, viewer), catalog_version, released);
         Swap {
             position,
             tables,
@@ -399,22 +399,22 @@ impl Gateway {
         (ticket, viewer): (Ticket, Identity),
         view: View,
     ) {
-        let venue = self.venues.get(world);
+        let route = self.routes.get(world);
         let slot = ticket.slot() as u32;
         let stop_watching = |(query, (feed, _))| {
-            venue.watchers.remove(feed, Watcher { slot, query });
+            route.watchers.remove(feed, Watcher { slot, query });
             feed
         };
         let feeds = view.queries.into_iter().map(stop_watching).collect();
-        let edition = venue.edition;
-        self.release(world, (ticket, viewer), edition, feeds);
+        let catalog_version = route.catalog_version;
+        self.release(world, (ticket, viewer), catalog_version, feeds);
     }
 
     fn release(
         &mut self,
         world: WorldId,
         (ticket, viewer): (Ticket, Identity),
-        edition: Edition,
+        catalog_version: CatalogVersion,
         feeds: Vec<FeedId>,
     ) {
         if !feeds.is_empty() {
@@ -422,7 +422,7 @@ impl Gateway {
                 world,
                 ToViews::Release {
                     ticket,
-                    edition,
+                    catalog_version,
                     viewer,
                     feeds,
                 },

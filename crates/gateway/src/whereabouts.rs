@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use reprise_actor::{GatewayId, Listing};
+use reprise_actor::{DirectorySnapshot, GatewayId};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Keyed};
 use reprise_types::probe::reached;
@@ -12,16 +12,16 @@ use reprise_types::{Error, ErrorCode, Identity, WorldId};
 use super::Gateway;
 
 impl Gateway {
-    pub(super) fn on_listed(&mut self, listing: Listing) {
-        let Some(old) = self.listing.update(listing) else {
+    pub(super) fn on_listed(&mut self, directory: DirectorySnapshot) {
+        let Some(old) = self.directory.update(directory) else {
             return;
         };
-        self.arrivals.note(&old, &self.listing, self.now);
-        self.venues.may_have_deleted = true;
+        self.arrivals.note(&old, &self.directory, self.now);
+        self.routes.may_have_deleted = true;
         self.expel_revoked(&old);
         let process = self.process.clone();
-        for world in self.venues.by_world.keys().copied().collect::<Vec<_>>() {
-            let urls = self.listing.urls(world, &process.config);
+        for world in self.routes.by_world.keys().copied().collect::<Vec<_>>() {
+            let urls = self.directory.urls(world, &process.config);
             if !urls.is_empty() && urls != old.urls(world, &process.config) {
                 self.tell_players(world, &ServerMessage::Nodes(urls));
             }
@@ -38,7 +38,7 @@ impl Gateway {
     /// Turns away a client that has come to a node without a copy of its world.
     pub(super) fn send_elsewhere(&mut self, slot: usize, world: WorldId) {
         reached("node: a client is sent to the nodes that hold its world");
-        let urls = self.listing.urls(world, &self.process.config);
+        let urls = self.directory.urls(world, &self.process.config);
         self.say(slot, &ServerMessage::Nodes(urls));
         let error = ErrorCode::Unavailable.because("this node has no copy of that world");
         self.close(slot, error);
@@ -46,10 +46,10 @@ impl Gateway {
 
     /// Where to send a request about a world of which this node has no copy.
     pub(super) fn any_holder(&mut self, world: WorldId) -> Option<String> {
-        let servers = self.listing.servers(world);
-        let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.listing.is_up(node));
+        let servers = self.directory.servers(world);
+        let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.directory.is_up(node));
         let node = *(up.choose(&mut self.random)).or(down.first())?;
-        Some(self.listing.member(node, &self.process.config)?.url)
+        Some(self.directory.member(node, &self.process.config)?.url)
     }
 
     /// For a client that a confined reader cannot sign in. Returns what to close its connection with.
@@ -70,11 +70,11 @@ impl Gateway {
     /// Those of a world, or else of the directory.
     fn voters_urls(&self, world: Option<WorldId>) -> Vec<String> {
         let placement =
-            directory::placement(self.listing.tables(), world.unwrap_or(WorldId::DIRECTORY));
+            directory::placement(self.directory.tables(), world.unwrap_or(WorldId::DIRECTORY));
         let voters = placement.map(|it| it.seating.voters).unwrap_or_default();
-        let any_is_up = voters.iter().any(|&it| self.listing.is_up(it));
-        let voters = (voters.into_iter()).filter(|&it| self.listing.is_up(it) || !any_is_up);
-        let members = voters.filter_map(|it| self.listing.member(it, &self.process.config));
+        let any_is_up = voters.iter().any(|&it| self.directory.is_up(it));
+        let voters = (voters.into_iter()).filter(|&it| self.directory.is_up(it) || !any_is_up);
+        let members = voters.filter_map(|it| self.directory.member(it, &self.process.config));
         members.map(|it| it.url).collect()
     }
 
@@ -85,12 +85,12 @@ impl Gateway {
             return false;
         }
         let node = self.process.config.node;
-        let copies = directory::copies_on(self.listing.tables(), node).into_iter();
+        let copies = directory::copies_on(self.directory.tables(), node).into_iter();
         let unready = copies.filter(|copy| copy.is_read_copy && !copy.is_ready);
         let worlds: Vec<_> = unready.map(|copy| copy.world).collect();
 
         for &world in &worlds {
-            if self.venues.get(world).refusal().is_none() {
+            if self.routes.get(world).refusal().is_none() {
                 let ticket = self.issue_ticket(0);
                 let input = Input::Keyed(Box::new(Keyed {
                     origin: self.origin(ticket),
@@ -98,7 +98,7 @@ impl Gateway {
                     key: self.random.random(),
                     action: Action::Invoke(directory::calls::mark_ready(world, node)),
                 }));
-                self.venues
+                self.routes
                     .get(WorldId::DIRECTORY)
                     .proposals
                     .push(input.into());

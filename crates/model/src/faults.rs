@@ -1,6 +1,6 @@
 //! What happens to machines, what operators do about it, and the fault model's count of harmed copies.
 
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 
 use crate::flaw::Flaw;
 use crate::names::{Host, Hosts, LifeId};
@@ -204,7 +204,7 @@ impl State {
                 .chain(self.history.committed.configuration().lives());
             !runs_on
                 && self.directory.is_carried_out()
-                && seats.all(|seat| seat.disk != disk && seat != Life::unknown(lost.name.node()))
+                && seats.all(|seat| seat.disk != disk && seat != VoterId::unknown(lost.name.node()))
         };
         let lost = self.lost.iter().flatten().filter(|it| !is_replaced(it));
         let harmed = self.machines.iter().filter(|it| it.is_harmed);

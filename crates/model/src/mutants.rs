@@ -1,6 +1,6 @@
 //! The product's quorum rules again, with a switch on each clause. Only broken variants use these.
 
-use reprise_types::membership::{Configuration, Life, Seats};
+use reprise_types::membership::{Configuration, Seats, VoterId};
 use reprise_types::{DiskId, LogIndex, NodeId};
 
 use crate::flaw::Flaw;
@@ -9,7 +9,7 @@ pub(crate) fn is_quorum(
     flaw: Flaw,
     configuration: &Configuration,
     lost: &[DiskId],
-    agrees: impl Fn(NodeId) -> Option<Life>,
+    agrees: impl Fn(NodeId) -> Option<VoterId>,
 ) -> bool {
     let is_enough = |seats| {
         flaw != Flaw::NoMajorityRule && has_majority(flaw, seats, &agrees)
@@ -22,8 +22,8 @@ pub(crate) fn is_quorum(
         && (flaw == Flaw::OutgoingHalfIgnored || is_enough(&configuration.outgoing))
 }
 
-fn has_majority(flaw: Flaw, seats: &Seats, agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
-    let counts = |seat: &Life| {
+fn has_majority(flaw: Flaw, seats: &Seats, agrees: impl Fn(NodeId) -> Option<VoterId>) -> bool {
+    let counts = |seat: &VoterId| {
         agrees(seat.node).is_some_and(|life| life == *seat || flaw == Flaw::MajorityOfNames)
     };
     seats.lives().filter(counts).count() >= seats.majority()
@@ -33,11 +33,11 @@ fn has_every_node(
     flaw: Flaw,
     seats: &Seats,
     lost: &[DiskId],
-    agrees: impl Fn(NodeId) -> Option<Life>,
+    agrees: impl Fn(NodeId) -> Option<VoterId>,
 ) -> bool {
-    let is_lost = |seat: Life| flaw != Flaw::LostDiskIgnored && lost.contains(&seat.disk);
-    let is_counted = |seat: Life| agrees(seat.node).is_some() || is_lost(seat);
-    let is_harmed = |seat: &Life| match agrees(seat.node) {
+    let is_lost = |seat: VoterId| flaw != Flaw::LostDiskIgnored && lost.contains(&seat.disk);
+    let is_counted = |seat: VoterId| agrees(seat.node).is_some() || is_lost(seat);
+    let is_harmed = |seat: &VoterId| match agrees(seat.node) {
         Some(life) => !continues(flaw, life, *seat),
         None => flaw != Flaw::LostDiskUnharmed,
     };
@@ -46,11 +46,11 @@ fn has_every_node(
     seats.lives().all(is_counted) && (may_be_whole || is_waived)
 }
 
-fn continues(flaw: Flaw, mut life: Life, seat: Life) -> bool {
+fn continues(flaw: Flaw, mut life: VoterId, seat: VoterId) -> bool {
     match flaw {
         Flaw::NewDiskUnharmed => life.disk = seat.disk,
         Flaw::NewIncarnationUnharmed => life.incarnation = seat.incarnation,
-        Flaw::UnknownFounderHarmed if seat == Life::unknown(seat.node) => return false,
+        Flaw::UnknownFounderHarmed if seat == VoterId::unknown(seat.node) => return false,
         _ => {}
     }
     life.continues(seat)
@@ -60,7 +60,7 @@ pub(crate) fn commit_index(
     flaw: Flaw,
     configuration: &Configuration,
     lost: &[DiskId],
-    held: &[(Life, LogIndex)],
+    held: &[(VoterId, LogIndex)],
 ) -> LogIndex {
     let is_committed = |&index: &LogIndex| {
         let holders = || held.iter().filter(|it| it.1 >= index).map(|it| it.0);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, NodeId};
 
 /// Five nodes, and a second machine that may run under the name of one of them.
@@ -81,7 +81,7 @@ impl fmt::Debug for Hosts {
     }
 }
 
-/// A [`Life`] in four bytes. Disks and nonces are counted for each node, where the product draws them.
+/// A [`VoterId`] in four bytes. Disks and nonces are counted for each node, where the product draws them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LifeId {
     pub(crate) name: Host,
@@ -91,9 +91,9 @@ pub(crate) struct LifeId {
 }
 
 impl LifeId {
-    pub(crate) fn life(self) -> Life {
+    pub(crate) fn life(self) -> VoterId {
         let node = self.name.node();
-        Life {
+        VoterId {
             node,
             disk: DiskId(node.0 * 100 + u64::from(self.disk)),
             nonce: node.0 * 100 + u64::from(self.nonce),
@@ -110,9 +110,9 @@ impl std::hash::Hash for LifeId {
 }
 
 /// A life as traces show it: its name, then its disk, nonce and incarnation.
-pub(crate) fn show(life: Life) -> String {
+pub(crate) fn show(life: VoterId) -> String {
     let name = char::from(b'a' + life.node.0 as u8 - 1);
-    if life == Life::unknown(life.node) {
+    if life == VoterId::unknown(life.node) {
         return format!("{name}?");
     }
     let (disk, nonce) = (life.disk.0 % 100, life.nonce % 100);

@@ -1,7 +1,7 @@
 //! Counting votes and acknowledgements, with the product's own rules.
 
 use reprise_replication::rules;
-use reprise_types::membership::{Life, Seats};
+use reprise_types::membership::{Seats, VoterId};
 use reprise_types::{DiskId, LogIndex, NodeId};
 
 use crate::flaw::Flaw;
@@ -125,7 +125,7 @@ impl State {
     /// What the `raft` crate commits by itself, once acknowledgements are lowered to the primary's flush.
     fn seated_commit_index(&self, host: Host) -> u8 {
         let (copy, configuration) = (self.copy(host), self.configuration(host));
-        let flushed_by = |seat: Life| {
+        let flushed_by = |seat: VoterId| {
             let peer = copy
                 .peers
                 .iter()

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use reprise_replication::rules;
-use reprise_types::membership::{Configuration, Life, Seats};
+use reprise_types::membership::{Configuration, Seats, VoterId};
 
 use crate::action::Budget;
 use crate::directory::Listing;
@@ -263,7 +263,7 @@ impl State {
             }
         });
         let seat = |host: Host| match setup.is_directory {
-            true => Life::unknown(host.node()),
+            true => VoterId::unknown(host.node()),
             false => machines[host as usize].life.life(),
         };
         let log = Log::founded(Configuration::founding(setup.founders().iter().map(seat)));

@@ -30,11 +30,11 @@ use reprise_wal::{Folder, Recovered};
 
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Actor, ArchiveNews, Archiving, Breadcrumbs, Config, ConnectionId, ENDED, Effect, ExecutorEvent,
-    FleetRequest, GatewayEvent, GatewayId, Holding, Job, Member, Now, Party, Publication, Reach,
-    RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Room, Severity,
-    Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
-    WaitingWrites, metrics, survey,
+    Actor, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect, ExecutorEvent,
+    FleetRequest, GatewayEvent, GatewayId, Job, Member, MemoryPool, Now, PoolPermit, Principal,
+    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
+    Severity, Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
+    ViewEvent, WaitingWrites, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};
@@ -55,7 +55,7 @@ pub struct Node {
     /// How loaded each gateway is, for choosing which gets a new socket.
     pub waiting_writes: Arc<WaitingWrites>,
     /// For all that waits to be sent to clients, by the shell too.
-    pub unsent: Room,
+    pub unsent: MemoryPool,
 }
 
 impl Node {
@@ -66,7 +66,7 @@ impl Node {
         recovered: Recovered,
         runtime: Arc<Runtime>,
         folder: Arc<dyn Folder>,
-        breadcrumbs: Arc<dyn Breadcrumbs>,
+        crash_record: Arc<dyn CrashRecord>,
         seed: [u8; 32],
         now: Now,
     ) -> Self {
@@ -74,7 +74,7 @@ impl Node {
         let boot = BootId(random.random_range(1..=u64::MAX));
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
-            unsent: Room::for_unsent(config.machine.memory_bytes),
+            unsent: MemoryPool::for_unsent(config.machine.memory_bytes),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
             crowding: Default::default(),
@@ -90,7 +90,7 @@ impl Node {
             metrics: Arc::default(),
             runtime,
             folder,
-            breadcrumbs,
+            crash_record,
         });
 
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));

@@ -10,8 +10,8 @@ pub(crate) const LARGE_INPUT_BYTES: usize = 8 << 10;
 pub(crate) const MAX_HELD_INPUT_BYTES: usize = 64 << 20;
 /// It goes after this many `Tuning::request_timeout`s with no repeat. A gateway that wants it lets only one pass.
 pub(crate) const HELD_INPUT_TIMEOUTS: u32 = 2;
-/// A large call is taken to wait in the scheduler for at most this many of `Tuning::call_patience`.
-pub(crate) const SCHEDULED_INPUT_PATIENCES: u32 = 2;
+/// A large call is taken to wait in the scheduler for at most this many of `Tuning::max_queue_wait`.
+pub(crate) const SCHEDULED_INPUT_QUEUE_WAITS: u32 = 2;
 /// A world is busy while its batches follow each other closely, and have this many inputs.
 pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
 /// How many of `Tuning::entry_gap` its next batch may then be late by, if nothing else happens.
@@ -23,17 +23,18 @@ pub(crate) const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 /// A link remembers at most so many of those, and so many pings, for a peer that never says that it has had them.
 pub(crate) const MAX_UNRECEIPTED_MESSAGES: usize = 4096;
 /// Of messages larger than a part, a link has this much on its way uncut. The rest cross in parts, and let other worlds' pass.
-pub(crate) const PARCEL_BYTES: usize = 1 << 20;
+pub(crate) const CHUNKING_THRESHOLD_BYTES: usize = 1 << 20;
 pub(crate) const PART_BYTES: usize = 32 << 10;
 /// A link may have this much of them on its way, and as much more as has come within this time, up to a bound.
-pub(crate) const LEAST_PARCEL_WINDOW_BYTES: usize = 128 << 10;
-pub(crate) const PARCEL_QUEUE_TIME: Duration = Duration::from_millis(250);
-pub(crate) const MAX_PARCEL_WINDOW_BYTES: usize = 16 << 20;
+pub(crate) const LEAST_CHUNK_WINDOW_BYTES: usize = 128 << 10;
+pub(crate) const CHUNK_QUEUE_TIME: Duration = Duration::from_millis(250);
+pub(crate) const MAX_CHUNK_WINDOW_BYTES: usize = 16 << 20;
 /// Messages that would have to wait are dropped while this much does.
-pub(crate) const MAX_WAITING_PARCEL_BYTES: usize = 32 << 20;
+pub(crate) const MAX_WAITING_CHUNKED_BYTES: usize = 32 << 20;
 /// So no sound peer has more than so many half sent, nor more bytes than those and the largest that a connection takes.
-pub(crate) const MAX_PAUSED_PARCELS: usize = MAX_WAITING_PARCEL_BYTES / PARCEL_BYTES;
-pub(crate) const MAX_ASSEMBLED_BYTES: usize = MAX_WAITING_PARCEL_BYTES + (64 << 20);
+pub(crate) const MAX_PAUSED_CHUNKED_MESSAGES: usize =
+    MAX_WAITING_CHUNKED_BYTES / CHUNKING_THRESHOLD_BYTES;
+pub(crate) const MAX_ASSEMBLED_BYTES: usize = MAX_WAITING_CHUNKED_BYTES + (64 << 20);
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.
@@ -61,15 +62,15 @@ pub(crate) const LEAST_COST_SAMPLES: usize = 3;
 pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
 /// ...and each further one, up to this many, can show four times as much.
 pub(crate) const COST_SAMPLES: usize = 9;
-/// The most that a reducer's usual cost is taken to be, in `Tuning::call_patience`.
-pub(crate) const MAX_USUAL_PATIENCES: u32 = 2;
+/// The most that a reducer's usual cost is taken to be, in `Tuning::max_queue_wait`.
+pub(crate) const MAX_USUAL_QUEUE_WAITS: u32 = 2;
 /// The most that a call which uses up its budget costs an account that has not lately done so, in the same unit.
-pub(crate) const MAX_FIRST_LOOP_PATIENCES: u32 = 4;
+pub(crate) const MAX_FIRST_LOOP_QUEUE_WAITS: u32 = 4;
 /// One who has looped before pays this many times the cost for each other reducer that loops. It is more
 /// than one so as to make up for everyone's first time, which has no surcharge.
 pub(crate) const LOOPING_SURCHARGE: u32 = 2;
 /// A debt also shrinks by one part in this many of the time that passes.
-pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
+pub(crate) const DEBT_RELIEF_DIVISOR: u32 = 50;
 /// The credit that a reducer's queue can spend at once.
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
 /// In a queue that is refusing calls, the longest that one may save up while its caller's next waits.
@@ -79,21 +80,21 @@ pub(crate) const MAX_HOLD_UP: Duration = Duration::from_millis(5);
 pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);
 pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);
 /// ...so that their work in the log shrinks by one part in this many, each time that it goes round.
-pub(crate) const BACK_OFF_ONE_IN: u32 = 8;
+pub(crate) const BACK_OFF_DIVISOR: u32 = 8;
 /// The budgets that one account may have in the log and not yet run.
 pub(crate) const MAX_WINDOW_US: u32 = 128_000;
 pub(crate) const MAX_ISSUED_TOKEN_WINDOW_US: u32 = 1_024_000;
 pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
 /// After a call that costs this much, its account has one in flight at a time, and earns more anew.
 pub(crate) const COSTLY_CALL: Duration = Duration::from_millis(2);
-/// Use and debts halve in this many of `Tuning::call_patience`, which is also the largest debt.
-pub(crate) const HALF_LIFE_PATIENCES: u32 = 10;
+/// Use and debts halve in this many of `Tuning::max_queue_wait`, which is also the largest debt.
+pub(crate) const HALF_LIFE_QUEUE_WAITS: u32 = 10;
 /// An account that has made no call for so many half-lives is dropped.
 pub(crate) const IDLE_HALF_LIVES: u32 = 10;
 /// A call is refused for a long wait only if work accounts for one part in this many of that time.
-pub(crate) const LATE_WORK_ONE_IN: u32 = 2;
-/// How often in one `Tuning::call_patience` calls that have waited too long are looked for.
-pub(crate) const SWEEPS_PER_PATIENCE: u32 = 4;
+pub(crate) const LATE_WORK_DIVISOR: u32 = 2;
+/// How often in one `Tuning::max_queue_wait` calls that have waited too long are looked for.
+pub(crate) const SWEEPS_PER_QUEUE_WAIT: u32 = 4;
 /// Timers may fill the thread up to this share, with what calls leave over...
 pub(crate) const TIMERS_FILL_TO: f64 = 0.8;
 /// ...as measured over this long...
@@ -132,7 +133,7 @@ pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
 /// A copy makes sure that the archive could restore its world once in this many of its rounds.
 pub(crate) const ARCHIVE_ROUNDS_PER_SURVEY: u32 = 12;
 /// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
-pub(crate) const ARCHIVE_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The files of evidence that a copy keeps.
@@ -140,8 +141,8 @@ pub(crate) const EVIDENCE_FILES: u32 = 4;
 /// A copy that has been rebuilt this often by one process has something wrong with its machine.
 pub(crate) const MAX_REBUILDS: u32 = 16;
 
-/// For how many of `Tuning::survey_interval` the steward believes what a primary has said.
-pub(crate) const CENSUS_LIFE_ROUNDS: u32 = 3;
+/// For how many of `Tuning::survey_interval` the fleet controller believes what a primary has said.
+pub(crate) const NODE_REPORT_LIFE_ROUNDS: u32 = 3;
 /// For how many a node must have been within its reach before it is asked to lead more worlds.
 pub(crate) const STEADY_ROUNDS: u32 = 10;
 /// How many plans it may draw in one, while the directory keeps changing.

@@ -10,9 +10,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_actor::{
-    Actor, Advance, Awaited, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Incarnation, Now, Party, Pending, Process, Purpose, ReplicatorEvent, Room, State, Ticket,
-    ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    Actor, Advance, Awaited, CatalogVersion, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId,
+    MemoryPool, Now, Pending, Principal, Process, Purpose, ReplicatorEvent, State, StateGeneration,
+    Ticket, ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_executor::Executor;
@@ -33,7 +33,7 @@ use self::rig::process;
 const WORLD: WorldId = WorldId::DIRECTORY;
 /// No read of these tests is given up.
 static AWAITED: LazyLock<Awaited> =
-    LazyLock::new(|| Awaited::new(&Room::new(0), Party::One(Identity::OWNER)));
+    LazyLock::new(|| Awaited::new(&MemoryPool::new(0), Principal::One(Identity::OWNER)));
 
 const EVERY_WORLD: &str = "SELECT * FROM world";
 /// Limits on the rows of a query that keep it on the executor's thread, and that send it to a job.
@@ -240,8 +240,8 @@ struct Rig {
     /// The last view that it was given, and the last changes.
     view: Vec<(FeedId, Bytes)>,
     advance: Option<Arc<Advance>>,
-    catalog: Option<(Edition, Arc<Catalog>)>,
-    incarnation: Incarnation,
+    catalog: Option<(CatalogVersion, Arc<Catalog>)>,
+    generation: StateGeneration,
     entries: u64,
     /// As far as the replicator has heard.
     executed: LogIndex,
@@ -289,7 +289,7 @@ impl Rig {
             view: Vec::new(),
             advance: None,
             catalog: None,
-            incarnation: Incarnation::default(),
+            generation: StateGeneration::default(),
             entries: 0,
             executed: LogIndex(0),
             jobs: 0,
@@ -299,9 +299,9 @@ impl Rig {
     }
 
     fn restore(&mut self, world: World) {
-        (self.incarnation, self.entries) = (self.incarnation.next(), 0);
+        (self.generation, self.entries) = (self.generation.next(), 0);
         self.execute(ExecutorEvent::Restore(Box::new(State {
-            incarnation: self.incarnation,
+            generation: self.generation,
             world: Box::new(world),
             index: LogIndex(0),
             epoch: Epoch(0),
@@ -336,13 +336,13 @@ impl Rig {
     }
 
     fn ask_for_view(&mut self, queries: &[String], resume_from: Option<Position>) {
-        let (edition, catalog) = self.catalog.clone().unwrap();
+        let (catalog_version, catalog) = self.catalog.clone().unwrap();
         let plan = |sql: &String| catalog.live(sql, self.viewer).unwrap();
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
             ticket: ticket(),
-            edition,
+            catalog_version,
             viewer: self.viewer,
-            party: Party::One(self.viewer),
+            party: Principal::One(self.viewer),
             session: SessionId(1),
             recipient: AWAITED.recipient(),
             queries: queries.iter().map(plan).collect(),
@@ -392,10 +392,10 @@ impl Rig {
 
     /// Returns how many jobs it took.
     fn query(&mut self) -> usize {
-        let ((edition, catalog), jobs) = (self.catalog.clone().unwrap(), self.jobs);
+        let ((catalog_version, catalog), jobs) = (self.catalog.clone().unwrap(), self.jobs);
         self.ask(ToExecutor::Query {
             ticket: ticket(),
-            edition,
+            catalog_version,
             viewer: Identity::OWNER,
             recipient: AWAITED.recipient(),
             query: Box::new(catalog.query(EVERY_WORLD, Identity::OWNER).unwrap()),
@@ -459,10 +459,12 @@ impl Rig {
             _ => {}
         }
         self.heard.push(match news {
-            ToGateway::Catalog(edition, catalog) => return self.catalog = Some((edition, catalog)),
+            ToGateway::Catalog(catalog_version, catalog) => {
+                return self.catalog = Some((catalog_version, catalog));
+            }
             ToGateway::Listed(_) | ToGateway::Upgrade(_) => return,
             ToGateway::Switched(it) => {
-                return self.catalog = Some((it.edition, it.catalog.clone()));
+                return self.catalog = Some((it.catalog_version, it.catalog.clone()));
             }
             ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
             ToGateway::Advanced(it) if !it.notices.is_empty() => {

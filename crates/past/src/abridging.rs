@@ -1,15 +1,15 @@
-//! Cutting a deed down to a size. One packed byte can become a thousand of JSON, and one transaction can
+//! Cutting a history event down to a size. One packed byte can become a thousand of JSON, and one transaction can
 //! change a whole table.
 
 use reprise_types::{Field, Type, json, row};
 use serde_json::{Value as Json, json};
 
-use crate::Deed;
+use crate::HistoryEvent;
 
 /// What a change, an event or a line takes beside its values.
 const ITEM_BYTES: usize = 128;
 
-/// What has been left out of a deed. Its changes, events and lines are left out from the end.
+/// What has been left out of a history event. Its changes, events and lines are left out from the end.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Omitted {
     pub(crate) arguments: bool,
@@ -26,7 +26,7 @@ pub(crate) enum Measure {
     Json,
 }
 
-struct Room {
+struct SizeLimit {
     bytes: usize,
     measure: Measure,
 }
@@ -43,10 +43,10 @@ impl Omitted {
     }
 }
 
-impl Deed {
+impl HistoryEvent {
     /// Leaves out what does not fit in about this many bytes, and notes that.
     pub(crate) fn abridge(&mut self, bytes: usize, measure: Measure) {
-        let mut room = Room { bytes, measure };
+        let mut room = SizeLimit { bytes, measure };
         let (mut omitted, schema) = (self.omitted.clone(), &self.schema);
         if let Some(reducer) = self.reducer() {
             omitted.arguments |= !room.take_row(&reducer.parameters, &self.arguments);
@@ -68,7 +68,7 @@ impl Deed {
     }
 }
 
-impl Room {
+impl SizeLimit {
     fn take(&mut self, bytes: usize) -> bool {
         let rest = self.bytes.checked_sub(bytes);
         rest.map(|rest| self.bytes = rest).is_some()

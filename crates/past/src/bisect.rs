@@ -12,8 +12,8 @@ use reprise_types::{Bytes, Identity, Position, Type, json};
 use serde_json::Value as Json;
 
 use crate::limits::{EXAMPLE_ROWS, MAX_UNTESTED, ROWS_PER_TRANSACTION};
-use crate::playhead::Playhead;
-use crate::{Deed, Origin, Past, Span};
+use crate::replay_cursor::ReplayCursor;
+use crate::{HistoryEvent, Origin, Past, Span};
 
 /// What to look for.
 #[derive(Clone, Debug)]
@@ -43,8 +43,11 @@ pub struct Bisection {
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Finding {
-    /// It was false just before this deed, and true just after.
-    Culprit { deed: Box<Deed>, answer: Vec<Json> },
+    /// It was false just before this history event, and true just after.
+    Culprit {
+        history_event: Box<HistoryEvent>,
+        answer: Vec<Json>,
+    },
     /// It held from the start.
     Always,
     /// It was not seen to hold, up to here.
@@ -71,21 +74,21 @@ impl Past {
     pub fn bisect(&self, span: Span, condition: &Condition) -> Result<Bisection> {
         let mut search = Search::new(condition);
         let origins = self.origins(span)?;
-        let mut playhead = self.play(&origins[0], span.to)?;
-        span.from.map_or(Ok(()), |from| playhead.skip(from))?;
+        let mut cursor = self.play(&origins[0], span.to)?;
+        span.from.map_or(Ok(()), |from| cursor.skip(from))?;
 
-        let from = playhead.world.position();
-        let finding = match search.test_afresh(playhead.world.tables())? {
+        let from = cursor.world.position();
+        let finding = match search.test_afresh(cursor.world.tables())? {
             Some(_) => Finding::Always,
             None => {
                 if let Some(origin) = self.last_clean(&origins[1..], &mut search)? {
-                    playhead = self.play(origin, span.to)?;
+                    cursor = self.play(origin, span.to)?;
                     search.is_exhaustive = false;
                 }
-                search.follow(&mut playhead, span)?
+                search.follow(&mut cursor, span)?
             }
         };
-        self.conclude(playhead, span.to)?;
+        self.conclude(cursor, span.to)?;
         search.check_sense()?;
         Ok(Bisection {
             from,
@@ -133,39 +136,42 @@ impl<'a> Search<'a> {
     }
 
     /// Replays from a state in which the condition is false.
-    fn follow(&mut self, playhead: &mut Playhead<'_>, span: Span) -> Result<Finding> {
-        let mut clean = playhead.world.tables().clone();
+    fn follow(&mut self, cursor: &mut ReplayCursor<'_>, span: Span) -> Result<Finding> {
+        let mut clean = cursor.world.tables().clone();
         let (mut query, mut untested) = (self.plan(&clean), Vec::new());
         loop {
-            let step = playhead.step(span.to)?;
+            let step = cursor.step(span.to)?;
             let is_last = step.is_none();
-            let (mut deeds, published) =
-                step.map_or((Vec::new(), false), |it| (it.deeds, it.published));
-            let publish = deeds.pop_if(|_| published);
+            let (mut history_events, published) =
+                step.map_or((Vec::new(), false), |it| (it.history_events, it.published));
+            let publish = history_events.pop_if(|_| published);
             if !published && let Some(query) = &query {
                 untested.extend(
-                    deeds
+                    history_events
                         .into_iter()
-                        .filter_map(|deed| writes_read_by(query, deed)),
+                        .filter_map(|history_event| writes_read_by(query, history_event)),
                 );
             }
 
             let is_due = is_last || published || untested.len() >= self.stride();
             if let Some(query) = query.as_ref().filter(|_| is_due && !untested.is_empty()) {
-                if let Some(finding) = self.test_deeds(query, &mut clean, &untested)? {
+                if let Some(finding) = self.test_history_events(query, &mut clean, &untested)? {
                     return Ok(finding);
                 }
                 untested.clear();
             }
-            if let Some(deed) = publish.map(Box::new) {
-                clean = playhead.world.tables().clone();
+            if let Some(history_event) = publish.map(Box::new) {
+                clean = cursor.world.tables().clone();
                 query = self.plan(&clean);
                 if let Some(answer) = self.test_afresh(&clean)? {
-                    return Ok(Finding::Culprit { deed, answer });
+                    return Ok(Finding::Culprit {
+                        history_event,
+                        answer,
+                    });
                 }
             }
             if is_last {
-                let through = playhead.world.position();
+                let through = cursor.world.position();
                 return Ok(Finding::Never { through });
             }
         }
@@ -176,7 +182,7 @@ impl<'a> Search<'a> {
         (self.complaint.take_if(|_| self.tests == 0)).map_or(Ok(()), Err)
     }
 
-    /// How many deeds are worth one test.
+    /// How many history events are worth one test.
     fn stride(&self) -> usize {
         match self.condition.is_thorough {
             true => 1,
@@ -184,25 +190,29 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Brings `clean` past these deeds, unless one of them makes the condition hold.
-    fn test_deeds(
+    /// Brings `clean` past these history events, unless one of them makes the condition hold.
+    fn test_history_events(
         &mut self,
         query: &Query,
         clean: &mut Tables,
-        deeds: &[Deed],
+        history_events: &[HistoryEvent],
     ) -> Result<Option<Finding>> {
-        for deeds in deeds.chunks(self.stride()) {
-            self.is_exhaustive &= deeds.len() == 1;
-            let after = redo(query, clean, deeds)?;
+        for history_events in history_events.chunks(self.stride()) {
+            self.is_exhaustive &= history_events.len() == 1;
+            let after = redo(query, clean, history_events)?;
             if self.test(query, &after)?.is_none() {
                 *clean = after;
                 continue;
             }
-            let mut test = |place| self.test(query, &redo(query, clean, &deeds[..=place])?);
-            let place = first_true(deeds.len() - 1, |place| Ok(test(place)?.is_some()))?;
+            let mut test =
+                |place| self.test(query, &redo(query, clean, &history_events[..=place])?);
+            let place = first_true(history_events.len() - 1, |place| Ok(test(place)?.is_some()))?;
             let answer = test(place)?.unwrap_or_default();
-            let deed = Box::new(deeds[place].clone());
-            return Ok(Some(Finding::Culprit { deed, answer }));
+            let history_event = Box::new(history_events[place].clone());
+            return Ok(Some(Finding::Culprit {
+                history_event,
+                answer,
+            }));
         }
         Ok(None)
     }
@@ -244,14 +254,16 @@ impl<'a> Search<'a> {
     }
 }
 
-fn writes_read_by(query: &Query, deed: Deed) -> Option<Deed> {
-    (deed.changes.iter().any(|it| query.reads(it.table))).then_some(deed)
+fn writes_read_by(query: &Query, history_event: HistoryEvent) -> Option<HistoryEvent> {
+    (history_event.changes.iter().any(|it| query.reads(it.table))).then_some(history_event)
 }
 
-/// The tables that `query` reads, as some deeds left them.
-fn redo(query: &Query, before: &Tables, deeds: &[Deed]) -> Result<Tables> {
+/// The tables that `query` reads, as some history events left them.
+fn redo(query: &Query, before: &Tables, history_events: &[HistoryEvent]) -> Result<Tables> {
     let mut store = Store::holding(before.clone());
-    let changes = deeds.iter().flat_map(|deed| &deed.changes);
+    let changes = history_events
+        .iter()
+        .flat_map(|history_event| &history_event.changes);
     for change in changes.filter(|it| query.reads(it.table)) {
         match &change.after {
             Some(row) => (store.put_back(change.table, row)).map_err(|it| anyhow!("{it}"))?,

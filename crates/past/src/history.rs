@@ -10,10 +10,10 @@ use reprise_types::{Identity, Position, Schema, TableId, json, row};
 use serde_json::Value as Json;
 
 use crate::abridging::Measure;
-use crate::playhead::Playhead;
-use crate::{Deed, Origin, Past, Point, Span};
+use crate::replay_cursor::ReplayCursor;
+use crate::{HistoryEvent, Origin, Past, Point, Span};
 
-/// Which deeds are wanted. They must pass every test that is given.
+/// Which history events are wanted. They must pass every test that is given.
 #[derive(Clone, Debug, Default)]
 pub struct Filter {
     /// Done for this identity.
@@ -33,14 +33,14 @@ pub struct RowPattern {
     columns: Vec<(String, String)>,
 }
 
-/// Some of the latest deeds, which have yet to be [checked](Self::check).
+/// Some of the latest history events, which have yet to be [checked](Self::check).
 pub struct Page<'a> {
     /// The oldest first.
-    pub deeds: Vec<Deed>,
+    pub history_events: Vec<HistoryEvent>,
     /// Where the page before this one ends.
     pub earlier: Option<Position>,
     past: &'a Past,
-    replays: Vec<(Playhead<'a>, Point)>,
+    replays: Vec<(ReplayCursor<'a>, Point)>,
 }
 
 /// A [`RowPattern`] in the terms of one schema.
@@ -50,7 +50,7 @@ struct BoundPattern {
 }
 
 /// Applies a filter, under each schema in turn.
-struct Sieve<'a> {
+struct EventFilter<'a> {
     filter: &'a Filter,
     schema: Arc<Schema>,
     row: Option<BoundPattern>,
@@ -60,21 +60,26 @@ struct Sieve<'a> {
 }
 
 impl Past {
-    /// Shows `visit` each deed that passes the filter, the oldest first, until it has seen enough.
+    /// Shows `visit` each history event that passes the filter, the oldest first, until it has seen enough.
     pub fn history(
         &self,
         span: Span,
         filter: &Filter,
-        visit: impl FnMut(Deed) -> Result<ControlFlow<()>>,
+        visit: impl FnMut(HistoryEvent) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
-        let mut sieve = Sieve::new(filter);
-        let playhead = self.sift(&self.origins_of_deeds(span)?[0], span, &mut sieve, visit)?;
-        self.conclude(playhead, span.to)?;
-        sieve.finish()
+        let mut event_filter = EventFilter::new(filter);
+        let cursor = self.sift(
+            &self.origins_of_history_events(span)?[0],
+            span,
+            &mut event_filter,
+            visit,
+        )?;
+        self.conclude(cursor, span.to)?;
+        event_filter.finish()
     }
 
     /// The last `count` of them. It works back a snapshot at a time, so the recent past is quick.
-    pub fn latest(&self, span: Span, filter: &Filter, count: usize) -> Result<Vec<Deed>> {
+    pub fn latest(&self, span: Span, filter: &Filter, count: usize) -> Result<Vec<HistoryEvent>> {
         self.latest_as(span, filter, count, |_| {}, |it, to| self.conclude(it, to))
     }
 
@@ -84,26 +89,26 @@ impl Past {
         mut span: Span,
         filter: &Filter,
         count: usize,
-        change: impl Fn(&mut Deed),
-        mut conclude: impl FnMut(Playhead<'a>, Point) -> Result<()>,
-    ) -> Result<Vec<Deed>> {
-        let (mut sieve, mut found) = (Sieve::new(filter), Vec::new());
-        for origin in self.origins_of_deeds(span)?.iter().rev() {
+        change: impl Fn(&mut HistoryEvent),
+        mut conclude: impl FnMut(ReplayCursor<'a>, Point) -> Result<()>,
+    ) -> Result<Vec<HistoryEvent>> {
+        let (mut event_filter, mut found) = (EventFilter::new(filter), Vec::new());
+        for origin in self.origins_of_history_events(span)?.iter().rev() {
             let (room, mut last) = (count - found.len(), VecDeque::new());
-            let playhead = self.sift(origin, span, &mut sieve, |mut deed| {
-                change(&mut deed);
-                last.push_back(deed);
+            let cursor = self.sift(origin, span, &mut event_filter, |mut history_event| {
+                change(&mut history_event);
+                last.push_back(history_event);
                 last.drain(..last.len().saturating_sub(room));
                 Ok(ControlFlow::Continue(()))
             })?;
-            conclude(playhead, span.to)?;
+            conclude(cursor, span.to)?;
             found.splice(..0, last);
             if found.len() == count {
                 break;
             }
             span.to = Point::Position(origin.position);
         }
-        sieve.finish().map(|()| found)
+        event_filter.finish().map(|()| found)
     }
 
     /// The last `count`, but no further back than one snapshot, and each cut down to about `room` bytes of
@@ -118,27 +123,31 @@ impl Past {
         let origins = self.origins(Span::until(to.just_before()))?;
         let start = origins[origins.len() - 1].position;
         let from = Some(Point::Position(Position(start.0 + 1)));
-        let lighten = |deed: &mut Deed| deed.abridge(room, Measure::Packed);
+        let lighten =
+            |history_event: &mut HistoryEvent| history_event.abridge(room, Measure::Packed);
         let mut replays = Vec::new();
-        let keep = |playhead: Playhead<'a>, to| {
-            replays.extend(playhead.has_run().then_some((playhead, to)));
+        let keep = |cursor: ReplayCursor<'a>, to| {
+            replays.extend(cursor.has_run().then_some((cursor, to)));
             Ok(())
         };
-        let mut deeds = self.latest_as(Span { from, to }, filter, count, lighten, keep)?;
-        (deeds.iter_mut()).for_each(|deed| deed.abridge(room, Measure::Json));
+        let mut history_events = self.latest_as(Span { from, to }, filter, count, lighten, keep)?;
+        (history_events.iter_mut())
+            .for_each(|history_event| history_event.abridge(room, Measure::Json));
 
-        let unshown = deeds.first().filter(|_| deeds.len() == count);
+        let unshown = history_events
+            .first()
+            .filter(|_| history_events.len() == count);
         let end = unshown.map_or(start, |first| Position(first.position.0 - 1));
         Ok(Page {
-            deeds,
+            history_events,
             earlier: (end > origins[0].position).then_some(end),
             past: self,
             replays,
         })
     }
 
-    /// A span of deeds includes the one that it begins at.
-    fn origins_of_deeds(&self, span: Span) -> Result<Vec<Origin>> {
+    /// A span of history events includes the one that it begins at.
+    fn origins_of_history_events(&self, span: Span) -> Result<Vec<Origin>> {
         let from = span.from.map(Point::just_before);
         self.origins(Span { from, ..span })
     }
@@ -147,21 +156,26 @@ impl Past {
         &self,
         origin: &Origin,
         span: Span,
-        sieve: &mut Sieve<'_>,
-        mut visit: impl FnMut(Deed) -> Result<ControlFlow<()>>,
-    ) -> Result<Playhead<'_>> {
-        let mut playhead = self.play(origin, span.to)?;
+        event_filter: &mut EventFilter<'_>,
+        mut visit: impl FnMut(HistoryEvent) -> Result<ControlFlow<()>>,
+    ) -> Result<ReplayCursor<'_>> {
+        let mut cursor = self.play(origin, span.to)?;
         let before = span.from.map(Point::just_before);
-        while let Some(step) = playhead.step(span.to)? {
-            for deed in step.deeds {
-                let is_early = before.is_some_and(|it| it.admits(deed.position, deed.time));
-                let is_within = !is_early && span.to.admits(deed.position, deed.time);
-                if sieve.passes(&deed) && is_within && visit(deed)?.is_break() {
-                    return Ok(playhead);
+        while let Some(step) = cursor.step(span.to)? {
+            for history_event in step.history_events {
+                let is_early =
+                    before.is_some_and(|it| it.admits(history_event.position, history_event.time));
+                let is_within =
+                    !is_early && span.to.admits(history_event.position, history_event.time);
+                if event_filter.passes(&history_event)
+                    && is_within
+                    && visit(history_event)?.is_break()
+                {
+                    return Ok(cursor);
                 }
             }
         }
-        Ok(playhead)
+        Ok(cursor)
     }
 }
 
@@ -174,7 +188,7 @@ impl Page<'_> {
     }
 }
 
-impl<'a> Sieve<'a> {
+impl<'a> EventFilter<'a> {
     fn new(filter: &'a Filter) -> Self {
         Self {
             filter,
@@ -185,21 +199,27 @@ impl<'a> Sieve<'a> {
         }
     }
 
-    fn passes(&mut self, deed: &Deed) -> bool {
-        if !Arc::ptr_eq(&self.schema, &deed.schema) {
-            self.schema = deed.schema.clone();
+    fn passes(&mut self, history_event: &HistoryEvent) -> bool {
+        if !Arc::ptr_eq(&self.schema, &history_event.schema) {
+            self.schema = history_event.schema.clone();
             self.row = None;
             self.complaint = self.bind().err();
             self.has_made_sense |= self.complaint.is_none();
         }
         let filter = self.filter;
-        filter.caller.is_none_or(|caller| caller == deed.caller)
+        filter
+            .caller
+            .is_none_or(|caller| caller == history_event.caller)
             && filter
                 .reducer
                 .as_ref()
-                .is_none_or(|name| name == deed.name())
-            && (!filter.has_failed || deed.finished.result.is_err())
-            && (filter.row.is_none() || self.row.as_ref().is_some_and(|it| it.was_written(deed)))
+                .is_none_or(|name| name == history_event.name())
+            && (!filter.has_failed || history_event.finished.result.is_err())
+            && (filter.row.is_none()
+                || self
+                    .row
+                    .as_ref()
+                    .is_some_and(|it| it.was_written(history_event)))
     }
 
     fn bind(&mut self) -> Result<()> {
@@ -251,9 +271,12 @@ impl RowPattern {
 }
 
 impl BoundPattern {
-    fn was_written(&self, deed: &Deed) -> bool {
-        let columns = &deed.schema.table(self.table).columns;
-        let changes = deed.changes.iter().filter(|it| it.table == self.table);
+    fn was_written(&self, history_event: &HistoryEvent) -> bool {
+        let columns = &history_event.schema.table(self.table).columns;
+        let changes = history_event
+            .changes
+            .iter()
+            .filter(|it| it.table == self.table);
         let mut rows = changes.flat_map(|it| it.before.iter().chain(&it.after));
         rows.any(|it| {
             (self.values.iter()).all(|(place, value)| row::column(columns, it, *place) == value)

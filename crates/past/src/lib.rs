@@ -6,14 +6,14 @@
 
 mod abridging;
 mod bisect;
-mod deed;
 mod history;
+mod history_event;
 mod limits;
 mod moment;
-mod playhead;
 mod reach;
 mod recording;
 mod rehearsal;
+mod replay_cursor;
 mod rewind;
 mod witness;
 
@@ -26,13 +26,13 @@ use reprise_types::{Position, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
-pub use self::deed::Deed;
 pub use self::history::{Filter, Page, RowPattern};
+pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};
-use self::playhead::Playhead;
 pub use self::reach::{Reach, last_time, may_be_unopened};
 pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
+use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
 
 /// One world's past.
@@ -91,13 +91,13 @@ impl Past {
         Ok(origins.split_off(first.unwrap_or(0)))
     }
 
-    fn play(&self, origin: &Origin, to: Point) -> Result<Playhead<'_>> {
+    fn play(&self, origin: &Origin, to: Point) -> Result<ReplayCursor<'_>> {
         let mut world = self.load(origin)?;
         if let Point::Position(position) = to {
             world.halt_at(position);
         }
         let stretches = self.recording.stretches(origin.index)?;
-        Ok(Playhead::new(world, origin.index, stretches))
+        Ok(ReplayCursor::new(world, origin.index, stretches))
     }
 
     /// The world at an origin, with nothing replayed.

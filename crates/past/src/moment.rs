@@ -8,7 +8,7 @@ use reprise_types::protocol::Rows;
 use reprise_types::{Identity, Position};
 use reprise_world::World;
 
-use crate::playhead::{Outlook, Playhead};
+use crate::replay_cursor::{Outlook, ReplayCursor};
 use crate::{Origin, Past, Point};
 
 /// A world as it once was.
@@ -18,7 +18,7 @@ pub struct State {
     /// Where the replay began.
     pub from: Position,
     /// How far it is known that a copy had logged the very hashes that the replay found.
-    pub borne_out: Option<Position>,
+    pub confirmed_at: Option<Position>,
 }
 
 /// The recording does not have what was asked for.
@@ -55,71 +55,69 @@ impl Past {
         let origin = self.origin_before(point)?;
         // What follows the point may be poison, even within its own tick.
         let halted = || {
-            let mut playhead = self.play(&origin, point)?;
-            playhead.seek(point).map(|()| playhead)
+            let mut cursor = self.play(&origin, point)?;
+            cursor.seek(point).map(|()| cursor)
         };
-        let mut playhead = halted()?;
+        let mut cursor = halted()?;
 
-        let reached = playhead.world.position();
-        if playhead.has_ended() {
-            self.check_end(point, &playhead.world)?;
+        let reached = cursor.world.position();
+        if cursor.has_ended() {
+            self.check_end(point, &cursor.world)?;
         }
         if matches!(point, Point::Position(wanted) if reached > wanted) {
-            return Err(Unrecorded::Between(playhead.input_start(), reached).into());
+            return Err(Unrecorded::Between(cursor.input_start(), reached).into());
         }
 
-        // A snapshot was borne out when it was taken.
-        let outlook =
-            (self.may_run_on && reached != origin.position).then(|| playhead.look_ahead());
-        let unchecked =
-            |mut playhead: Playhead<'_>| anyhow::Ok((playhead.finish()?, playhead.world));
-        let (borne_out, world) = match outlook {
+        // A snapshot was confirmed when it was taken.
+        let outlook = (self.may_run_on && reached != origin.position).then(|| cursor.look_ahead());
+        let unchecked = |mut cursor: ReplayCursor<'_>| anyhow::Ok((cursor.finish()?, cursor.world));
+        let (confirmed_at, world) = match outlook {
             Some(outlook) if outlook.has_verdict() => {
                 // The copies may have had another binary, so what they ran may be poison to this one.
-                let confirm = || self.confirm(playhead, outlook, &origin, point);
+                let confirm = || self.confirm(cursor, outlook, &origin, point);
                 match catch_unwind(AssertUnwindSafe(confirm)) {
                     Ok(confirmed) => match confirmed? {
-                        (borne_out, Some(world)) => (borne_out, world),
-                        (borne_out, None) => (borne_out, halted()?.world),
+                        (confirmed_at, Some(world)) => (confirmed_at, world),
+                        (confirmed_at, None) => (confirmed_at, halted()?.world),
                     },
                     Err(_) => unchecked(halted()?)?,
                 }
             }
-            Some(outlook) => (playhead.confirm(outlook, |_| Ok(()))?, playhead.world),
-            None => unchecked(playhead)?,
+            Some(outlook) => (cursor.confirm(outlook, |_| Ok(()))?, cursor.world),
+            None => unchecked(cursor)?,
         };
         let position = world.position();
         ensure!(world.is_published(), Unrecorded::Unpublished(position));
         Ok(State {
             world,
             from: origin.position,
-            borne_out: borne_out.map(|it| it.min(position)),
+            confirmed_at: confirmed_at.map(|it| it.min(position)),
         })
     }
 
     /// Ends a replay that was to go no further than `to`. The hashes that bear on its last steps come after them.
-    pub(crate) fn conclude(&self, playhead: Playhead<'_>, to: Point) -> Result<()> {
-        self.conclude_with(playhead, to, || Ok(()))
+    pub(crate) fn conclude(&self, cursor: ReplayCursor<'_>, to: Point) -> Result<()> {
+        self.conclude_with(cursor, to, || Ok(()))
     }
 
     /// The same. If it is to run on, which may abort this program, it calls `before_running_on`.
     pub(crate) fn conclude_with(
         &self,
-        mut playhead: Playhead<'_>,
+        mut cursor: ReplayCursor<'_>,
         to: Point,
         before_running_on: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        // A snapshot was borne out when it was taken.
-        if !self.may_run_on || !playhead.has_run() {
-            return playhead.finish().map(drop);
+        // A snapshot was confirmed when it was taken.
+        if !self.may_run_on || !cursor.has_run() {
+            return cursor.finish().map(drop);
         }
-        let outlook = playhead.look_ahead();
+        let outlook = cursor.look_ahead();
         // Rounds that are already behind it are judged now, in case it cannot go on.
-        playhead.judge_by(&outlook.testimony)?;
+        cursor.judge_by(&outlook.testimony)?;
         before_running_on()?;
-        let confirm = || match outlook.has_verdict() && playhead.may_be_within_tick(to) {
-            true => (self.confirm(playhead, outlook, &self.origin_before(to)?, to)).map(drop),
-            false => playhead.confirm(outlook, |_| Ok(())).map(drop),
+        let confirm = || match outlook.has_verdict() && cursor.may_be_within_tick(to) {
+            true => (self.confirm(cursor, outlook, &self.origin_before(to)?, to)).map(drop),
+            false => cursor.confirm(outlook, |_| Ok(())).map(drop),
         };
         // What follows may be poison to this binary, which says nothing against what came before.
         catch_unwind(AssertUnwindSafe(confirm)).unwrap_or(Ok(()))
@@ -128,18 +126,18 @@ impl Past {
     /// Runs on to the verdict. Also gives the world as it was at the point, unless that takes another replay.
     fn confirm(
         &self,
-        mut playhead: Playhead<'_>,
+        mut cursor: ReplayCursor<'_>,
         outlook: Outlook,
         origin: &Origin,
         point: Point,
     ) -> Result<(Option<Position>, Option<World>)> {
         // A tick that is stopped half way cannot be finished, so checking it takes a replay of its own.
-        if playhead.may_be_within_tick(point) {
-            drop(playhead);
-            let mut playhead = self.play(origin, Point::End)?;
-            playhead.seek(point)?;
-            let outlook = playhead.look_ahead();
-            return Ok((playhead.confirm(outlook, |_| Ok(()))?, None));
+        if cursor.may_be_within_tick(point) {
+            drop(cursor);
+            let mut cursor = self.play(origin, Point::End)?;
+            cursor.seek(point)?;
+            let outlook = cursor.look_ahead();
+            return Ok((cursor.confirm(outlook, |_| Ok(()))?, None));
         }
         let mut kept = None;
         let keep = |world: &mut World| {
@@ -147,8 +145,8 @@ impl Past {
             kept = Some(std::mem::replace(world, twin));
             Ok(())
         };
-        let borne_out = playhead.confirm(outlook, keep)?;
-        Ok((borne_out, kept.or(Some(playhead.world))))
+        let confirmed_at = cursor.confirm(outlook, keep)?;
+        Ok((confirmed_at, kept.or(Some(cursor.world))))
     }
 
     /// The recording has run out with `world`, which will do only if nothing later can have been meant.

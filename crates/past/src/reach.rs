@@ -85,9 +85,9 @@ pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
 impl Past {
     /// Whether the world has ever had a module. It runs none of that module's calls, since the last may be poison.
     pub fn has_opened(&self) -> Result<bool> {
-        let mut playhead = self.play(&self.origin_before(Point::End)?, Point::End)?;
-        while !playhead.world.is_published() && playhead.step(Point::End)?.is_some() {}
-        Ok(playhead.world.is_published())
+        let mut cursor = self.play(&self.origin_before(Point::End)?, Point::End)?;
+        while !cursor.world.is_published() && cursor.step(Point::End)?.is_some() {}
+        Ok(cursor.world.is_published())
     }
 }
 

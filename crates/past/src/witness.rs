@@ -18,7 +18,7 @@ use crate::limits::OPEN_ROUNDS;
 #[derive(Default)]
 pub(crate) struct Witness {
     rounds: VecDeque<Round>,
-    borne_out: Option<Position>,
+    confirmed_at: Option<Position>,
     /// If only a state is wanted, it is no earlier than this.
     pub(crate) wanted: Option<Position>,
     /// Whether the traces parted before that, and so say nothing more.
@@ -67,7 +67,7 @@ impl Witness {
 
     /// Judges every round on what has been heard so far.
     pub(crate) fn finish(&mut self) -> Result<Option<Position>> {
-        self.judge(0).map(|()| self.borne_out)
+        self.judge(0).map(|()| self.confirmed_at)
     }
 
     fn judge(&mut self, spared: usize) -> Result<()> {
@@ -77,7 +77,7 @@ impl Witness {
         {
             let backers = |claim| round.logged.values().filter(|it| **it == claim).count();
             if backers(round.found) > 0 {
-                self.borne_out = Some(round.position);
+                self.confirmed_at = Some(round.position);
                 continue;
             }
             let Some(&claim) = round.logged.values().find(|it| backers(**it) >= 2) else {
@@ -88,7 +88,7 @@ impl Witness {
                 self.has_lost_trace && claim.agree_but_for_trace(round.found),
                 "at position {} the replay does not have the hashes that the world's copies logged{}",
                 round.position,
-                (self.borne_out).map_or_else(String::new, |it| format!("; it had them at {it}"))
+                (self.confirmed_at).map_or_else(String::new, |it| format!("; it had them at {it}"))
             );
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use reprise_store::Sieve;
+use reprise_store::IndexPredicate;
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Type, Visibility,
 };
@@ -77,15 +77,15 @@ impl Catalog {
         Ok(catalog)
     }
 
-    /// What the store must be [given](reprise_store::Store::sieve) before players' queries are run on it.
+    /// What the store must be [given](reprise_store::Store::add_partial_index) before players' queries are run on it.
     /// Without that their answers are the same, but their costs show hidden rows.
-    pub fn sieves(&self) -> impl Iterator<Item = (TableId, Sieve)> {
+    pub fn index_predicates(&self) -> impl Iterator<Item = (TableId, IndexPredicate)> {
         let ids = (0..self.covers.len() as u16).map(TableId);
         ids.filter_map(|id| {
             // Both are shared, so that the audits of the catalog and of the schema cover them.
-            let (filter, schema) = (self.cover(id).sieve.clone()?, self.schema.clone());
-            let sieve = move |row: &[u8]| filter.accepts(RowRef::new(schema.table(id), row));
-            Some((id, Arc::new(sieve) as Sieve))
+            let (filter, schema) = (self.cover(id).predicate.clone()?, self.schema.clone());
+            let predicate = move |row: &[u8]| filter.accepts(RowRef::new(schema.table(id), row));
+            Some((id, Arc::new(predicate) as IndexPredicate))
         })
     }
 

@@ -44,7 +44,7 @@ pub(crate) const RULE_WORK: usize = 4 * WORK_PER_ROW_CHARGE;
 /// The hidden rows that a read steps over count as this many rows, or as the next power of two.
 pub(crate) const LEAST_HIDDEN_CHARGE: usize = 32;
 /// Comparisons in the part of a rule that the store tries on every write.
-pub(crate) const MAX_SIEVE_COMPARISONS: usize = 16;
+pub(crate) const MAX_PREDICATE_COMPARISONS: usize = 16;
 /// A rule that shows no more than this many of the lowest values, such as levels, has a range for each.
 pub(crate) const MAX_LEVELS: u128 = 128;
 /// Choosing indexes counts as a row for each this many comparisons times values.
@@ -128,28 +128,28 @@ pub(crate) const PASSING_REACH_PER_CONNECTION: usize = 256;
 pub(crate) const LASTING_LATE_SECONDS: usize = 2;
 /// Finding an update counts as one more for each this many comparisons.
 pub(crate) const COMPARISONS_PER_UPDATE: usize = 8;
-/// When a ration runs out, the costliest are given up on until that saves one part in this many...
-pub(crate) const BLAMED_ONE_IN: usize = 4;
+/// When a budget runs out, the costliest are given up on until that saves one part in this many...
+pub(crate) const BLAMED_DIVISOR: usize = 4;
 /// ...or they have been picked out this often.
 pub(crate) const PICKS_PER_BLAMING: usize = 4;
-/// This many times in a batch, a ration that runs out costs the costliest players their feeds...
+/// This many times in a batch, a budget that runs out costs the costliest players their feeds...
 pub(crate) const BLAMINGS_OF_PLAYERS: usize = 16;
 /// ...and up to this many times the costliest addresses...
 pub(crate) const BLAMINGS_OF_ADDRESSES: usize = 48;
 /// ...and up to this many the newer half of the connections. After that it costs everyone.
 pub(crate) const BLAMINGS_OF_THE_NEWER: usize = 64;
-/// No one is spared for their standing who makes up over one part in this many of the cost.
-pub(crate) const SPARED_ONE_IN: usize = 16;
+/// No one is spared for their priority who makes up over one part in this many of the cost.
+pub(crate) const SPARED_DIVISOR: usize = 16;
 /// The time after this many, it costs all whose views are not light.
 pub(crate) const BLAMINGS_BEFORE_THE_HEAVY: usize = 32;
-/// A player whose queries make no more comparisons than this cannot use up a ration alone.
+/// A player whose queries make no more comparisons than this cannot use up a budget alone.
 pub(crate) const LIGHT_VIEW_COMPARISONS: usize = IDLE_COMPARISONS_PER_CHANGE / 4;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 /// The room that is kept for the next batch's updates, and for their bytes.
 pub(crate) const MAX_KEPT_DELIVERIES: usize = 128 << 10;
 pub(crate) const MAX_KEPT_OUTBOX_BYTES: usize = 1 << 20;
-/// A list of updates this long is given room for a whole ration at once. The allocator keeps what is
+/// A list of updates this long is given room for a whole budget at once. The allocator keeps what is
 /// freed for minutes, so doubling would leave as much again behind.
 pub(crate) const MAX_DOUBLED_DELIVERIES: usize = 2 << 20;
 

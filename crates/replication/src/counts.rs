@@ -73,12 +73,12 @@ impl Group {
         let commit = LogIndex(self.raft.raft.raft_log.committed);
         self.count_own_word();
         let counts = &self.counts;
-        let is_borne_out = commit <= counts.committed.max(counts.acknowledged);
+        let is_confirmed = commit <= counts.committed.max(counts.acknowledged);
         let is_elected = !self.is_primary() || present.epoch == counts.supported;
         let keeps_its_word = present.epoch > written.epoch
             || present.epoch == written.epoch
                 && written.vote.is_none_or(|it| present.vote == Some(it));
-        assert!(is_borne_out && is_elected && keeps_its_word, "{MISCOUNT}");
+        assert!(is_confirmed && is_elected && keeps_its_word, "{MISCOUNT}");
         self.counts.note_commit(commit);
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId};
 
@@ -20,7 +20,7 @@ use crate::{Group, Host, rules};
 /// in the end, since its log may be the only one that can win.
 const RELUCTANCE: u32 = 10;
 /// However many elections have failed, the next waits no longer than this.
-const MAX_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Election {
@@ -109,7 +109,7 @@ impl Group {
             nodes.dedup();
         }
         (nodes.into_iter()).for_each(|node| self.introduce_to(node, host));
-        let lag = self.lag(host).min(MAX_PATIENCE);
+        let lag = self.lag(host).min(MAX_ELECTION_TIMEOUT);
         self.election.hello_at = Some(host.wake_after(self.settings.retry + lag));
     }
 
@@ -145,7 +145,7 @@ impl Group {
 
     pub(crate) fn on_hello(
         &mut self,
-        from: Life,
+        from: VoterId,
         hello: Hello,
         is_lone: bool,
         host: &mut impl Host,
@@ -171,7 +171,7 @@ impl Group {
         self.election.failures += u32::from(is_new_epoch);
         let is_voting = self.election.campaign_at.is_some() && !self.has_flushed_hard_state(host);
         if is_new_epoch || is_voting {
-            self.election.campaign_at = Some(host.now() + self.patience(host));
+            self.election.campaign_at = Some(host.now() + self.timeout(host));
         }
 
         let first = host.now() + self.head_start(host);
@@ -182,8 +182,8 @@ impl Group {
         if self.could_lead(host) {
             self.campaign();
         }
-        let patience = self.patience(host);
-        self.election.campaign_at = Some(host.wake_after(patience));
+        let timeout = self.timeout(host);
+        self.election.campaign_at = Some(host.wake_after(timeout));
     }
 
     /// How long to leave the first try to others. The voters take turns by world, which spreads the
@@ -197,9 +197,9 @@ impl Group {
         self.settings.retry * rank as u32 / 4 + self.reluctance() + self.wait_for_a_call()
     }
 
-    fn patience(&self, host: &mut impl Host) -> Duration {
+    fn timeout(&self, host: &mut impl Host) -> Duration {
         let wait = self.settings.retry * (1 << self.election.failures.min(8)) + self.lag(host);
-        host.jitter(wait.min(MAX_PATIENCE)) + self.reluctance()
+        host.jitter(wait.min(MAX_ELECTION_TIMEOUT)) + self.reluctance()
     }
 
     fn reluctance(&self) -> Duration {

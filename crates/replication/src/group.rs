@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, NodeId};
 use reprise_wal::{Entry, HardState, RecordBody, WorldLog};
@@ -26,13 +26,13 @@ use crate::{Host, Log, Message, Settings, rules};
 /// [`advance`](Self::advance). Do the same after every flush for as long as it
 /// [awaits one](Self::awaits_flush), and whenever a link goes up or down.
 pub struct Group {
-    pub(crate) life: Life,
+    pub(crate) life: VoterId,
     pub(crate) settings: Settings,
     pub(crate) raft: RawNode<Storage>,
     /// The last that has been applied.
     pub(crate) configuration: Configuration,
     /// The life that each node's copy was last heard to have.
-    pub(crate) peers: BTreeMap<NodeId, Life>,
+    pub(crate) peers: BTreeMap<NodeId, VoterId>,
     pub(crate) election: Election,
     pub(crate) leadership: Leadership,
     pub(crate) recovery: Recovery,
@@ -45,7 +45,7 @@ pub struct Group {
     pub(crate) unflushed: VecDeque<Unflushed>,
     pub(crate) read_answers: Vec<(Vec<u8>, LogIndex)>,
     /// A primary's last word of where its log begins, if this log did not reach that.
-    unanswered: Option<(Life, Option<Lone>, Epoch, EntryId)>,
+    unanswered: Option<(VoterId, Option<Lone>, Epoch, EntryId)>,
 }
 
 /// Why a copy cannot follow its primary by entries alone.
@@ -63,8 +63,8 @@ pub enum Need {
 
 impl Group {
     /// Starts from what the disk holds. `life` is the node's.
-    pub fn new(life: Life, stored: WorldLog, settings: Settings) -> Self {
-        let life = Life {
+    pub fn new(life: VoterId, stored: WorldLog, settings: Settings) -> Self {
+        let life = VoterId {
             incarnation: stored.incarnation,
             ..life
         };
@@ -96,7 +96,7 @@ impl Group {
     }
 
     /// This copy's.
-    pub fn life(&self) -> Life {
+    pub fn life(&self) -> VoterId {
         self.life
     }
 
@@ -300,7 +300,12 @@ impl Group {
         None
     }
 
-    fn on_raft_message(&mut self, from: Life, mut message: eraftpb::Message, host: &mut impl Host) {
+    fn on_raft_message(
+        &mut self,
+        from: VoterId,
+        mut message: eraftpb::Message,
+        host: &mut impl Host,
+    ) {
         if message.to != self.life.id() {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);

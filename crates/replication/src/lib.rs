@@ -4,7 +4,7 @@
 //! who votes, and recovery. It must not know what an entry means, how a snapshot travels, or where a
 //! world ought to live. It does no I/O, but asks a [`Host`].
 //!
-//! Raft itself is the `raft` crate, and its ids are [lives](reprise_types::membership::Life). All that
+//! Raft itself is the `raft` crate, and its ids are [lives](reprise_types::membership::VoterId). All that
 //! we add to its safety argument is in [`rules`].
 //!
 //! # Where the `raft` crate is not used as its authors meant

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::INVALID_ID;
-use reprise_types::membership::{Configuration, EntryId, Growth, Life};
+use reprise_types::membership::{Configuration, EntryId, Growth, VoterId};
 use reprise_types::{LogIndex, seal};
 use reprise_wal::RecordBody;
 
@@ -33,7 +33,8 @@ impl Group {
             return None;
         }
         // Any life may stand in for a founder that no one had met, even one that is only replaying the log.
-        let is_own = |seat: Life| self.life.continues(seat) && seat != Life::unknown(seat.node);
+        let is_own =
+            |seat: VoterId| self.life.continues(seat) && seat != VoterId::unknown(seat.node);
         match self.configuration.lives().all(is_own) {
             true => Some(Lone::Voter(self.epoch())),
             false => (self.log().at(self.commit())).map(|it| Lone::Learner(it, self.seal_of(it))),
@@ -48,7 +49,7 @@ impl Group {
         data.first_chunk().copied().filter(|_| seal::is_on(data))
     }
 
-    fn only_seat(&self) -> Option<Life> {
+    fn only_seat(&self) -> Option<VoterId> {
         let seat = self.configuration.lives().next()?;
         let is_only = self.configuration.nodes().all(|it| it == seat.node);
         (is_only && !self.is_forced()).then_some(seat)
@@ -159,7 +160,7 @@ impl Group {
         }
     }
 
-    fn committed_change(&self, seat: Life) -> Option<Configuration> {
+    fn committed_change(&self, seat: VoterId) -> Option<Configuration> {
         // The log is as of the last turn. Raft may since have replaced its end, and committed the new entries.
         let raft = &self.raft.raft.raft_log;
         let commit = LogIndex(raft.committed.min(raft.unstable.offset - 1));
@@ -167,7 +168,7 @@ impl Group {
     }
 
     /// The first configuration that it has yet to apply and that names another node than this seat's.
-    fn next_change(&self, seat: Life) -> Option<Configuration> {
+    fn next_change(&self, seat: VoterId) -> Option<Configuration> {
         let applied = LogIndex(self.raft.raft.raft_log.applied);
         let (after, last) = (applied.max(self.log().base().index), self.log().last());
         let entries = self.log().between(after, last.index, usize::MAX);

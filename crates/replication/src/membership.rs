@@ -11,7 +11,7 @@ use raft::eraftpb::{
     EntryType,
 };
 use raft::{Changer, ProgressTracker};
-use reprise_types::membership::{Configuration, EntryId, Life, Seats};
+use reprise_types::membership::{Configuration, EntryId, Seats, VoterId};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
 use reprise_wal::{Entry, WorldLog};
@@ -70,7 +70,7 @@ impl Group {
         self.leadership.has_admitted_all = false;
     }
 
-    pub(crate) fn meet(&mut self, life: Life) {
+    pub(crate) fn meet(&mut self, life: VoterId) {
         if self.peers.get(&life.node) != Some(&life) {
             self.forget_impostor(life);
         }
@@ -85,7 +85,7 @@ impl Group {
     }
 
     /// A node's next id can be foreseen, and a copy that lies may have acknowledged entries under it.
-    fn forget_impostor(&mut self, owner: Life) {
+    fn forget_impostor(&mut self, owner: VoterId) {
         let mut others = self.peers.values().filter(|it| it.node != owner.node);
         if let Some(other) = others.find(|it| it.id() == owner.id()) {
             self.forget(other.node);
@@ -93,14 +93,14 @@ impl Group {
     }
 
     /// A node's present life, which is taken to be the seated one until another is heard from.
-    pub(crate) fn life_of(&self, node: NodeId) -> Option<Life> {
+    pub(crate) fn life_of(&self, node: NodeId) -> Option<VoterId> {
         let known = (node == self.life.node).then_some(self.life);
         let known = known.or_else(|| self.peers.get(&node).copied());
         known.or_else(|| self.configuration.lives().find(|it| it.node == node))
     }
 
     /// The life that has an id in Raft.
-    pub(crate) fn find(&self, id: u64) -> Option<Life> {
+    pub(crate) fn find(&self, id: u64) -> Option<VoterId> {
         let others = self
             .configuration
             .lives()
@@ -178,7 +178,7 @@ impl Group {
     /// Whether these seats leave out a node that is within reach, while one that stays has yet to be seated
     /// again. The change could not end if the joiner failed, and waiting costs nothing.
     fn is_premature(&self, seats: &Seats, host: &impl Host) -> bool {
-        let is_returning = |seat: Life| {
+        let is_returning = |seat: VoterId| {
             seat != self.life && host.is_up(seat.node) && self.peers.get(&seat.node) != Some(&seat)
         };
         let mut leavers = (self.configuration.nodes()).filter(|&it| seats.of(it).is_none());
@@ -205,7 +205,7 @@ impl Group {
 
     fn count_present(&self, seats: &Seats, host: &impl Host) -> usize {
         let is_present =
-            |&life: &Life| host.is_up(life.node) && self.life_of(life.node) == Some(life);
+            |&life: &VoterId| host.is_up(life.node) && self.life_of(life.node) == Some(life);
         seats.lives().filter(is_present).count()
     }
 
@@ -215,7 +215,7 @@ impl Group {
     }
 
     fn next_seats(&self, nodes: impl Iterator<Item = NodeId>, host: &impl Host) -> Option<Seats> {
-        let has_caught_up = |life: &Life| {
+        let has_caught_up = |life: &VoterId| {
             let follower = self.leadership.followers.get(&life.id());
             *life == self.life
                 || follower.is_some_and(|it| it.flushed >= it.target)
@@ -312,8 +312,8 @@ pub(crate) fn latest_committed(stored: &WorldLog) -> (Configuration, LogIndex) {
 
 pub(crate) fn conf_state(configuration: &Configuration) -> ConfState {
     ConfState {
-        voters: configuration.voters.lives().map(Life::id).collect(),
-        voters_outgoing: configuration.outgoing.lives().map(Life::id).collect(),
+        voters: configuration.voters.lives().map(VoterId::id).collect(),
+        voters_outgoing: configuration.outgoing.lives().map(VoterId::id).collect(),
         ..Default::default()
     }
 }

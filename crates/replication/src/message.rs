@@ -1,7 +1,7 @@
 //! What the copies of a world say to each other about its log.
 
 use raft::eraftpb::{self, MessageType};
-use reprise_types::membership::{EntryId, Growth, Life};
+use reprise_types::membership::{EntryId, Growth, VoterId};
 use reprise_types::{Bytes, Epoch, LogIndex, NodeId, seal};
 use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::storage::{from_raft_entry, to_raft_entries};
 /// From one copy of a world to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) from: Life,
+    pub(crate) from: VoterId,
     /// The id of the life that has the addressee's seat, as far as the sender knows.
     pub(crate) seat: Option<u64>,
     pub(crate) lone: Option<Lone>,
@@ -143,7 +143,7 @@ impl Message {
     }
 
     /// Who sent it.
-    pub fn sender(&self) -> Life {
+    pub fn sender(&self) -> VoterId {
         self.from
     }
 }
@@ -169,7 +169,7 @@ impl RaftMessage {
         KINDS.get(usize::from(self.kind)).copied()
     }
 
-    pub(crate) fn into_raft(self, from: Life) -> Option<eraftpb::Message> {
+    pub(crate) fn into_raft(self, from: VoterId) -> Option<eraftpb::Message> {
         Some(eraftpb::Message {
             msg_type: self.kind()?,
             from: from.id(),

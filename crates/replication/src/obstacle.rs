@@ -2,7 +2,7 @@
 //! wrong advice would: so only the copy with the best log judges, and the others repeat what it says.
 
 use reprise_types::NodeId;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Group, Host, rules};
@@ -37,7 +37,7 @@ impl Group {
         let lost = self.lost_seats(host);
         // A vote must be flushed, so a node whose disk has stalled is of no more use than one that is away.
         let can_vote = |node| node == self.life.node || host.is_willing_to_lead(node);
-        let is_absent = |seat: &Life| !can_vote(seat.node) && !lost.contains(&seat.disk);
+        let is_absent = |seat: &VoterId| !can_vote(seat.node) && !lost.contains(&seat.disk);
         let mut absent = self
             .configuration
             .lives()

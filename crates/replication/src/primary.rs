@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::planted;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
@@ -77,7 +77,7 @@ impl Group {
     }
 
     /// How much of the primary's log a life has.
-    pub(crate) fn flushed_by(&self, life: Life) -> Option<LogIndex> {
+    pub(crate) fn flushed_by(&self, life: VoterId) -> Option<LogIndex> {
         Some(self.leadership.followers.get(&life.id())?.flushed)
     }
 
@@ -101,7 +101,7 @@ impl Group {
         }
     }
 
-    pub(crate) fn forget_acknowledgements(&mut self, life: Life) {
+    pub(crate) fn forget_acknowledgements(&mut self, life: VoterId) {
         self.leadership.followers.remove(&life.id());
         let fresh = raft::Progress::new(self.last_index().0 + 1, self.settings.messages_in_flight);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(life.id()) {
@@ -127,7 +127,7 @@ impl Group {
     }
 
     /// The other copies within reach, and how far Raft takes each to have come.
-    fn progress(&self, host: &impl Host) -> impl Iterator<Item = (Life, &raft::Progress)> {
+    fn progress(&self, host: &impl Host) -> impl Iterator<Item = (VoterId, &raft::Progress)> {
         let nodes = self
             .copies()
             .filter(|&it| it != self.life.node && host.is_up(it));
@@ -159,7 +159,7 @@ impl Group {
         let (earlier, now) = (self.raft.raft.msgs.len(), host.now());
         self.raft.ping();
         for heartbeat in self.raft.raft.msgs.split_off(earlier) {
-            if let Some(Life { node, .. }) = self.find(heartbeat.to)
+            if let Some(VoterId { node, .. }) = self.find(heartbeat.to)
                 && (self.leadership.heartbeats.get(&node))
                     .is_none_or(|&at| now >= at + host.lag(node))
             {
@@ -173,7 +173,7 @@ impl Group {
     /// they may only be slow, and the heartbeats that have queued behind them would each have them sent again.
     pub(crate) fn on_heartbeat_answer(
         &mut self,
-        from: Life,
+        from: VoterId,
         answer: eraftpb::Message,
         host: &impl Host,
     ) {
@@ -213,7 +213,7 @@ impl Group {
 
     /// How much of the log every learner within reach has. Only the primary knows.
     pub fn held_by_learners(&self, host: &impl Host) -> LogIndex {
-        let is_learner = |life: &Life| self.is_primary() && !self.is_voter(life.id());
+        let is_learner = |life: &VoterId| self.is_primary() && !self.is_voter(life.id());
         let learners = self.progress(host).filter(|(life, _)| is_learner(life));
         LogIndex(learners.map(|(_, it)| it.matched).min().unwrap_or(u64::MAX))
     }
@@ -222,7 +222,7 @@ impl Group {
     /// a new learner from holding up the primary's thread.
     fn pace_learners(&mut self) {
         let (last, usual) = (self.last_index().0, self.settings.messages_in_flight);
-        let voters = self.configuration.lives().map(Life::id);
+        let voters = self.configuration.lives().map(VoterId::id);
         for (&id, progress) in self.raft.raft.mut_prs().iter_mut() {
             let is_far_behind = progress.matched + (usual as u64) < last;
             let window = match is_far_behind && voters.clone().all(|voter| voter != id) {
@@ -243,7 +243,7 @@ impl Group {
         let earlier = self.raft.raft.msgs.len();
         act(self);
         let asker = asker.and_then(|node| self.life_of(node));
-        let needed = self.configuration.lives().chain(asker).map(Life::id);
+        let needed = self.configuration.lives().chain(asker).map(VoterId::id);
         let is_needless = |message: &mut eraftpb::Message| {
             message.msg_type == MessageType::MsgHeartbeat
                 && needed.clone().all(|id| id != message.to)

@@ -2,7 +2,7 @@
 
 use raft::eraftpb::{self, MessageType};
 use raft::{RaftState, RawNode};
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::probe::planted;
 use reprise_types::{Epoch, LogIndex};
 use reprise_wal::HardState;
@@ -12,7 +12,7 @@ use crate::storage::Storage;
 use crate::{Log, Settings};
 
 pub(crate) fn start_raft(
-    life: Life,
+    life: VoterId,
     log: Log,
     hard_state: HardState,
     commit: LogIndex,
@@ -47,7 +47,7 @@ pub(crate) fn at_least(hard_state: HardState, epoch: Epoch) -> HardState {
 }
 
 /// What the primary would send if Raft knew that its log begins after an entry that ours has.
-pub(crate) fn empty_append(primary: Life, epoch: Epoch, base: EntryId) -> eraftpb::Message {
+pub(crate) fn empty_append(primary: VoterId, epoch: Epoch, base: EntryId) -> eraftpb::Message {
     eraftpb::Message {
         msg_type: MessageType::MsgAppend,
         from: primary.id(),

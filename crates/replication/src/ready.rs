@@ -1,7 +1,7 @@
 //! What Raft has ready: writes and messages out, in a safe order.
 
 use raft::eraftpb::{self, MessageType};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
 use reprise_wal::{HardState, RecordBody};
@@ -149,7 +149,7 @@ impl Group {
         let from = self.life;
         let is_real = !self.is_forced() || self.is_primary() && self.has_all_of(node);
         let seat = self.configuration.voters.of(node).filter(|_| is_real);
-        let seat = seat.map(Life::id);
+        let seat = seat.map(VoterId::id);
         let message = Message {
             from,
             seat,

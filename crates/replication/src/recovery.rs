@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{CAMPAIGN_ELECTION, GetEntriesContext, INVALID_ID, StateRole};
-use reprise_types::membership::{Configuration, EntryId, Growth, Life};
+use reprise_types::membership::{Configuration, EntryId, Growth, VoterId};
 use reprise_types::probe::reached;
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 
@@ -25,9 +25,9 @@ pub(crate) struct Recovery {
     grown_in: Option<u64>,
     /// The stage of a campaign that the votes are for, and its epoch.
     ballot: (StateRole, Epoch),
-    votes: BTreeMap<NodeId, Life>,
+    votes: BTreeMap<NodeId, VoterId>,
     /// The latest from each node, and the life that said it.
-    pub hellos: BTreeMap<NodeId, (Life, Hello)>,
+    pub hellos: BTreeMap<NodeId, (VoterId, Hello)>,
     /// When a lone voter's word that it is barred from leading grows old.
     pub barred_until: Moment,
     /// The nodes that have said that they have no copy, and nothing since.
@@ -77,7 +77,7 @@ impl Group {
     pub(crate) fn is_quorum(
         &self,
         host: &impl Host,
-        agrees: impl Fn(NodeId) -> Option<Life>,
+        agrees: impl Fn(NodeId) -> Option<VoterId>,
     ) -> bool {
         if self.is_forced() {
             return rules::is_unanimous(&self.configuration, agrees);
@@ -95,22 +95,22 @@ impl Group {
     /// The seats to count as lost. A disk stays lost for ever, but the world may since have replaced it,
     /// and a stand-in may have been rolled back to before that. So each must have heard the operator itself.
     pub(crate) fn lost_seats(&self, host: &impl Host) -> Vec<DiskId> {
-        let has_heard = |life: Life, lost| match life == self.life {
+        let has_heard = |life: VoterId, lost| match life == self.life {
             true => host.declared_lost().contains(&lost),
             false => {
                 (self.hello_from(life.node)).is_some_and(|it| it.declared_lost.contains(&lost))
             }
         };
         // A founder that no one had met has no disk id to fence. All such seats share one that stands for none.
-        let is_written_off = |seat: &Life| {
+        let is_written_off = |seat: &VoterId| {
             let mut alike = self.configuration.lives().filter(|it| it.disk == seat.disk);
             host.lost_disks().contains(&seat.disk)
-                || *seat == Life::unknown(seat.node)
+                || *seat == VoterId::unknown(seat.node)
                     && host.declared_lost().contains(&seat.node)
                     && alike.all(|it| it == *seat)
         };
-        let is_lost = |seat: &Life| {
-            let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
+        let is_lost = |seat: &VoterId| {
+            let present = |other: VoterId| self.life_of(other.node).filter(|&it| it != other);
             let others = self.configuration.lives().filter(|it| it.node != seat.node);
             is_written_off(seat)
                 && others
@@ -159,7 +159,7 @@ impl Group {
         (self.epoch().0 + 1).max(self.configuration.at.epoch.0)
     }
 
-    pub(crate) fn note_vote(&mut self, from: Life, answer: &eraftpb::Message) {
+    pub(crate) fn note_vote(&mut self, from: VoterId, answer: &eraftpb::Message) {
         let raft = &self.raft.raft;
         let asked = match raft.state {
             StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.next_epoch()),
@@ -172,7 +172,7 @@ impl Group {
     }
 
     /// Those for the present stage of the present campaign, this copy's own included.
-    fn votes(&mut self) -> &mut BTreeMap<NodeId, Life> {
+    fn votes(&mut self) -> &mut BTreeMap<NodeId, VoterId> {
         let ballot = (self.raft.raft.state, self.epoch());
         if std::mem::replace(&mut self.recovery.ballot, ballot) != ballot {
             self.recovery.votes.clear();
@@ -211,7 +211,7 @@ impl Group {
     pub(crate) fn count_stand_in_acknowledgements(&mut self, host: &impl Host) {
         let lost = self.lost_seats(host);
         let is_present =
-            |seat: Life| self.life_of(seat.node) == Some(seat) && !lost.contains(&seat.disk);
+            |seat: VoterId| self.life_of(seat.node) == Some(seat) && !lost.contains(&seat.disk);
         if self.configuration.lives().all(is_present) {
             return;
         }
@@ -255,7 +255,7 @@ impl Group {
         }
     }
 
-    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello, is_lone: bool) {
+    pub(crate) fn learn_from(&mut self, from: VoterId, hello: Hello, is_lone: bool) {
         let is_outgrown = is_lone && self.recovery.grown_in >= Some(era(hello.commit.epoch));
         let is_lacking = |entry| !self.log().reaches(entry);
         let is_news = !is_outgrown && (!is_lacking(self.floor()) || hello.commit > self.floor());

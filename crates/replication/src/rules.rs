@@ -1,10 +1,10 @@
 //! All that we add to Raft's reasons for safety, as pure functions. The model checker calls them too.
 //!
 //! A *stand-in* is a life that answers for its node while an earlier life has the seat. It is *harmed*
-//! if it does not [continue](Life::continues) that one, and so may lack what that one acknowledged.
+//! if it does not [continue](VoterId::continues) that one, and so may lack what that one acknowledged.
 
 use reprise_types::membership::{
-    Configuration, EntryId, Growth, LEAST_SEATS, Life, MAX_SEATS, Seats,
+    Configuration, EntryId, Growth, LEAST_SEATS, MAX_SEATS, Seats, VoterId,
 };
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
@@ -22,14 +22,14 @@ const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 pub fn is_quorum(
     configuration: &Configuration,
     lost: &[DiskId],
-    agrees: impl Fn(NodeId) -> Option<Life>,
+    agrees: impl Fn(NodeId) -> Option<VoterId>,
 ) -> bool {
     let is_enough = |seats| has_majority(seats, &agrees) || has_every_node(seats, lost, &agrees);
     is_enough(&configuration.voters)
         && (!configuration.is_joint() || is_enough(&configuration.outgoing))
 }
 
-fn has_majority(seats: &Seats, agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
+fn has_majority(seats: &Seats, agrees: impl Fn(NodeId) -> Option<VoterId>) -> bool {
     let seated = seats
         .lives()
         .filter(|&seat| agrees(seat.node) == Some(seat));
@@ -37,9 +37,13 @@ fn has_majority(seats: &Seats, agrees: impl Fn(NodeId) -> Option<Life>) -> bool 
 }
 
 /// Whatever is committed is on a majority, so it survives if the harmed are fewer than that.
-fn has_every_node(seats: &Seats, lost: &[DiskId], agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
-    let is_counted = |seat: Life| agrees(seat.node).is_some() || lost.contains(&seat.disk);
-    let is_harmed = |seat: &Life| !agrees(seat.node).is_some_and(|life| life.continues(*seat));
+fn has_every_node(
+    seats: &Seats,
+    lost: &[DiskId],
+    agrees: impl Fn(NodeId) -> Option<VoterId>,
+) -> bool {
+    let is_counted = |seat: VoterId| agrees(seat.node).is_some() || lost.contains(&seat.disk);
+    let is_harmed = |seat: &VoterId| !agrees(seat.node).is_some_and(|life| life.continues(*seat));
     let may_be_whole = seats.lives().filter(is_harmed).count() < seats.majority();
     !seats.is_empty() && seats.lives().all(is_counted) && may_be_whole
 }
@@ -50,7 +54,7 @@ fn has_every_node(seats: &Seats, lost: &[DiskId], agrees: impl Fn(NodeId) -> Opt
 pub fn commit_index(
     configuration: &Configuration,
     lost: &[DiskId],
-    held: &[(Life, LogIndex)],
+    held: &[(VoterId, LogIndex)],
 ) -> LogIndex {
     let is_committed = |&index: &LogIndex| {
         let holders = || held.iter().filter(|it| it.1 >= index).map(|it| it.0);
@@ -76,7 +80,7 @@ pub fn may_vote_for(last: EntryId, floor: EntryId) -> bool {
 pub fn next_seats(
     seats: &Seats,
     nodes: impl IntoIterator<Item = NodeId>,
-    caught_up: impl Fn(NodeId) -> Option<Life>,
+    caught_up: impl Fn(NodeId) -> Option<VoterId>,
 ) -> Option<Seats> {
     let seat = |node| caught_up(node).or_else(|| seats.of(node));
     nodes.into_iter().map(seat).collect()
@@ -100,7 +104,7 @@ pub fn supersedes(next: &Configuration, own: &Configuration, epoch: Epoch) -> bo
 }
 
 /// Whether a life needs no other to elect it and to commit.
-pub fn is_own_quorum(configuration: &Configuration, life: Life) -> bool {
+pub fn is_own_quorum(configuration: &Configuration, life: VoterId) -> bool {
     is_quorum(configuration, &[], |node| {
         Some(life).filter(|it| it.node == node)
     })
@@ -110,7 +114,7 @@ pub fn is_own_quorum(configuration: &Configuration, life: Life) -> bool {
 /// epochs a later state of its disk has led, so it draws one, and an id still names only one entry.
 ///
 /// It takes at most a thousandth of what is left of the era's first half, and so never uses an era up.
-pub fn lone_epoch(last: Epoch, life: Life) -> Epoch {
+pub fn lone_epoch(last: Epoch, life: VoterId) -> Epoch {
     let room = (EPOCHS_PER_ERA / 2).saturating_sub(last.0 % EPOCHS_PER_ERA) / 1024;
     let share = life.id().wrapping_mul(ODD) >> 32;
     Epoch(last.0 + 1 + ((share * room) >> 32))
@@ -120,7 +124,10 @@ pub fn lone_epoch(last: Epoch, life: Life) -> Epoch {
 pub fn next_growth(last: &Configuration, voters: &Seats, at: EntryId) -> Option<Growth> {
     let is_growing = last.voters.len() == 1 && voters.len() > 1;
     let mix = |id: u64, part: u64| (id.rotate_left(29) ^ part).wrapping_mul(ODD);
-    let parts = voters.lives().map(Life::id).chain([at.epoch.0, at.index.0]);
+    let parts = voters
+        .lives()
+        .map(VoterId::id)
+        .chain([at.epoch.0, at.index.0]);
     let new = is_growing.then(|| Growth {
         era: era(at.epoch),
         id: parts.fold(0, mix),
@@ -150,9 +157,9 @@ pub fn is_void(entry: EntryId, epoch: Epoch) -> bool {
 pub fn forced(
     last: &Configuration,
     listed: &[NodeId],
-    mut answering: Vec<Life>,
+    mut answering: Vec<VoterId>,
 ) -> Option<Configuration> {
-    let rank = |it: &Life| (!listed.contains(&it.node), !last.names(it.node));
+    let rank = |it: &VoterId| (!listed.contains(&it.node), !last.names(it.node));
     answering.sort_by_key(|it| (rank(it), it.node));
     let voters = answering.iter().filter(|it| rank(it) != (true, true));
     let fewest = if last.voters.len() == 1 { 1 } else { 2 };
@@ -166,6 +173,6 @@ pub fn forced(
 
 /// A forced election needs the very life of every seat. Two that share two seats, or one of two, can then
 /// not both be won, and the later winner has all that the earlier one committed.
-pub fn is_unanimous(forced: &Configuration, agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
+pub fn is_unanimous(forced: &Configuration, agrees: impl Fn(NodeId) -> Option<VoterId>) -> bool {
     forced.lives().all(|seat| agrees(seat.node) == Some(seat))
 }

@@ -1,6 +1,6 @@
 //! Handing the lead to another voter without waiting for a time-out.
 
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId};
 
@@ -18,7 +18,7 @@ pub(crate) struct Transfers {
 }
 
 struct Transfer {
-    successor: Life,
+    successor: VoterId,
     is_told: bool,
     give_up_at: Moment,
 }
@@ -56,8 +56,8 @@ impl Group {
     }
 
     /// One of the willing voters that have everything committed.
-    fn choose_successor(&self, wanted: Option<NodeId>, host: &impl Host) -> Option<Life> {
-        let is_fit = |&voter: &Life| {
+    fn choose_successor(&self, wanted: Option<NodeId>, host: &impl Host) -> Option<VoterId> {
+        let is_fit = |&voter: &VoterId| {
             voter.node != self.life.node
                 && self.life_of(voter.node) == Some(voter)
                 && self.flushed_by(voter) >= Some(self.commit())

@@ -148,7 +148,7 @@ pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The arrivals that an address may make at once, as the time that they would take at its rate.
 pub(crate) const ARRIVAL_BURST: Duration = Duration::from_secs(5);
 /// Clients leave one in this many of the process's files to the log, the snapshots and the peers.
-pub(crate) const FILES_KEPT_ONE_IN: usize = 8;
+pub(crate) const FILES_KEPT_DIVISOR: usize = 8;
 
 /// How often an issuer's keys are fetched, and so how long one that it withdraws stays good.
 pub(crate) const KEY_REFRESH: Duration = Duration::from_mins(5);
@@ -167,7 +167,7 @@ pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 pub(crate) const VIEW_THREADS: (usize, usize) = (2, 16);
 /// A world's view actors run on its executor's thread while all of them together take less than
 /// one part in this many of a core...
-pub(crate) const LIGHT_WORLD_ONE_IN: u32 = 4;
+pub(crate) const LIGHT_WORLD_DIVISOR: u32 = 4;
 /// ...over periods of this length.
 pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
@@ -191,11 +191,11 @@ pub(crate) const IDLE_CORES_TO_KEEP: f64 = 1.5;
 /// A world gives its core back if it has had it for less than this share of the time.
 pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
 /// At most one in this many of the executors' threads is given over to one world.
-pub(crate) const PINNED_THREADS_ONE_IN: usize = 2;
+pub(crate) const PINNED_THREADS_DIVISOR: usize = 2;
 /// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// One address or token reads on at most one in this many of them.
-pub(crate) const READER_THREADS_ONE_IN: usize = 2;
+pub(crate) const READER_THREADS_DIVISOR: usize = 2;
 /// The threads of the process that compiles a module.
 pub(crate) const COMPILER_THREADS: usize = 4;
 /// Their processor time in all, their memory, and what they may make, for a module that is offered.

@@ -39,7 +39,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let (log, recovered) = open_log(&settings, folder.clone(), &generation)?;
     let mut config = settings.config.clone();
     config.objection_to_founding = settings.founding.objection();
-    let breadcrumbs = Arc::new(open_breadcrumbs(&settings)?);
+    let crash_record = Arc::new(open_crash_record(&settings)?);
 
     let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);
     let (clients, peers) = (settings.listen, settings.peer_listen);
@@ -51,7 +51,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         recovered,
         runtime.clone(),
         folder,
-        breadcrumbs,
+        crash_record,
         random()?,
         clock::now(),
     );
@@ -78,7 +78,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         }
     });
     tokio.block_on(async {
-        let sockets = files - files / limits::FILES_KEPT_ONE_IN;
+        let sockets = files - files / limits::FILES_KEPT_DIVISOR;
         tracing::info!("the limit on open files allows {sockets} clients");
         let front = Front::new(addresses.clone(), gauges, &settings, sockets);
         let listener = tokio::net::TcpListener::from_std(public)?;
@@ -107,7 +107,7 @@ fn open_log(
     Ok((log, recovered))
 }
 
-fn open_breadcrumbs(settings: &Settings) -> Result<CrumbFiles> {
+fn open_crash_record(settings: &Settings) -> Result<CrumbFiles> {
     let Config { cluster, node, .. } = settings.config;
     let mark = (settings.mark_folder.as_ref()).map(|marks| mark_path(marks, cluster, node));
     CrumbFiles::open(&settings.data, mark.as_deref()).context("cannot read how the last run ended")
@@ -128,7 +128,7 @@ fn start_threads(
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
     let executor_threads = threads(limits::EXECUTOR_THREADS);
-    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_ONE_IN);
+    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_DIVISOR);
     let job_width = threads(limits::JOB_THREADS);
     let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {
@@ -146,7 +146,7 @@ fn start_threads(
             shared_pool("views", threads(limits::VIEW_THREADS))?,
         ),
         jobs: Jobs::new(job_pool.clone(), job_width),
-        readers: Readers::new(job_width / limits::READER_THREADS_ONE_IN),
+        readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
         token_reads: Jobs::new(job_pool, job_width),
         remote_jobs: match settings.config.archiving {
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,

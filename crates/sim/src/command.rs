@@ -150,10 +150,10 @@ impl Command {
             .scenario
             .as_ref()
             .map(|name| format!(" --scenario {name}"));
-        let patience = self
+        let timeout = self
             .drop_absent_after
             .map(|ms| format!(" --drop-absent-after {ms}"));
-        let options = String::from_iter(scenario.into_iter().chain(patience));
+        let options = String::from_iter(scenario.into_iter().chain(timeout));
         format!("reprise sim --seed {seed}{game}{options}")
     }
 

@@ -1,7 +1,7 @@
 //! A large fleet of mostly quiet worlds, and what it costs to keep: `reprise sim --fleet`.
 //!
 //! It is the simulation of any seed, checks included, with the settings that ship and no storm. The
-//! fleet is built and left idle; then one machine is lost, and then the steward's.
+//! fleet is built and left idle; then one machine is lost, and then the fleet controller's.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,7 +21,7 @@ const REST: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_secs(5);
 /// How often to look whether a stage is over, and when to give up on it.
 const GLANCE: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 /// The worlds that are asked for at once.
 const BATCH: usize = 20;
 
@@ -84,8 +84,11 @@ impl Simulation {
         self.run_for(REST)?;
         let idle = self.load_during(|it| it.run_for(IDLE))?;
 
-        let stewards = self.voters(WorldId::DIRECTORY);
-        let ordinary = self.settings.node_ids().find(|it| !stewards.contains(it));
+        let directory_voters = self.voters(WorldId::DIRECTORY);
+        let ordinary = self
+            .settings
+            .node_ids()
+            .find(|it| !directory_voters.contains(it));
         let loss = self.lose(ordinary.expect("a fleet has a node to spare"))?;
         self.run_for(REST)?;
         let steward = self.checker.ledger.primary(WorldId::DIRECTORY);
@@ -196,12 +199,12 @@ impl Simulation {
         goal: &str,
         mut is_done: impl FnMut(&mut Self) -> Checked<bool>,
     ) -> Checked {
-        let deadline = self.now() + PATIENCE;
+        let deadline = self.now() + TIMEOUT;
         while !is_done(self)? {
             require!(
                 Promise::Upkeep,
                 self.now() < deadline,
-                "{PATIENCE:?} is not enough for {goal}"
+                "{TIMEOUT:?} is not enough for {goal}"
             );
             self.run_for(GLANCE)?;
         }

@@ -218,7 +218,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // These follow from other settings, since one more draw would change what every seed does.
         heartbeat_interval: ping_interval * 10 + delay * 2,
         token_lease: ping_interval * 4 + delay * 4,
-        read_patience: ping_interval + delay,
+        read_timeout: ping_interval + delay,
         write_delay: dice.millis(1..=100),
         // Likewise. They are long, so that a few players make as much of a queue as a thousand would.
         write_gap: ping_interval / 4,
@@ -231,7 +231,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         },
         merge_bytes: dice.magnitude(16..=4096) as usize,
         client_backlog_bytes: dice.magnitude(256..=1 << 20) as usize,
-        compile_patience: dice.millis(10..=3000),
+        compile_timeout: dice.millis(10..=3000),
         slice_us: dice.magnitude(1..=30) as u32,
         slice_interval: dice.millis(1..=30),
         check_interval: dice.millis(50..=1000),
@@ -245,7 +245,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
         quota_bytes: usual.quota_bytes,
-        call_patience: dice.millis(1..=1000),
+        max_queue_wait: dice.millis(1..=1000),
         probation: dice.millis(1..=5000),
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),

@@ -90,7 +90,7 @@ pub struct Snapshot {
     proof: Proof,
     /// Where the living world's stores were when they matched this snapshot, if they ever did.
     moments: Option<[Checkpoint; 2]>,
-    /// What it must bear out when it is read back, if this process wrote it.
+    /// What it must confirm when it is read back, if this process wrote it.
     checksums: Option<Box<Checksums>>,
 }
 

@@ -89,7 +89,7 @@ impl Check {
         check.finish(jobs.into_iter().map(ShardJob::run).collect::<Result<_>>()?)
     }
 
-    /// Takes the results of all the jobs, and gives the hashes that what is on disk bears out.
+    /// Takes the results of all the jobs, and gives the hashes that what is on disk confirms.
     pub fn finish(self, reads: Vec<ShardRead>) -> Result<Hashes> {
         let Self(mut reading) = self;
         for read in reading.in_order(reads) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use reprise_types::{Digest, IndexId, TableId};
 
-use crate::sieve::SievedAudit;
+use crate::partial_index::PartialIndexAudit;
 use crate::table::Totals;
 use crate::{Corruption, Recount, Sweep, Tables, Tally};
 
@@ -14,7 +14,7 @@ pub struct Audit {
     /// The indexes still to be read, the current one first.
     indexes: VecDeque<(Tally, Sweep)>,
     /// These are read last.
-    sieved: BTreeMap<TableId, SievedAudit>,
+    partial: BTreeMap<TableId, PartialIndexAudit>,
     /// What the store believed about each table, and its counter.
     claims: Vec<(Totals, u64)>,
     hash: Digest,
@@ -27,32 +27,32 @@ impl Audit {
         let claims = tables.tables.iter().map(|it| (it.totals, it.counter));
         let (claims, hash) = (claims.collect(), tables.hash());
         let stored = (0..).map(TableId).zip(&mut tables.tables);
-        let sieved = stored.filter_map(|(id, table)| {
-            let audit = SievedAudit::new(table.sieved.take()?, table.plan.clone());
+        let partial = stored.filter_map(|(id, table)| {
+            let audit = PartialIndexAudit::new(table.partial.take()?, table.plan.clone());
             Some((id, audit))
         });
-        let sieved = sieved.collect();
+        let partial = partial.collect();
         let sweeps = tables.into_sweeps();
         let indexes = sweeps.map(|(table, index, sweep)| (recount.tally(table, index), sweep));
         Self {
             indexes: indexes.collect(),
-            sieved,
+            partial,
             recount,
             claims,
             hash,
         }
     }
 
-    /// Reads about `bytes` more. At the end, gives the view's hash, which the rows have borne out.
+    /// Reads about `bytes` more. At the end, gives the view's hash, which the rows have confirmed.
     pub fn step(&mut self, bytes: usize) -> Result<Option<Digest>, Corruption> {
         let mut read = 0;
         while let Some((tally, sweep)) = self.indexes.front_mut() {
-            let sieved = self.sieved.get_mut(&tally.table);
-            let mut sieved = sieved.filter(|_| tally.index == IndexId::PRIMARY);
+            let partial = self.partial.get_mut(&tally.table);
+            let mut partial = partial.filter(|_| tally.index == IndexId::PRIMARY);
             let inspected = sweep.inspect(|entry| {
                 read += entry.len();
                 tally.count(entry)?;
-                (sieved.iter_mut()).for_each(|it| it.expect(tally.layout.value(entry)));
+                (partial.iter_mut()).for_each(|it| it.expect(tally.layout.value(entry)));
                 Ok(())
             });
             let sums = &self.recount.tables[usize::from(tally.table.0)];
@@ -64,7 +64,7 @@ impl Audit {
                 return Ok(None);
             }
         }
-        while let Some(mut audit) = self.sieved.first_entry() {
+        while let Some(mut audit) = self.partial.first_entry() {
             let sums = &self.recount.tables[usize::from(audit.key().0)];
             let stepped = audit.get_mut().step();
             match stepped.map_err(|(index, problem)| sums.corruption(index, problem.0))? {
@@ -168,9 +168,9 @@ mod tests {
     }
 
     #[test]
-    fn damage_to_a_sieved_index_is_found() {
+    fn damage_to_a_partial_index_is_found() {
         let mut store = Store::holding(veins());
-        store.sieve(TableId(0), Arc::new(|row| row[1] % 2 == 1));
+        store.add_partial_index(TableId(0), Arc::new(|row| row[1] % 2 == 1));
         assert_eq!(Audit::new(store.freeze()).finish(), Ok(veins().hash()));
 
         for (index, key, damage) in [
@@ -180,7 +180,7 @@ mod tests {
             (1, &[8, 1, 1], Edit::Put(&[8, 1, 1])),
         ] {
             let mut tables = store.freeze();
-            let trees = &mut tables.tables[0].sieved.as_mut().unwrap().trees;
+            let trees = &mut tables.tables[0].partial.as_mut().unwrap().trees;
             trees[index].write(key, Generation::RESTORED, |_| damage);
             let report = Audit::new(tables).finish().unwrap_err().to_string();
             assert!(report.contains("its copy for visible rows"), "{report}");

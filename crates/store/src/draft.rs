@@ -5,10 +5,10 @@ use std::ops::Bound;
 use reprise_types::upgrade::Descent;
 use reprise_types::{IndexId, Table, TableId, Visibility};
 
-use crate::sieve::Sieved;
+use crate::partial_index::PartialIndex;
 use crate::table::{Scratch, StoredTable, Totals};
 use crate::tree::{Edit, Generation};
-use crate::{Direction, KeyRange, Sieve, Tables, WriteError};
+use crate::{Direction, IndexPredicate, KeyRange, Tables, WriteError};
 
 pub(crate) struct Draft {
     /// The old table.
@@ -16,7 +16,7 @@ pub(crate) struct Draft {
     /// Only the trees of `building` hold anything.
     table: StoredTable,
     building: Vec<IndexId>,
-    /// The indexes whose copies for visible rows it makes, once it has been given a sieve.
+    /// The indexes whose copies for visible rows it makes, once it has been given an index predicate.
     copying: Vec<IndexId>,
     primary_key: Vec<u8>,
     scratch: Scratch,
@@ -28,7 +28,7 @@ impl Draft {
     pub(crate) fn new(old: &Table, definition: &Table, descent: &Descent) -> Self {
         let table = StoredTable::new(definition);
         let copying = match definition.visibility {
-            Visibility::Rule(_) if has_same_sieve(old, definition, descent) => {
+            Visibility::Rule(_) if has_same_predicate(old, definition, descent) => {
                 descent.unbuilt().collect()
             }
             Visibility::Rule(_) => table.plan.indexes().collect(),
@@ -62,27 +62,32 @@ impl Draft {
         }
     }
 
-    /// How many trees a row is written to, with or without the copies that a sieve would call for.
+    /// How many trees a row is written to, with or without the copies that an index predicate would call for.
     pub(crate) fn tree_count(&self, with_copies: bool) -> usize {
         self.building.len() + usize::from(with_copies) * self.copying.len()
     }
 
-    pub(crate) fn sieved_bytes(&self) -> u64 {
-        self.table.sieved_trees().iter().map(|it| it.weight).sum()
+    pub(crate) fn partial_index_bytes(&self) -> u64 {
+        self.table.partial_trees().iter().map(|it| it.weight).sum()
     }
 
     /// Begins to make copies, with the rows that it has been given so far. Those came from the old keys
     /// below `end`.
-    pub(crate) fn sieve(&mut self, sieve: Sieve, end: Option<&[u8]>, old: &Tables) {
+    pub(crate) fn add_partial_index(
+        &mut self,
+        predicate: IndexPredicate,
+        end: Option<&[u8]>,
+        old: &Tables,
+    ) {
         // A hollow one has lost its rows, and will be made again.
         if self.copying.is_empty() || self.is_hollow {
             return;
         }
         let (plan, rows) = (&*self.table.plan, &self.table.trees[0]);
-        let mut sieved = Sieved::empty(plan, sieve);
+        let mut partial = PartialIndex::empty(plan, predicate);
         let mut add = |row: &[u8]| {
             let scratch = (&mut self.primary_key, &mut self.scratch);
-            sieved.draft((plan, &self.copying), (row, true), scratch);
+            partial.draft((plan, &self.copying), (row, true), scratch);
         };
         if self.building.contains(&IndexId::PRIMARY) {
             let mut cursor = rows.seek(Some(&[]));
@@ -94,7 +99,7 @@ impl Draft {
             let done = KeyRange::new(Bound::Unbounded, end);
             (old.scan(self.from, IndexId::PRIMARY, &done, Direction::Forward)).for_each(add);
         }
-        self.table.sieved = Some(sieved);
+        self.table.partial = Some(partial);
     }
 
     pub(crate) fn add(&mut self, row: &[u8], old: &Tables) -> Result<(), String> {
@@ -143,9 +148,9 @@ impl Draft {
                 return Err(WriteError::Duplicate { index });
             }
         }
-        if let Some(sieved) = &mut self.table.sieved {
+        if let Some(partial) = &mut self.table.partial {
             let scratch = (&mut self.primary_key, &mut self.scratch);
-            sieved.draft((plan, &self.copying), (row, is_added), scratch);
+            partial.draft((plan, &self.copying), (row, is_added), scratch);
         }
         Ok(())
     }
@@ -178,25 +183,26 @@ impl Draft {
         if self.building.is_empty() {
             table.totals = before.totals;
         }
-        if has_same_sieve(&before.plan.definition, &table.plan.definition, descent) {
-            // Unless it has a copy of every index it keeps none, and they are made when it is given a sieve.
-            let (made, had) = (table.sieved.take(), before.sieved.as_ref());
+        if has_same_predicate(&before.plan.definition, &table.plan.definition, descent) {
+            // Unless it has a copy of every index it keeps none, and they are made when it is given an index predicate.
+            let (made, had) = (table.partial.take(), before.partial.as_ref());
             let copy = |(place, kept): (usize, &Option<IndexId>)| match kept {
                 Some(kept) => Some(had?.trees[usize::from(kept.0)].clone()),
                 None => Some(made.as_ref()?.trees[place].clone()),
             };
             let trees: Option<_> = descent.indexes.iter().enumerate().map(copy).collect();
-            let sieve = made.as_ref().or(had).map(|it| it.sieve.clone());
-            table.sieved = (sieve.zip(trees)).map(|(sieve, trees)| Sieved { sieve, trees });
+            let predicate = made.as_ref().or(had).map(|it| it.predicate.clone());
+            table.partial =
+                (predicate.zip(trees)).map(|(predicate, trees)| PartialIndex { predicate, trees });
         }
         table.counter = (table.plan.definition.auto_increment).map_or(0, |_| before.counter);
         table
     }
 }
 
-/// Whether the same rows pass the sieves of both tables. Names do not count: one that both tables have, as each
+/// Whether the same rows pass the index predicates of both tables. Names do not count: one that both tables have, as each
 /// in their rule must be, is in the same place if the rows are kept.
-fn has_same_sieve(old: &Table, new: &Table, descent: &Descent) -> bool {
+fn has_same_predicate(old: &Table, new: &Table, descent: &Descent) -> bool {
     let mut columns = old.columns.iter().zip(&new.columns);
     descent.keeps_rows
         && old.visibility == new.visibility

@@ -42,16 +42,16 @@ impl Tables {
         self.walk(table, (tree, index == IndexId::PRIMARY), range, direction)
     }
 
-    /// The same for only the rows that pass the table's [sieve](crate::Store::sieve), with no work for any
+    /// The same for only the rows that pass the table's [index predicate](crate::Store::add_partial_index), with no work for any
     /// other. If it has been given none, every row passes.
-    pub fn sieved_entries<'a, 'r>(
+    pub fn partial_entries<'a, 'r>(
         &'a self,
         table: TableId,
         index: IndexId,
         range: &'r KeyRange,
         direction: Direction,
     ) -> Entries<'a, 'r> {
-        match self.table(table).sieved_trees().get(usize::from(index.0)) {
+        match self.table(table).partial_trees().get(usize::from(index.0)) {
             None => self.entries(table, index, range, direction),
             tree => self.walk(table, (tree, false), range, direction),
         }

@@ -5,7 +5,7 @@
 //! the rows behind the cursor convert to: they follow from the tables and the cursor, and a snapshot
 //! need not hold them.
 //!
-//! A draft also makes the [copies of indexes](crate::Store::sieve) that its table cannot keep, so that the
+//! A draft also makes the [copies of indexes](crate::Store::add_partial_index) that its table cannot keep, so that the
 //! switch reads no rows. From revision 5 that counts as work, and a table has a draft even for that alone.
 //!
 //! Rows may become far larger than they were. Beyond its room, a draft becomes hollow: it gives the same
@@ -22,7 +22,7 @@ use reprise_types::{Bytes, Features, IndexId, ReducerId, Revision, TableId, prob
 use crate::draft::Draft;
 use crate::limits::CONVERTED_BYTES_PER_US;
 use crate::table::StoredTable;
-use crate::{Change, Direction, KeyRange, Sieve, Tables};
+use crate::{Change, Direction, IndexPredicate, KeyRange, Tables};
 
 /// Runs a migration function on a row. It gives the new row, and the work that it took in nominal
 /// microseconds. The same row must always give the same answer.
@@ -74,22 +74,27 @@ impl Migration {
         Ok(())
     }
 
-    /// Gives a new table's draft the sieve that the table will have. It reads the rows that have been converted,
-    /// whose changes must all have been followed, and changes no result but [`Self::sieved_bytes`].
-    pub fn sieve(&mut self, table: TableId, sieve: Sieve, tables: &Tables) {
+    /// Gives a new table's draft the index predicate that the table will have. It reads the rows that have been converted,
+    /// whose changes must all have been followed, and changes no result but [`Self::partial_index_bytes`].
+    pub fn add_partial_index(
+        &mut self,
+        table: TableId,
+        predicate: IndexPredicate,
+        tables: &Tables,
+    ) {
         let end = match table.cmp(&self.frontier.0) {
             Ordering::Less => None,
             Ordering::Equal => Some(&self.frontier.1[..]),
             Ordering::Greater => Some(&[][..]),
         };
         if let Some(draft) = self.drafts.get_mut(&table) {
-            draft.sieve(sieve, end, tables);
+            draft.add_partial_index(predicate, end, tables);
         }
     }
 
     /// The weight of the copies that it has made for those.
-    pub fn sieved_bytes(&self) -> u64 {
-        self.drafts.values().map(Draft::sieved_bytes).sum()
+    pub fn partial_index_bytes(&self) -> u64 {
+        self.drafts.values().map(Draft::partial_index_bytes).sum()
     }
 
     /// Bounds the memory that converted rows take from now on. It changes no result but

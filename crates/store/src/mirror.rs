@@ -25,7 +25,7 @@ impl Mirror {
         for (id, table) in (0..).map(TableId).zip(&mut tables.tables) {
             if !held.contains(&id) {
                 table.trees.clear();
-                table.sieved = None;
+                table.partial = None;
             }
         }
         tables.generation = tables.generation.next();
@@ -65,9 +65,9 @@ impl Mirror {
             let replaced = before.map_or(0, <[u8]>::len);
             self.own_bytes = (self.own_bytes + row.len()).saturating_sub(replaced);
         }
-        if let Some(sieved) = &mut stored.sieved {
+        if let Some(partial) = &mut stored.partial {
             let place = (&*stored.plan, key);
-            self.own_bytes += sieved.follow(place, (before, row), (now, true), scratch);
+            self.own_bytes += partial.follow(place, (before, row), (now, true), scratch);
         }
         if (before.zip(row)).is_some_and(|(before, row)| stored.keeps_indexes(before, row)) {
             return;
@@ -104,8 +104,8 @@ impl Mirror {
             ..
         } = &self.tables;
         let differs = |(ours, theirs): (&StoredTable, &StoredTable)| {
-            let sieved = ours.sieved_trees().iter().zip(theirs.sieved_trees());
-            let mut trees = ours.trees.iter().zip(&theirs.trees).chain(sieved);
+            let partial = ours.partial_trees().iter().zip(theirs.partial_trees());
+            let mut trees = ours.trees.iter().zip(&theirs.trees).chain(partial);
             !trees.all(|(ours, theirs)| ours.mirrors(theirs, *generation))
         };
         let place = tables.iter().zip(&original.tables).position(differs)?;

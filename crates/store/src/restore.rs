@@ -70,7 +70,7 @@ impl Assembly {
             Ok(StoredTable {
                 plan: sums.plan.clone(),
                 trees: builders.into_iter().map(Builder::finish).collect(),
-                sieved: None,
+                partial: None,
                 totals: sums.totals,
                 counter: counter(id),
             })

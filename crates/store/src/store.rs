@@ -7,10 +7,10 @@ use reprise_types::upgrade::Plan;
 use reprise_types::{IndexId, Revision, Schema, TableId, probe};
 
 use crate::limits::KEPT_CHANGES;
-use crate::sieve::Sieved;
+use crate::partial_index::PartialIndex;
 use crate::table::{Scratch, StoredTable};
 use crate::tree::{Aids, Generation, Hints};
-use crate::{Direction, KeyRange, Migration, Row, Scan, Sieve, Tables, Trail, WriteError};
+use crate::{Direction, IndexPredicate, KeyRange, Migration, Row, Scan, Tables, Trail, WriteError};
 
 /// One write to one row. A transaction that writes a row twice makes two of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,15 +131,15 @@ impl Store {
         frozen
     }
 
-    /// From now on keeps [copies of a table's indexes](Tables::sieved_entries) for the rows that pass. That
+    /// From now on keeps [copies of a table's indexes](Tables::partial_entries) for the rows that pass. That
     /// reads every row, unless the table has them: they last as long as its rule and its types, and a
-    /// [migration](Migration::sieve) can make them. The new test must then pass the same rows.
-    pub fn sieve(&mut self, table: TableId, sieve: Sieve) {
+    /// [migration](Migration::add_partial_index) can make them. The new test must then pass the same rows.
+    pub fn add_partial_index(&mut self, table: TableId, predicate: IndexPredicate) {
         let stored = &mut self.tables.tables[usize::from(table.0)];
-        if let Some(sieved) = &mut stored.sieved {
-            sieved.sieve = sieve;
+        if let Some(partial) = &mut stored.partial {
+            partial.predicate = predicate;
         } else if !stored.trees.is_empty() {
-            stored.sieved = Some(Sieved::new(stored, sieve, self.tables.generation));
+            stored.partial = Some(PartialIndex::new(stored, predicate, self.tables.generation));
         }
     }
 
@@ -192,7 +192,7 @@ impl Store {
 
         self.reindexings += 1;
         stored.reindex(primary_key, (Some(&before), None), now, scratch);
-        stored.resieve(primary_key, (Some(&before), None), now, scratch);
+        stored.update_partial_index(primary_key, (Some(&before), None), now, scratch);
         self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
         self.changes.push(Change {
             table,
@@ -238,7 +238,7 @@ impl Store {
             let (before, after) = (change.before.as_deref(), change.after.as_deref());
             self.tables.undone_bytes += stored.leaf_bytes(&change.key, before.or(after));
             stored.swap_row(&change.key, before, |_| true, now, scratch);
-            stored.resieve(&change.key, (after, before), now, scratch);
+            stored.update_partial_index(&change.key, (after, before), now, scratch);
             if !probe::planted("skip-index-undo") {
                 stored.reindex(&change.key, (after, before), now, scratch);
             }
@@ -348,7 +348,7 @@ impl Store {
         change.before.iter_mut().for_each(|it| it.set(before));
         change.after.iter_mut().for_each(|it| it.set(row));
         stored.overwrite(path, row, now);
-        stored.resieve(key, (change.before.as_deref(), Some(row)), now, scratch);
+        stored.update_partial_index(key, (change.before.as_deref(), Some(row)), now, scratch);
         if !keeps_indexes {
             self.reindexings += 1;
             let index_bytes = stored.index_bytes();
@@ -387,7 +387,7 @@ impl Store {
                 self.index_growth += stored.index_bytes() as i64 - index_bytes as i64;
             }
         }
-        stored.resieve(&key, (before.as_deref(), Some(row)), now, scratch);
+        stored.update_partial_index(&key, (before.as_deref(), Some(row)), now, scratch);
         self.changes.push(Change {
             table,
             key,

@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::Row;
 use crate::limits::LEAF_BYTES;
+use crate::partial_index::PartialIndex;
 use crate::plan::Plan;
-use crate::sieve::Sieved;
 use crate::tree::{Aids, Edit, Generation, Path, Tree};
 
 /// Why a write was refused. It changed nothing, and the transaction may go on.
@@ -49,7 +49,7 @@ pub(crate) struct StoredTable {
     pub(crate) plan: Arc<Plan>,
     /// One for each index. A stream of events has none.
     pub(crate) trees: Vec<Tree>,
-    pub(crate) sieved: Option<Sieved>,
+    pub(crate) partial: Option<PartialIndex>,
     pub(crate) totals: Totals,
     /// The highest number that the auto-increment column has held.
     pub(crate) counter: u64,
@@ -108,7 +108,7 @@ impl StoredTable {
         Self {
             trees: plan.indexes().map(tree).collect(),
             plan: Arc::new(plan),
-            sieved: None,
+            partial: None,
             totals: Totals::default(),
             counter: 0,
         }
@@ -236,25 +236,25 @@ impl StoredTable {
 
     /// About the size of the leaves that a write of this row touches, and of the row.
     pub(crate) fn leaf_bytes(&self, key: &[u8], row: Option<&[u8]>) -> usize {
-        let indexes = self.trees.len() - 1 + self.sieved_trees().len();
+        let indexes = self.trees.len() - 1 + self.partial_trees().len();
         self.trees[0].leaf_bytes(key) + indexes * LEAF_BYTES + row.map_or(0, <[u8]>::len)
     }
 
-    pub(crate) fn sieved_trees(&self) -> &[Tree] {
-        self.sieved.as_ref().map_or(&[], |it| &it.trees)
+    pub(crate) fn partial_trees(&self) -> &[Tree] {
+        self.partial.as_ref().map_or(&[], |it| &it.trees)
     }
 
     /// Brings those into line with a row's change, which may concern them even if no key has changed.
     #[inline]
-    pub(crate) fn resieve(
+    pub(crate) fn update_partial_index(
         &mut self,
         primary_key: &[u8],
         rows: (Option<&[u8]>, Option<&[u8]>),
         now: Generation,
         scratch: &mut Scratch,
     ) {
-        if let Some(sieved) = &mut self.sieved {
-            sieved.follow((&self.plan, primary_key), rows, (now, false), scratch);
+        if let Some(partial) = &mut self.partial {
+            partial.follow((&self.plan, primary_key), rows, (now, false), scratch);
         }
     }
 

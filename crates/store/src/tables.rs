@@ -75,9 +75,9 @@ impl Tables {
         self.tables.iter().map(StoredTable::index_bytes).sum()
     }
 
-    /// What the [sieved](crate::Store::sieve) copies of indexes take beyond both, at most.
-    pub fn sieved_bytes(&self) -> u64 {
-        let trees = self.tables.iter().flat_map(StoredTable::sieved_trees);
+    /// What the [partial](crate::Store::add_partial_index) copies of indexes take beyond both, at most.
+    pub fn partial_index_bytes(&self) -> u64 {
+        let trees = self.tables.iter().flat_map(StoredTable::partial_trees);
         trees.map(|tree| tree.weight).sum()
     }
 

@@ -165,7 +165,7 @@ pub enum Input {
     Begin(Beginning),
     /// Some copy has been found wrong, and may have shown wrong rows. This changes nothing in the world,
     /// but no view from before it is built on any further.
-    Doubt,
+    InvalidateViews,
     /// A node that holds the world is nearly full, so it may not grow beyond this size, whatever its
     /// quota. `None` lifts that. From revision 5.
     Cap(Option<u64>),
@@ -184,7 +184,7 @@ pub enum Input {
     },
     /// The world's nodes can spare the memory for its keyed receipts to weigh this much in all, if they are
     /// small. With 0, they have only their usual room. From revision 5.
-    ReceiptLoan(u64),
+    ReceiptLimit(u64),
 }
 
 impl Input {

@@ -1,6 +1,6 @@
 //! Who votes in a world.
 //!
-//! Raft assumes that a voter never forgets. A machine can, so a voter is not a machine but a [`Life`]:
+//! Raft assumes that a voter never forgets. A machine can, so a voter is not a machine but a [`VoterId`]:
 //! one copy, for as long as it can prove that it has forgotten nothing. `docs/internals/replication.md` has the
 //! protocol.
 
@@ -29,7 +29,7 @@ pub struct EntryId {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Life {
+pub struct VoterId {
     /// The node that it runs on.
     pub node: NodeId,
     /// Drawn again whenever the node finds its log empty, old or damaged.
@@ -40,7 +40,7 @@ pub struct Life {
     pub incarnation: u32,
 }
 
-impl Life {
+impl VoterId {
     /// The seat of a founder that no one has met yet. Any life of that node may stand in for it.
     pub fn unknown(node: NodeId) -> Self {
         Self {
@@ -66,11 +66,11 @@ impl Life {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Seats([Option<Life>; MAX_SEATS]);
+pub struct Seats([Option<VoterId>; MAX_SEATS]);
 
 impl Seats {
     /// In the order that they were given.
-    pub fn lives(&self) -> impl Iterator<Item = Life> + Clone + use<> {
+    pub fn lives(&self) -> impl Iterator<Item = VoterId> + Clone + use<> {
         self.0.into_iter().flatten()
     }
 
@@ -80,7 +80,7 @@ impl Seats {
     }
 
     /// The life that has a node's seat.
-    pub fn of(&self, node: NodeId) -> Option<Life> {
+    pub fn of(&self, node: NodeId) -> Option<VoterId> {
         self.lives().find(|life| life.node == node)
     }
 
@@ -100,8 +100,8 @@ impl Seats {
     }
 }
 
-impl FromIterator<Life> for Seats {
-    fn from_iter<Lives: IntoIterator<Item = Life>>(lives: Lives) -> Self {
+impl FromIterator<VoterId> for Seats {
+    fn from_iter<Lives: IntoIterator<Item = VoterId>>(lives: Lives) -> Self {
         let mut lives = lives.into_iter().fuse();
         Self([(); MAX_SEATS].map(|()| lives.next()))
     }
@@ -145,14 +145,14 @@ pub struct Configuration {
 
 /// A configuration without a growth has the bytes that it had before there was such a field.
 #[derive(Serialize, Deserialize)]
-struct Written(EntryId, u64, Seats, [Option<Life>; MAX_SEATS - 1], End);
+struct Written(EntryId, u64, Seats, [Option<VoterId>; MAX_SEATS - 1], End);
 
 /// The last outgoing seat. The first two variants are written as an `Option` is.
 #[derive(Serialize, Deserialize)]
 enum End {
     Empty,
-    Seat(Life),
-    Grown(Option<Life>, Growth),
+    Seat(VoterId),
+    Grown(Option<VoterId>, Growth),
 }
 
 impl From<Configuration> for Written {
@@ -185,7 +185,7 @@ impl From<Written> for Configuration {
 
 impl Configuration {
     /// A world's first.
-    pub fn founding(voters: impl IntoIterator<Item = Life>) -> Self {
+    pub fn founding(voters: impl IntoIterator<Item = VoterId>) -> Self {
         Self {
             voters: voters.into_iter().collect(),
             ..Self::default()
@@ -198,7 +198,7 @@ impl Configuration {
     }
 
     /// Every life that has a seat. One that has a seat in both halves comes twice.
-    pub fn lives(&self) -> impl Iterator<Item = Life> + Clone + use<> {
+    pub fn lives(&self) -> impl Iterator<Item = VoterId> + Clone + use<> {
         self.voters.lives().chain(self.outgoing.lives())
     }
 
@@ -236,7 +236,7 @@ mod tests {
     #[test]
     fn a_configuration_from_before_growths_were_named_is_read_as_it_is() {
         for seats in 0..=MAX_SEATS as u64 {
-            let lives = Seats::from_iter((1..=seats).map(NodeId).map(Life::unknown));
+            let lives = Seats::from_iter((1..=seats).map(NodeId).map(VoterId::unknown));
             let earlier = wire::encode(&(EntryId::default(), 7_u64, lives, lives));
 
             let mut read: Configuration = wire::decode(&earlier).unwrap();

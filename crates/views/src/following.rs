@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Advance, Done, Edition, Effect, Published, Quotas, Ran, Reader, ReplicatorEvent, Switch,
-    ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
+    Advance, CatalogVersion, Done, Effect, Published, Ran, ReadLimiter, Reader, ReplicatorEvent,
+    Switch, ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
 };
 use reprise_query::{Catalog, LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
@@ -21,15 +21,15 @@ use super::watches::Watches;
 pub(super) struct Following {
     place: Place,
     position: Position,
-    edition: Edition,
-    /// The edition in which `watches` began. Feeds outlive an upgrade.
-    first_edition: Edition,
+    catalog_version: CatalogVersion,
+    /// The catalog version in which `watches` began. Feeds outlive an upgrade.
+    first_catalog_version: CatalogVersion,
     watches: Watches,
     rows: Rows,
     /// Requests that wait for a table to be mirrored. A connection has one at a time.
     waiting: VecDeque<ToViews>,
     laps: Laps,
-    quotas: Quotas,
+    read_limiter: ReadLimiter,
     /// The gateways plan by it. It is kept here to be audited.
     catalog: Arc<Catalog>,
     feed_audit: FeedAudit,
@@ -43,19 +43,19 @@ impl Following {
         seed: u64,
         effects: &mut Vec<Effect>,
     ) -> Self {
-        let (edition, position) = (published.edition, published.position);
-        let news = || ToGateway::Catalog(edition, published.catalog.clone());
+        let (catalog_version, position) = (published.catalog_version, published.position);
+        let news = || ToGateway::Catalog(catalog_version, published.catalog.clone());
         effects.extend(place.gateways().map(|gateway| place.tell(gateway, news())));
         Self {
             watches: Watches::new(place.clone(), position, seed),
             place,
             position,
-            edition,
-            first_edition: edition,
+            catalog_version,
+            first_catalog_version: catalog_version,
             rows: Rows::default(),
             waiting: VecDeque::new(),
             laps: Laps::default(),
-            quotas: published.quotas.clone(),
+            read_limiter: published.read_limiter.clone(),
             catalog: published.catalog.clone(),
             feed_audit: FeedAudit::default(),
         }
@@ -68,12 +68,12 @@ impl Following {
         passage: &Arc<Passage>,
         effects: &mut Vec<Effect>,
     ) {
-        (self.edition, self.position) = (published.edition, published.position);
+        (self.catalog_version, self.position) = (published.catalog_version, published.position);
         std::mem::replace(&mut self.catalog, published.catalog.clone()).audit();
         self.waiting.clear();
         self.laps.clear();
         let switch = Arc::new(Switch {
-            edition: self.edition,
+            catalog_version: self.catalog_version,
             position: self.position,
             catalog: published.catalog.clone(),
             passage: passage.clone(),
@@ -104,7 +104,7 @@ impl Following {
         self.feed_audit.before_changes(self.watches.feeds(), now);
         let tables = self.rows.follow(&ran.changes, || {
             let problem = "a row, as a view actor had it".to_owned();
-            let verdict = ToReplicator::Corrupted(self.edition.incarnation, problem);
+            let verdict = ToReplicator::Corrupted(self.catalog_version.generation, problem);
             effects.push(Effect::Replicator(ReplicatorEvent::Local(
                 self.place.world,
                 verdict,
@@ -134,7 +134,7 @@ impl Following {
 
     fn hand_out(&mut self, advance: Advance, now: Moment, effects: &mut Vec<Effect>) {
         for viewer in self.watches.overrun_newcomers(&advance.changes) {
-            effects.extend(self.quotas.penalise(viewer, now));
+            effects.extend(self.read_limiter.penalise(viewer, now));
         }
         (self.place).hand_out(advance, |it| self.watches.is_watched_by(it), effects);
     }
@@ -152,24 +152,28 @@ impl Following {
 
     /// Has a job compare a mirror with the executor's tables at the same position, and then free it.
     fn audit(&self, mirror: Mirror, tables: Tables) -> Effect {
-        let (world, incarnation) = (self.place.world, self.edition.incarnation);
+        let (world, generation) = (self.place.world, self.catalog_version.generation);
         Effect::vital_job(world, "audit a mirror", move || {
             let verdict = match mirror.difference(&tables) {
                 Some(table) if !planted("trust-any-mirror") => {
                     let problem = format!("table `{table}`, as a view actor has it");
-                    ToReplicator::Corrupted(incarnation, problem)
+                    ToReplicator::Corrupted(generation, problem)
                 }
-                _ => ToReplicator::Stir,
+                _ => ToReplicator::Wake,
             };
             Effect::Replicator(ReplicatorEvent::Local(world, verdict))
         })
     }
 
     /// A view that began elsewhere may have a wrong copy's rows in it.
-    pub(super) fn on_doubt(&mut self, effects: &mut Vec<Effect>) {
+    pub(super) fn on_invalidate_views(&mut self, effects: &mut Vec<Effect>) {
         self.watches.doubt(self.position);
         let place = &self.place;
-        effects.extend(place.gateways().map(|it| place.tell(it, ToGateway::Doubt)));
+        effects.extend(
+            place
+                .gateways()
+                .map(|it| place.tell(it, ToGateway::InvalidateViews)),
+        );
     }
 
     pub(super) fn flip_bit(&mut self, choice: u64) -> Option<String> {
@@ -184,16 +188,16 @@ impl Following {
         match request {
             ToViews::Release {
                 ticket,
-                edition,
+                catalog_version,
                 ref feeds,
                 ..
             } => {
-                if edition >= self.first_edition {
+                if catalog_version >= self.first_catalog_version {
                     self.watches.release(ticket, feeds);
                 }
                 return;
             }
-            ToViews::Watch(watch) if watch.edition == self.edition => {
+            ToViews::Watch(watch) if watch.catalog_version == self.catalog_version => {
                 if let Some(watch) = self.laps.admit(watch) {
                     self.on_watch(watch, now, effects);
                 }
@@ -208,8 +212,12 @@ impl Following {
                 let due = (self.laps).begin(self.waiting.is_empty(), self.watches.is_opening());
                 return (due.into_iter()).for_each(|watch| self.on_watch(watch, now, effects));
             }
-            ToViews::Loaded { edition, .. } | ToViews::Resumed { edition, .. }
-                if edition == self.edition => {}
+            ToViews::Loaded {
+                catalog_version, ..
+            }
+            | ToViews::Resumed {
+                catalog_version, ..
+            } if catalog_version == self.catalog_version => {}
             // Their gateways have since been told of a new schema, and know what became of these.
             _ => return,
         }
@@ -219,7 +227,7 @@ impl Following {
     fn do_slice(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if let Some(tables) = self.rows.tables() {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-            let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+            let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
             effects.extend(self.watches.do_slice(&reader));
             self.tell_of_displaced(effects);
         }
@@ -249,12 +257,12 @@ impl Following {
             return self.ask_for_tables(effects);
         };
         let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-        let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+        let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
         let watches = &mut self.watches;
         match request {
             ToViews::Watch(watch) => {
                 let asker = (watch.viewer, watch.party);
-                let permit = (self.quotas).permit(asker, watch.purpose, tuning, now, effects);
+                let permit = (self.read_limiter).permit(asker, watch.purpose, tuning, now, effects);
                 match permit.map(|it| it.sent_to(watch.recipient.clone())) {
                     Ok(permit) => effects.extend(watches.watch(watch, permit, &reader)),
                     Err(error) => {
@@ -288,7 +296,7 @@ impl Following {
     pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
         if let Some(tables) = self.rows.tables() {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-            let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+            let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
             self.watches.resume(&reader, effects);
         }
         self.tell_of_displaced(effects);

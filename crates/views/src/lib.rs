@@ -21,8 +21,8 @@ mod watches;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, Incarnation, Now,
-    Process, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
+    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, Now, Process,
+    StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
 };
 use reprise_types::{Moment, WorldId};
 
@@ -43,7 +43,7 @@ pub struct ViewActor {
     /// Keeps clients from choosing queries that collide in a hash table.
     seed: u64,
     /// The latest state that it has heard of. News of an earlier one is ignored...
-    incarnation: Incarnation,
+    generation: StateGeneration,
     /// ...and so is news of this one, once it has been retired or some of its news has been lost.
     has_ended: bool,
     /// `None` until that state has a module.
@@ -86,7 +86,7 @@ impl ViewActors {
                 rooms,
             },
             seed: self.seed,
-            incarnation: Incarnation::default(),
+            generation: StateGeneration::default(),
             has_ended: false,
             following: None,
         }
@@ -98,11 +98,11 @@ impl Actor for ViewActor {
 
     fn handle(&mut self, event: ViewEvent, now: Now, effects: &mut Vec<Effect>) {
         match event {
-            ViewEvent::Executor(incarnation, _) if incarnation < self.incarnation => {}
-            ViewEvent::Executor(incarnation, news) => {
-                if incarnation > self.incarnation {
+            ViewEvent::Executor(generation, _) if generation < self.generation => {}
+            ViewEvent::Executor(generation, news) => {
+                if generation > self.generation {
                     self.end_state(effects);
-                    (self.incarnation, self.has_ended) = (incarnation, false);
+                    (self.generation, self.has_ended) = (generation, false);
                 }
                 if !self.has_ended {
                     self.on_news(news, now.steady, effects);
@@ -177,18 +177,22 @@ impl ViewActor {
             (FromExecutor::Tables(tables), Some(following)) => {
                 following.on_tables(tables, now, effects)
             }
-            (FromExecutor::Doubt, Some(following)) => following.on_doubt(effects),
+            (FromExecutor::InvalidateViews, Some(following)) => {
+                following.on_invalidate_views(effects)
+            }
             (FromExecutor::Audited { world_bytes }, Some(following)) => {
                 following.on_audited(world_bytes, now, effects)
             }
             // There are no views without a module.
             (
-                FromExecutor::Tables(_) | FromExecutor::Doubt | FromExecutor::Audited { .. },
+                FromExecutor::Tables(_)
+                | FromExecutor::InvalidateViews
+                | FromExecutor::Audited { .. },
                 None,
             ) => {}
             (FromExecutor::Forward(gateway, news), _) => effects.push(place.tell(gateway, news)),
             (FromExecutor::Ping, _) => {
-                effects.push(place.tell_executor(ToExecutor::Pong(self.incarnation)))
+                effects.push(place.tell_executor(ToExecutor::Pong(self.generation)))
             }
             (FromExecutor::Retired, _) => self.end_state(effects),
         }

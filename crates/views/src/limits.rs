@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 /// A mirror may take one part in this many of the size of the world's rows...
-pub(crate) const MIRROR_ONE_IN: usize = 16;
+pub(crate) const MIRROR_DIVISOR: usize = 16;
 /// ...up to this, which any may take for a while after it has started again...
 pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
 /// ...so that a small, busy world does not keep copying its leaves.
 pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
 
 /// All of a node's live queries have one part in this many of its memory...
-pub(crate) const FEED_ROOM_ONE_IN: u64 = 8;
+pub(crate) const FEED_ROOM_DIVISOR: u64 = 8;
 /// ...within these bounds.
 pub(crate) const FEED_ROOM_BYTES: (u64, u64) = (256 << 20, 1 << 30);
 /// As much again, or one part in this many if that is more, is kept for small views, accounts and a reserve.
-pub(crate) const MODEST_FEED_ROOM_ONE_IN: u64 = 16;
+pub(crate) const MODEST_FEED_ROOM_DIVISOR: u64 = 16;
 /// A party may hold one part in this many of what is free in the reserve.
-pub(crate) const RESERVE_SHARE_ONE_IN: usize = 128;
+pub(crate) const RESERVE_SHARE_DIVISOR: usize = 128;
 
 /// Live queries are judged by the work that they have caused for nothing in at most this long.
 pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);

@@ -1,41 +1,41 @@
 //! The memory that all of a node's live queries share, whatever their worlds.
 
-use reprise_actor::{Party, Room};
+use reprise_actor::{MemoryPool, Principal};
 use reprise_query::{Lease, Memory, Watcher};
 
 use crate::limits::{
-    FEED_ROOM_BYTES, FEED_ROOM_ONE_IN, MODEST_FEED_ROOM_ONE_IN, RESERVE_SHARE_ONE_IN,
+    FEED_ROOM_BYTES, FEED_ROOM_DIVISOR, MODEST_FEED_ROOM_DIVISOR, RESERVE_SHARE_DIVISOR,
 };
 
 #[derive(Clone)]
 pub(super) struct FeedRooms {
-    common: Room,
+    common: MemoryPool,
     /// Kept for small views, so that filling the node takes thousands of connections and not dozens.
-    modest: Room,
+    modest: MemoryPool,
     /// Guests cannot touch this, however many they are.
-    for_accounts: Room,
+    for_accounts: MemoryPool,
     /// Shared so thinly that those who have filled the others leave most of it.
-    reserve: Room,
+    reserve: MemoryPool,
 }
 
 impl FeedRooms {
     /// For a machine with so much memory.
     pub(super) fn new(memory_bytes: u64) -> Self {
         let (least, most) = FEED_ROOM_BYTES;
-        let common = (memory_bytes / FEED_ROOM_ONE_IN).clamp(least, most);
-        let eighth = common.max(memory_bytes / MODEST_FEED_ROOM_ONE_IN) as usize / 8;
+        let common = (memory_bytes / FEED_ROOM_DIVISOR).clamp(least, most);
+        let eighth = common.max(memory_bytes / MODEST_FEED_ROOM_DIVISOR) as usize / 8;
         Self {
-            common: Room::new(common as usize),
-            modest: Room::new(4 * eighth),
-            for_accounts: Room::new(eighth),
-            reserve: Room::with_shares(3 * eighth, RESERVE_SHARE_ONE_IN),
+            common: MemoryPool::new(common as usize),
+            modest: MemoryPool::new(4 * eighth),
+            for_accounts: MemoryPool::new(eighth),
+            reserve: MemoryPool::with_shares(3 * eighth, RESERVE_SHARE_DIVISOR),
         }
     }
 }
 
 impl Memory for FeedRooms {
     fn take(&self, watcher: Watcher, bytes: usize, is_modest: bool) -> Option<Lease> {
-        let take_from = |room: &Room| {
+        let take_from = |room: &MemoryPool| {
             let mut holding = room.open(party_of(watcher));
             (holding.try_resize(bytes)).then(|| Box::new(holding) as Lease)
         };
@@ -49,8 +49,8 @@ impl Memory for FeedRooms {
     }
 }
 
-pub(super) fn party_of(watcher: Watcher) -> Party {
-    Party::of(watcher.identity, watcher.address)
+pub(super) fn party_of(watcher: Watcher) -> Principal {
+    Principal::of(watcher.identity, watcher.address)
 }
 
 #[cfg(test)]

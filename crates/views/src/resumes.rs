@@ -137,13 +137,17 @@ impl Resumes {
 
 /// It is vital, since no other round could begin if it never answered.
 fn job(tasks: Vec<Task>, budget: Budget, place: Place, reader: &Reader<'_>) -> Effect {
-    let (world, edition, tables) = (reader.world, reader.edition, reader.tables.clone());
+    let (world, catalog_version, tables) =
+        (reader.world, reader.catalog_version, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
             let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
             (task.ticket, task.permit.spend(budget.clone(), read))
         };
         let views = tasks.iter().map(resume).collect();
-        place.tell_self(ToViews::Resumed { edition, views })
+        place.tell_self(ToViews::Resumed {
+            catalog_version,
+            views,
+        })
     })
 }

@@ -14,7 +14,7 @@ use reprise_store::{Mirror, Tables};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, TableId};
 
-use crate::limits::{MAX_MIRROR_BYTES, MIRROR_ONE_IN, MIRROR_RESTART_GAP};
+use crate::limits::{MAX_MIRROR_BYTES, MIRROR_DIVISOR, MIRROR_RESTART_GAP};
 
 #[derive(Default)]
 pub(super) struct Rows {
@@ -62,7 +62,7 @@ impl Rows {
     pub(super) fn is_due_to_restart(&mut self, ran: &Ran, feeds: usize, tuning: &Tuning) -> bool {
         let share = match ran.waiting_since < self.spared_until {
             true => MAX_MIRROR_BYTES,
-            false => MAX_MIRROR_BYTES.min(ran.world_bytes / MIRROR_ONE_IN),
+            false => MAX_MIRROR_BYTES.min(ran.world_bytes / MIRROR_DIVISOR),
         };
         let allowance = share + feeds * tuning.mirror_bytes_per_feed;
         let undone = |it: &Mirror| ran.undone_bytes.saturating_sub(it.tables().undone_bytes());

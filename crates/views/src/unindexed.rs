@@ -5,18 +5,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_actor::Party;
+use reprise_actor::Principal;
 use reprise_query::limits::MAX_READER_UNINDEXED;
 use reprise_query::{FeedId, Feeds};
 use reprise_types::{Error, ErrorCode};
 
 /// How many holds each party has on each such feed.
 #[derive(Default)]
-pub(super) struct Unindexed(BTreeMap<(Party, FeedId), usize>);
+pub(super) struct Unindexed(BTreeMap<(Principal, FeedId), usize>);
 
 impl Unindexed {
     /// Counts them even if it fails.
-    pub(super) fn add(&mut self, party: Party, ids: &[FeedId], feeds: &Feeds) -> Result<(), Error> {
+    pub(super) fn add(
+        &mut self,
+        party: Principal,
+        ids: &[FeedId],
+        feeds: &Feeds,
+    ) -> Result<(), Error> {
         let comparisons = |id: FeedId| feeds.unindexed_comparisons(id);
         let counted = BTreeSet::from_iter(ids.iter().copied().filter(|&id| comparisons(id) > 0));
         let added: usize = counted.into_iter().map(comparisons).sum();
@@ -41,7 +46,7 @@ impl Unindexed {
         ))
     }
 
-    pub(super) fn remove(&mut self, party: Party, id: FeedId) {
+    pub(super) fn remove(&mut self, party: Principal, id: FeedId) {
         match self.0.get_mut(&(party, id)) {
             Some(1) => drop(self.0.remove(&(party, id))),
             Some(holds) => *holds -= 1,

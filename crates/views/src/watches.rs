@@ -292,14 +292,14 @@ impl Watches {
             let rows = rows.map_err(|it| restoring.refusal(it));
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
-        let (place, edition) = (self.place.clone(), reader.edition);
+        let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
         let starts_late = |it: &LiveQuery| it.is_on_events() && !planted("load-leaks-events");
         let start_late = queries.iter().map(starts_late).collect();
         let job = reader.elsewhere(permit, move |tables, budget, permit| {
             let rows = load(&queries, tables, budget, permit);
             place.tell_self(ToViews::Loaded {
                 ticket,
-                edition,
+                catalog_version,
                 rows: rows.map_err(|it| restoring.refusal(it)),
             })
         });
@@ -398,7 +398,7 @@ impl Watches {
         let done = match operations {
             Ok(operations) => Done::Watching(Ok(Watching {
                 position: reader.position,
-                edition: reader.edition,
+                catalog_version: reader.catalog_version,
                 viewer,
                 resumed,
                 feeds: feeds.into_iter().zip(operations).collect(),

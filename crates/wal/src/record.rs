@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::probe::planted;
 use reprise_types::{ClusterId, DiskId, Epoch, FoundingId, LogIndex, NodeId, WorldId, seal};
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,7 @@ impl Entry {
 pub struct HardState {
     /// The latest epoch that it has heard of.
     pub epoch: Epoch,
-    /// The [id](Life::id) of the life that it voted for in that epoch.
+    /// The [id](VoterId::id) of the life that it voted for in that epoch.
     pub vote: Option<u64>,
 }
 
@@ -174,11 +174,11 @@ pub struct Recovered {
     /// Every world that has a record, and has not been forgotten since.
     pub worlds: BTreeMap<WorldId, WorldLog>,
     /// Why something that was synced may be missing. Any doubt begins a new life.
-    pub doubt: Option<Doubt>,
+    pub recovery_reason: Option<RecoveryReason>,
     /// What could not be read. This alone is no reason for doubt.
     pub damage: Option<Damage>,
     /// The life of every copy here, but for each one's own incarnation.
-    pub life: Life,
+    pub life: VoterId,
     /// The disks that have been declared gone for good.
     pub lost: BTreeSet<DiskId>,
     /// The founding that it belongs to, if that has been recorded.
@@ -192,7 +192,7 @@ pub struct Recovered {
 pub struct WorldLog {
     /// Whether the node has a copy: it has been created, and not dropped since.
     pub is_held: bool,
-    /// As in [`Life`].
+    /// As in [`VoterId`].
     pub incarnation: u32,
     /// Its world's, unless the copy is of the directory or has yet to record it.
     pub nonce: Option<u64>,
@@ -263,7 +263,7 @@ impl fmt::Display for Damage {
 
 /// Why a log cannot prove that it has forgotten nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Doubt {
+pub enum RecoveryReason {
     /// The folder holds no log.
     Empty,
     /// There is no mark, as after a reboot.
@@ -277,7 +277,7 @@ pub enum Doubt {
     },
 }
 
-impl fmt::Display for Doubt {
+impl fmt::Display for RecoveryReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Empty => write!(formatter, "the data folder is new or has been wiped"),

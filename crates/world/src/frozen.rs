@@ -56,7 +56,7 @@ struct Additions {
     era: u64,
     cap_bytes: Option<u64>,
     upgrade_room: Option<crate::game::DraftRoom>,
-    receipt_loan_bytes: u64,
+    receipt_limit_bytes: u64,
     is_carrying: bool,
     session_offset: u64,
     service: Service,
@@ -130,7 +130,7 @@ impl World {
                 era: self.era(),
                 cap_bytes: self.cap_bytes(),
                 upgrade_room: self.game.upgrades.room(),
-                receipt_loan_bytes: self.receipt_loan_bytes(),
+                receipt_limit_bytes: self.receipt_limit_bytes(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
                 service: self.service.clone(),
@@ -175,7 +175,7 @@ impl World {
         world.game.limits.allowance_bytes = header.additions.allowance_bytes;
         world.game.trace = header.additions.trace;
         (world.game.upgrades).set_room(header.additions.upgrade_room);
-        world.game.limits.receipt_loan_bytes = header.additions.receipt_loan_bytes;
+        world.game.limits.receipt_limit_bytes = header.additions.receipt_limit_bytes;
         world.clock.era = header.additions.era;
         world.clock.session_offset = header.additions.session_offset;
         world.game.limits.cap_bytes = header.additions.cap_bytes;

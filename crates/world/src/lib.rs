@@ -32,7 +32,7 @@ pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
 pub use game::Candidate;
 pub use game::FormerReducers;
-pub use game::Room;
+pub use game::QuotaUsage;
 pub use game::import_columns;
 pub use guests::{GuestBytes, GuestNews};
 pub use inputs::{attempt_of, hash_of_action};

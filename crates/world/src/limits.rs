@@ -58,7 +58,7 @@ pub(crate) const SMALL_RECEIPT_BYTES: usize = 512;
 /// The calls without a key that one receipt has a bit for.
 pub(crate) const UNKEYED_CALLS_PER_RECEIPT: u128 = 512;
 /// A player's may take one part in this many of the room that is left, or this much if that is more.
-pub(crate) const PLAYER_RECEIPTS_ONE_IN: u64 = 16;
+pub(crate) const PLAYER_RECEIPTS_DIVISOR: u64 = 16;
 pub(crate) const FEW_RECEIPT_BYTES: u64 = 16 << 10;
 /// The message of a refusal that is kept in a receipt.
 pub const MAX_REFUSAL_BYTES: usize = 4 << 10;

@@ -10,7 +10,7 @@ use reprise_types::{Features, Identity, Revision};
 
 use crate::limits::{
     FEW_RECEIPT_BYTES, KEYED_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_GUEST_RECEIPT_BYTES,
-    MAX_KEYED_RECEIPT_BYTES, PLAYER_RECEIPTS_ONE_IN, QUOTA_PER_KEYED_RECEIPT_BYTE,
+    MAX_KEYED_RECEIPT_BYTES, PLAYER_RECEIPTS_DIVISOR, QUOTA_PER_KEYED_RECEIPT_BYTE,
     SMALL_RECEIPT_BYTES,
 };
 
@@ -112,7 +112,7 @@ impl Ledger {
         }
         let left = self.left_of_loan(loan_bytes, room, revision);
         let held = self.every.held_by(caller, revision);
-        if caller.is_owner() || held >= left / PLAYER_RECEIPTS_ONE_IN {
+        if caller.is_owner() || held >= left / PLAYER_RECEIPTS_DIVISOR {
             return RoomFor::Nothing;
         }
         match self.large.has_room_for(caller, room, revision) {
@@ -173,7 +173,7 @@ fn guests_room(room: u64) -> u64 {
 fn is_within_share(held: u64, taken: u64, room: u64) -> bool {
     match held < FEW_RECEIPT_BYTES {
         true => taken < room * 2,
-        false => held < room.saturating_sub(taken) / PLAYER_RECEIPTS_ONE_IN,
+        false => held < room.saturating_sub(taken) / PLAYER_RECEIPTS_DIVISOR,
     }
 }
 

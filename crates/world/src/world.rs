@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, Runtime};
-use reprise_store::{Sieve, Tables};
+use reprise_store::{IndexPredicate, Tables};
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
 use reprise_types::{
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::clock::Clock;
-use crate::game::Room;
+use crate::game::QuotaUsage;
 use crate::game::{Admission, Candidate, Game, Trace};
 use crate::keys::Keys;
 use crate::service::Service;
@@ -137,26 +137,29 @@ impl World {
         self.game.flip_bit(choice)
     }
 
-    /// As [`Store::sieve`](reprise_store::Store::sieve). It has no bearing on any outcome.
-    pub fn sieve(&mut self, table: TableId, sieve: Sieve) {
-        self.game.sieve(table, sieve);
+    /// As [`Store::add_partial_index`](reprise_store::Store::add_partial_index). It has no bearing on any outcome.
+    pub fn add_partial_index(&mut self, table: TableId, predicate: IndexPredicate) {
+        self.game.add_partial_index(table, predicate);
     }
 
-    /// Asks for the sieves of the schema that an upgrade is converting to, unless it has them, so that its switch
-    /// leaves [`sieve`](Self::sieve) no rows to read. It reads those that are converted, so call it early.
+    /// Asks for the index predicates of the schema that an upgrade is converting to, unless it has them, so that its switch
+    /// leaves [`add_partial_index`](Self::add_partial_index) no rows to read. It reads those that are converted, so call it early.
     #[inline]
-    pub fn sieve_upgrade(&mut self, sieves: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, Sieve)>) {
-        self.game.sieve_upgrade(sieves);
+    pub fn add_upgrade_predicates(
+        &mut self,
+        index_predicates: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, IndexPredicate)>,
+    ) {
+        self.game.add_upgrade_predicates(index_predicates);
     }
 
     /// What the copies of indexes for visible rows weigh, with those that an upgrade has made.
-    pub fn sieved_bytes(&self) -> u64 {
-        self.tables().sieved_bytes() + self.draft_sieved_bytes()
+    pub fn partial_index_bytes(&self) -> u64 {
+        self.tables().partial_index_bytes() + self.draft_partial_index_bytes()
     }
 
     /// What those weigh that an upgrade has made.
-    pub fn draft_sieved_bytes(&self) -> u64 {
-        self.game.upgrades.sieved_bytes()
+    pub fn draft_partial_index_bytes(&self) -> u64 {
+        self.game.upgrades.partial_index_bytes()
     }
 
     /// Whether the world has rules.
@@ -255,8 +258,8 @@ impl World {
     }
 
     /// What its nodes have the memory for those to come to, if they are small.
-    pub fn receipt_loan_bytes(&self) -> u64 {
-        self.game.limits.receipt_loan_bytes
+    pub fn receipt_limit_bytes(&self) -> u64 {
+        self.game.limits.receipt_limit_bytes
     }
 
     /// What the tables and indexes weigh that an upgrade has made beside those in use.
@@ -270,7 +273,7 @@ impl World {
     }
 
     /// How much of its quota it has used.
-    pub fn room(&self) -> Room {
+    pub fn room(&self) -> QuotaUsage {
         self.game.room(self.revision())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reprise_auth::Authenticator;
 use reprise_node::*;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::whereabouts::Place;
 use reprise_types::{
     ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
@@ -230,10 +230,10 @@ impl Process {
             archiving: None,
             tuning,
         };
-        let life = Life {
+        let life = VoterId {
             node,
             disk: DiskId(node.0),
-            // Not the node's id, which would give it the id in Raft of `Life::unknown`.
+            // Not the node's id, which would give it the id in Raft of `VoterId::unknown`.
             nonce: node.0 << 32,
             incarnation: 0,
         };

@@ -8,13 +8,13 @@ mod copy;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
-use reprise_archive::Life;
+use reprise_archive::Timeline;
 use reprise_directory as directory;
 use reprise_metrics::{Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
 pub use self::copy::{CopyMeter, Headway};
-use crate::{Config, Listing, unknown_world};
+use crate::{Config, DirectorySnapshot, unknown_world};
 use reprise_auth::{Bearer, Need};
 
 /// The name under which the directory is shown. No world can have it.
@@ -30,7 +30,7 @@ const LISTED: Family = Family(
 pub struct Metrics {
     /// A meter lasts as long as its copy does.
     copies: Mutex<BTreeMap<WorldId, Weak<CopyMeter>>>,
-    listing: Mutex<Option<Listing>>,
+    directory: Mutex<Option<DirectorySnapshot>>,
 }
 
 impl Metrics {
@@ -50,28 +50,30 @@ impl Metrics {
     }
 
     /// Notes what the directory says, for the worlds' names.
-    pub fn on_listed(&self, listing: &Listing) {
-        let mut known = lock(&self.listing);
+    pub fn on_listed(&self, directory: &DirectorySnapshot) {
+        let mut known = lock(&self.directory);
         known
-            .get_or_insert_with(|| listing.clone())
-            .update(listing.clone());
+            .get_or_insert_with(|| directory.clone())
+            .update(directory.clone());
     }
 
     /// Fails unless the bearer may see every world. It goes by what this node has heard so far,
     /// since it must work while the directory does not.
     pub fn check(&self, bearer: &Bearer) -> Result<(), Error> {
-        match self.listing() {
-            Some(listing) => bearer.check(Need::Oversee, "", listing.tables()),
+        match self.directory() {
+            Some(directory) => bearer.check(Need::Oversee, "", directory.tables()),
             None if bearer.identity == Identity::OWNER => Ok(()),
             None => Err(starting()),
         }
     }
 
     /// Which of the archive's worlds of this name is the present one, if the bearer may inspect it.
-    pub fn life(&self, bearer: &Bearer, name: &str) -> Result<Life, Error> {
-        let listing = self.listing().ok_or_else(starting)?;
-        bearer.check(Need::Inspect, name, listing.tables())?;
-        let known = listing.world(name).and_then(|it| listing.name_and_life(it));
+    pub fn life(&self, bearer: &Bearer, name: &str) -> Result<Timeline, Error> {
+        let directory = self.directory().ok_or_else(starting)?;
+        bearer.check(Need::Inspect, name, directory.tables())?;
+        let known = directory
+            .world(name)
+            .and_then(|it| directory.name_and_life(it));
         known
             .map(|(_, life)| life)
             .ok_or_else(|| unknown_world(name))
@@ -79,9 +81,9 @@ impl Metrics {
 
     /// Fails unless every copy that this node should have is serving.
     pub fn check_ready(&self, config: &Config) -> Result<(), Error> {
-        let (listing, copies) = (self.listing().ok_or_else(starting)?, self.copies());
-        let worlds = directory::worlds(listing.tables());
-        for world in worlds.filter(|world| listing.is_here(world.id, config)) {
+        let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
+        let worlds = directory::worlds(directory.tables());
+        for world in worlds.filter(|world| directory.is_here(world.id, config)) {
             let copy = copies.get(&world.id).ok_or_else(starting)?;
             if let Some(reason) = copy.refusal() {
                 let message = format!("world {} is not served here: {reason}", world.id);
@@ -95,19 +97,19 @@ impl Metrics {
     pub fn name(&self, world: WorldId) -> Option<String> {
         match world {
             WorldId::DIRECTORY => Some(DIRECTORY.to_owned()),
-            _ => directory::world(self.listing()?.tables(), world).map(|it| it.name),
+            _ => directory::world(self.directory()?.tables(), world).map(|it| it.name),
         }
     }
 
     /// Whether this node has heard that a world is gone for good.
     pub fn is_deleted(&self, world: WorldId) -> bool {
-        (lock(&self.listing).as_ref()).is_some_and(|it| directory::is_deleted(it.tables(), world))
+        (lock(&self.directory).as_ref()).is_some_and(|it| directory::is_deleted(it.tables(), world))
     }
 
     /// Adds the figures of every copy, and the name of every world.
     pub fn write(&self, page: &mut Page, now: Moment) {
-        if let Some(listing) = self.listing() {
-            for world in directory::worlds(listing.tables()) {
+        if let Some(directory) = self.directory() {
+            for world in directory::worlds(directory.tables()) {
                 page.add_flag(LISTED, &[("world", &world.name)], true);
             }
         }
@@ -118,8 +120,8 @@ impl Metrics {
         }
     }
 
-    fn listing(&self) -> Option<Listing> {
-        lock(&self.listing).clone()
+    fn directory(&self) -> Option<DirectorySnapshot> {
+        lock(&self.directory).clone()
     }
 
     fn copies(&self) -> BTreeMap<WorldId, Arc<CopyMeter>> {

@@ -15,7 +15,7 @@ use ureq::http::{self, Method};
 use self::exchange::exchange;
 
 /// How long a request goes on being retried.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A node that takes longer to say that it is alive is passed over, if another says so in time.
 const ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -290,7 +290,7 @@ impl Cluster {
     /// Tries each node in turn until one gives an answer that another would not change.
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
         let began = Instant::now();
-        let mut give_up_at = began + PATIENCE;
+        let mut give_up_at = began + TIMEOUT;
         let mut unsettled = None;
         let mut unasked = Vec::from_iter(&self.urls);
         let mut turn = self.next_alive(0);
@@ -305,7 +305,7 @@ impl Cluster {
             LAST_SERVED.set(None);
             // The time that a paused node has cost is not held against the others.
             if was_lost.get() && began.elapsed() < ANSWER_TIMEOUT {
-                give_up_at = Instant::now() + PATIENCE;
+                give_up_at = Instant::now() + TIMEOUT;
             }
             let has_time = Instant::now() < give_up_at;
             let may_repeat = match refusal.status {
@@ -314,7 +314,7 @@ impl Cluster {
                 _ => false,
             };
             // However late it is, a node that has had no turn gets one, even if it is slow.
-            let is_owed = |url| unasked.contains(&url) && self.is_alive(url, PATIENCE);
+            let is_owed = |url| unasked.contains(&url) && self.is_alive(url, TIMEOUT);
             let next = match (may_repeat, has_time) {
                 (true, true) => Some(self.next_alive(turn + 1)),
                 (true, false) => self.urls.iter().position(is_owed),
@@ -364,7 +364,7 @@ impl Cluster {
         };
         let node = location.split_once("/v1/").map_or(&*location, |it| it.0);
         let is_last_try = Instant::now() + 2 * ALIVE_TIMEOUT >= give_up_at;
-        if !self.is_alive(node, if is_last_try { PATIENCE } else { ALIVE_TIMEOUT }) {
+        if !self.is_alive(node, if is_last_try { TIMEOUT } else { ALIVE_TIMEOUT }) {
             let message = format!("{url} says to ask {node}, which does not answer");
             return Err(ErrorCode::Unavailable.because(message).into());
         }
@@ -390,7 +390,7 @@ impl Cluster {
 
     fn is_alive(&self, url: &str, timeout: Duration) -> bool {
         let last = LAST_SERVED.with_borrow(Clone::clone);
-        let last = last.filter(|(_, at)| at.elapsed() < PATIENCE);
+        let last = last.filter(|(_, at)| at.elapsed() < TIMEOUT);
         last.is_some_and(|(nodes, _)| nodes.iter().any(|it| it == url)) || self.probe(url, timeout)
     }
 

@@ -190,11 +190,11 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
         "hash": hash.to_string(),
         "rows": rows,
         "replayed_from": state.from,
-        "borne_out_at": state.borne_out,
+        "borne_out_at": state.confirmed_at,
     });
     output.show(&json, || {
         let (time, rows) = (show::time(world.time()), show::count(rows, "row"));
-        let proof = state.borne_out.map_or_else(String::new, |position| {
+        let proof = state.confirmed_at.map_or_else(String::new, |position| {
             format!(", and matched its copies' logged hashes through {position}")
         });
         let ending = new.zip(opened).map_or_else(String::new, |(new, position)| {

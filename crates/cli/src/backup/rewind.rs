@@ -32,9 +32,9 @@ use crate::past::live::latest_position;
 
 const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
 /// How long a fence may take to go up or come down.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// The same with `--accept-loss`, when the world may well have no primary.
-const BRIEF_PATIENCE: Duration = Duration::from_secs(5);
+const BRIEF_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(70);
 
 #[derive(clap::Args)]
@@ -235,12 +235,12 @@ impl Rewind {
     /// again, once the world is fenced and their answers can no longer go out of date.
     fn delete_stopped(&self, rewind: &reprise_past::Rewind) -> Result<()> {
         let place = |it: &reprise_past::Rewind| (it.stop.world, it.position());
-        let patience = if self.accept_loss {
-            BRIEF_PATIENCE
+        let timeout = if self.accept_loss {
+            BRIEF_TIMEOUT
         } else {
-            PATIENCE
+            TIMEOUT
         };
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         loop {
             let now = self
                 .survey()?
@@ -268,7 +268,7 @@ impl Rewind {
     }
 
     fn unfence(&self, output: Output) -> Result<()> {
-        let (world, deadline) = (&self.target.world, Instant::now() + PATIENCE);
+        let (world, deadline) = (&self.target.world, Instant::now() + TIMEOUT);
         while self.tell_copies(|| Request::delete("fence"))? {
             ensure!(
                 Instant::now() < deadline,
@@ -347,7 +347,7 @@ impl Saved {
             bail!("the saved state has no end");
         };
         // The copy that answers may be behind. A module with no tables has no rows to lose.
-        let deadline = Instant::now() + BRIEF_PATIENCE;
+        let deadline = Instant::now() + BRIEF_TIMEOUT;
         while is_live(world)? {
             let has_tables = !list(&world.send(Request::get("schema"))?["tables"]).is_empty();
             let acknowledged = has_tables.then(|| latest_position(world)).transpose()?;
@@ -375,7 +375,7 @@ impl Saved {
         // A quota goes by name, and would outlive the world.
         drop(set_quota(world, None));
         // Any input takes a position, even one that changes no row.
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             let earlier = world.send(Request::get("status"))?["position"].as_u64();
             let position = self.check_dispensable(world)?.or(earlier);

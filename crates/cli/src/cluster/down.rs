@@ -34,12 +34,12 @@ impl Down {
         let nodes = Manifest::read(&self.data)?.with_context(absent)?.nodes;
         let stopped = running(&nodes)?.len();
 
-        for (signal, patience) in SIGNALS {
+        for (signal, timeout) in SIGNALS {
             for pid in running(&nodes)? {
                 // It may have exited since.
                 _ = kill_process(pid, signal);
             }
-            let give_up_at = Instant::now() + patience;
+            let give_up_at = Instant::now() + timeout;
             while !running(&nodes)?.is_empty() && Instant::now() < give_up_at {
                 thread::sleep(Duration::from_millis(10));
             }

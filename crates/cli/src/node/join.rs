@@ -1,6 +1,6 @@
 //! How a node that did not found the cluster learns who it is: it asks, and remembers.
 //!
-//! While the directory is down the answer comes from a listing that may be old, and the name may have been
+//! While the directory is down the answer comes from a directory snapshot that may be old, and the name may have been
 //! retired and have joined again since. So the node runs under that id, but asks on until the directory confirms it.
 
 use std::fs::{self, File};
@@ -41,14 +41,14 @@ pub(super) struct Joined {
 struct Known {
     #[serde(flatten)]
     member: Member,
-    /// The stamp of the listing that gave the id, until the directory has confirmed it.
+    /// The stamp of the directory snapshot that gave the id, until the directory has confirmed it.
     as_of: Option<(u64, Position)>,
     /// An id that it was given in error, while the folder still has that one's log.
     former: Option<NodeId>,
     /// The nodes that were listed beside it.
     #[serde(default)]
     others: Vec<Member>,
-    /// The directory's voters, as of a listing that did not have this node.
+    /// The directory's voters, as of a directory snapshot that did not have this node.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stewards: Vec<Member>,
 }
@@ -110,7 +110,7 @@ impl Joined {
             }
             let has_waited =
                 || dismissal.recv_timeout(CONFIRM_TIMEOUT) == Err(RecvTimeoutError::Timeout);
-            while !is_last && has_waited() && self.seek_stewards().is_err() {}
+            while !is_last && has_waited() && self.seek_directory_voters().is_err() {}
         });
         // It may be the wrong id that has been dismissed, so there is one last review.
         if node()? == Exit::Dismissed && dismiss.send(()).is_ok() {
@@ -121,7 +121,7 @@ impl Joined {
 
     /// A node that is no longer listed may know no one who is left, and no one may have its address. Then only
     /// `--join` leads to the cluster. It is still the directory's log that tells the node to exit.
-    fn seek_stewards(&mut self) -> Result<()> {
+    fn seek_directory_voters(&mut self) -> Result<()> {
         let request = Request::get("nodes").within(CONFIRM_TIMEOUT);
         let mut answers = (self.cluster.urls.iter()).map(|url| self.cluster.send_to(url, &request));
         let answer = answers.find_map(Result::ok).context("no one answers")?;

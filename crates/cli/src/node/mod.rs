@@ -112,7 +112,7 @@ struct Node {
     /// node the same [default: 30000]
     #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
     repair_grace_ms: Option<u64>,
-    /// How often this node reports on its worlds, and plans moves if it is the steward. Give every
+    /// How often this node reports on its worlds, and plans moves if it is the fleet controller. Give every
     /// node the same [default: 1000]
     #[arg(long, value_name = "MS", env = "REPRISE_SURVEY_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(10..))]
     survey_interval_ms: Option<u64>,

@@ -1,7 +1,7 @@
 //! `reprise bisect`: the transaction after which a condition began to hold.
 
 use anyhow::{Result, bail};
-use reprise_past::{Bisection, Condition, Deed, Finding};
+use reprise_past::{Bisection, Condition, Finding, HistoryEvent};
 use serde_json::{Value as Json, json};
 
 use super::Passage;
@@ -38,17 +38,20 @@ impl Bisect {
         let bisection = output.during("searching", search)?;
         let from = bisection.from;
         match &bisection.finding {
-            Finding::Culprit { deed, answer } => {
+            Finding::Culprit {
+                history_event,
+                answer,
+            } => {
                 let json = json!({
-                    "position": deed.position,
-                    "transaction": deed.to_json(),
+                    "position": history_event.position,
+                    "transaction": history_event.to_json(),
                     "rows": answer,
                     "from": from,
                     "tests": bisection.tests,
                     "exhaustive": bisection.is_exhaustive,
                 });
                 output.show(&json, || {
-                    accuse(&bisection, deed, answer, &self.passage.world)
+                    accuse(&bisection, history_event, answer, &self.passage.world)
                 })
             }
             Finding::Always => bail!("it already held at position {from}, where the search began"),
@@ -63,8 +66,13 @@ impl Bisect {
     }
 }
 
-fn accuse(bisection: &Bisection, deed: &Deed, answer: &[Json], world: &str) -> String {
-    let (position, from) = (deed.position, bisection.from);
+fn accuse(
+    bisection: &Bisection,
+    history_event: &HistoryEvent,
+    answer: &[Json],
+    world: &str,
+) -> String {
+    let (position, from) = (history_event.position, bisection.from);
     let tests = count(bisection.tests, "test");
     let certainty = match bisection.is_exhaustive {
         true => format!("It had never held since position {from} ({tests})."),
@@ -79,7 +87,7 @@ fn accuse(bisection: &Bisection, deed: &Deed, answer: &[Json], world: &str) -> S
             STRONG,
             format!("The condition began to hold at position {position}:"),
         ),
-        indent(&show::deed(&deed.to_json())),
+        indent(&show::history_event(&history_event.to_json())),
         "The query then gave:".to_owned(),
         indent(&answer),
         certainty,

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use anyhow::Result;
-use reprise_past::{Deed, Filter, RowPattern};
+use reprise_past::{Filter, HistoryEvent, RowPattern};
 use reprise_types::Identity;
 
 use super::live::guarded;
@@ -45,9 +45,11 @@ impl History {
             has_failed: self.failed,
         };
         let (limit, mut shown) = (self.limit.map(|it| it as usize), 0);
-        let mut print = |deed: Deed| {
-            let deed = deed.to_json();
-            output.show(&deed, || show::deed(&deed) + "\n")?;
+        let mut print = |history_event: HistoryEvent| {
+            let history_event = history_event.to_json();
+            output.show(&history_event, || {
+                show::history_event(&history_event) + "\n"
+            })?;
             shown += 1;
             Ok(match Some(shown) == limit {
                 true => ControlFlow::Break(()),
@@ -63,7 +65,7 @@ impl History {
             let latest = output.during("replaying", latest)?;
             latest
                 .into_iter()
-                .try_for_each(|deed| print(deed).map(drop))?;
+                .try_for_each(|history_event| print(history_event).map(drop))?;
         }
         if shown == 0 && !output.json {
             eprintln!("no such transaction is recorded");

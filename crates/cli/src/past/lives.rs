@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use reprise_archive::{Archive, Bucket, Life};
+use reprise_archive::{Archive, Bucket, Timeline};
 use reprise_past::{last_time, may_be_unopened};
 
 use super::{Namesakes, past_of};
@@ -31,7 +31,7 @@ pub(super) fn choose(
 pub(super) fn latest_of(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Result<Archive> {
     let mut lives = Archive::lives(bucket, name)?.into_iter();
     let latest = lives.rfind(|it| it.life().nonce == nonce);
-    Ok(latest.unwrap_or_else(|| Archive::new(bucket.clone(), name, Life::first(nonce))))
+    Ok(latest.unwrap_or_else(|| Archive::new(bucket.clone(), name, Timeline::first(nonce))))
 }
 
 /// Takes the lives in order, so that one world's are together.

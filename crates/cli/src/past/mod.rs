@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
-use reprise_archive::{Archive, Life};
+use reprise_archive::{Archive, Timeline};
 use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, Timestamp, WorldNonce};
@@ -36,7 +36,7 @@ pub(crate) struct Source {
     archive: Option<String>,
     /// Which of the worlds that have had this name, as `reprise backups` lists them
     #[arg(long, conflicts_with = "data")]
-    pub(crate) life: Option<Life>,
+    pub(crate) life: Option<Timeline>,
     /// A node's data folder instead, which goes back only to its last snapshot or two. It is only read
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -96,7 +96,7 @@ impl Source {
             (Some(data), _) => Box::new(self.read_folder(data, world)?),
             (None, Some(place)) => {
                 let bucket = reprise_server::open_bucket(place)?;
-                let is_meant = |life: &Life| self.nonce.is_none_or(|it| it.0 == life.nonce);
+                let is_meant = |life: &Timeline| self.nonce.is_none_or(|it| it.0 == life.nonce);
                 Box::new(match (self.life.filter(is_meant), self.nonce) {
                     (Some(life), _) => Archive::new(bucket, world, life),
                     (None, Some(nonce)) => lives::latest_of(&bucket, world, nonce.0)?,

@@ -148,10 +148,12 @@ fn difference(difference: &Difference) -> String {
     ];
     let heading = sides
         .iter()
-        .find_map(|(_, deed)| deed.as_ref())
+        .find_map(|(_, history_event)| history_event.as_ref())
         .map(show::heading);
-    let sides = sides.map(|(label, deed)| {
-        let body = deed.as_ref().map_or("nothing".to_owned(), show::body);
+    let sides = sides.map(|(label, history_event)| {
+        let body = history_event
+            .as_ref()
+            .map_or("nothing".to_owned(), show::body);
         format!("{}\n{}", paint(FAINT, format!("{label}:")), indent(&body))
     });
     Vec::from_iter(heading.into_iter().chain(sides)).join("\n")

@@ -19,7 +19,7 @@ pub(crate) const NOTABLE: Style = AnsiColor::Yellow.on_default();
 
 /// Longer values are cut short, as are the lines of a transaction that has more.
 const VALUE_CHARACTERS: usize = 48;
-const DEED_LINES: usize = 24;
+const HISTORY_EVENT_LINES: usize = 24;
 /// The last moment of the year 9999, in microseconds.
 const LAST_TIME: i64 = 253_402_300_799_999_999;
 
@@ -59,23 +59,29 @@ pub(crate) fn indent(text: &str) -> String {
 }
 
 /// A whole transaction: when and whose, what was asked and answered, and what it did.
-pub(crate) fn deed(deed: &Json) -> String {
-    format!("{}\n{}", heading(deed), indent(&body(deed)))
+pub(crate) fn history_event(history_event: &Json) -> String {
+    format!(
+        "{}\n{}",
+        heading(history_event),
+        indent(&body(history_event))
+    )
 }
 
-pub(crate) fn heading(deed: &Json) -> String {
-    let caller = match Identity::parse(&plain(&deed["caller"])) {
+pub(crate) fn heading(history_event: &Json) -> String {
+    let caller = match Identity::parse(&plain(&history_event["caller"])) {
         Some(Identity::WORLD) => "a timer".to_owned(),
         Some(Identity::OWNER) => "the owner".to_owned(),
-        _ => plain(&deed["caller"]),
+        _ => plain(&history_event["caller"]),
     };
-    let when = time(Timestamp(deed["time"].as_i64().unwrap_or_default()));
+    let when = time(Timestamp(
+        history_event["time"].as_i64().unwrap_or_default(),
+    ));
     let rest = paint(FAINT, format_args!("{when}  by {caller}"));
-    format!("{}  {rest}", paint(NOTABLE, &deed["position"]))
+    format!("{}  {rest}", paint(NOTABLE, &history_event["position"]))
 }
 
-pub(crate) fn body(deed: &Json) -> String {
-    let changes = list(&deed["changes"]);
+pub(crate) fn body(history_event: &Json) -> String {
+    let changes = list(&history_event["changes"]);
     let width = changes.iter().map(|it| plain(&it["table"]).len()).max();
     let event = |it: &Json| format!("! {} {}", plain(&it["table"]), fields(&it["row"]));
     let log = |it: &Json| {
@@ -85,23 +91,23 @@ pub(crate) fn body(deed: &Json) -> String {
         )
     };
 
-    let mut lines = vec![call(deed)];
+    let mut lines = vec![call(history_event)];
     lines.extend(changes.iter().map(|it| change(it, width.unwrap_or(0))));
-    lines.extend(list(&deed["events"]).iter().map(event));
-    lines.extend(list(&deed["logs"]).iter().map(log));
-    if lines.len() > DEED_LINES + 1 {
-        let rest = lines.split_off(DEED_LINES).len() as u64;
+    lines.extend(list(&history_event["events"]).iter().map(event));
+    lines.extend(list(&history_event["logs"]).iter().map(log));
+    if lines.len() > HISTORY_EVENT_LINES + 1 {
+        let rest = lines.split_off(HISTORY_EVENT_LINES).len() as u64;
         lines.push(paint(FAINT, format!("… and {} more", thousands(rest))));
     }
     lines.join("\n")
 }
 
-fn call(deed: &Json) -> String {
-    let name = plain(&deed["reducer"]);
+fn call(history_event: &Json) -> String {
+    let name = plain(&history_event["reducer"]);
     if name.starts_with('(') {
         return paint(STRONG, name);
     }
-    let outcome = match (&deed["error"], &deed["value"]) {
+    let outcome = match (&history_event["error"], &history_event["value"]) {
         (Json::Null, Json::Null) => String::new(),
         (Json::Null, returned) => format!(" → {}", paint(GOOD, value(returned))),
         (error, _) => format!(
@@ -109,11 +115,11 @@ fn call(deed: &Json) -> String {
             paint(BAD, format!("failed: {}", Escaped(&error["message"])))
         ),
     };
-    let work = paint(FAINT, format_args!("{} µs", deed["work_us"]));
+    let work = paint(FAINT, format_args!("{} µs", history_event["work_us"]));
     format!(
         "{}({}){outcome}  {work}",
         paint(STRONG, name),
-        fields(&deed["arguments"])
+        fields(&history_event["arguments"])
     )
 }
 

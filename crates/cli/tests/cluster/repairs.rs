@@ -56,7 +56,7 @@ fn a_repair_passes_over_a_stalled_disk() {
         .min_by_key(|&&it| nodes[it]["directory"] == true);
     let dead = *dead.unwrap();
 
-    // The only node that could take the copy has a stalled disk, until the steward has had its say.
+    // The only node that could take the copy has a stalled disk, until the fleet controller has had its say.
     stage.stall(spare).unwrap();
     stage.kill(dead).unwrap();
     wait_until("the stalled node to be chosen, or ruled out", || {

@@ -72,7 +72,7 @@ fn a_cluster_of_two_founders_does_too() {
 
 #[test]
 fn no_drain_leaves_fewer_than_three_nodes_while_it_grows() {
-    // The steward never looks, so the directory keeps its one seat.
+    // The fleet controller never looks, so the directory keeps its one seat.
     let stage = Stage::of_size(
         1,
         "mischief",

@@ -9,7 +9,7 @@ use reprise_store::{Store, WriteError};
 use reprise_types::limits::MAX_NAME_BYTES;
 use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision};
 
-use super::chart::Chart;
+use super::placer::Placer;
 use super::schema::Rule;
 use super::{deletions, overheads, tokens, unpack};
 
@@ -54,19 +54,19 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::Drain => nodes::drain(store, unpack(arguments), revision)?,
         Rule::Retire => nodes::retire(store, unpack(arguments))?,
         Rule::CreateWorld => {
-            let choose = |chart: &Chart, seats| {
-                worlds::with_room(chart, chart.voters_for_new_world(seats, 0, &[]))
+            let choose = |placer: &Placer, seats| {
+                worlds::with_room(placer, placer.voters_for_new_world(seats, 0, &[]))
             };
             return Ok(worlds::create(store, unpack(arguments), 0, choose)?.to_packed());
         }
         Rule::CreateWorldFor | Rule::ForceWorld => {
             let (world, bytes, lost): (_, _, Vec<u64>) = unpack(arguments);
-            let choose = |chart: &Chart, seats| {
-                let seats = chart.seats_on_offer().max(seats);
-                let voters = chart.voters_for_new_world(seats, bytes, &lost);
+            let choose = |placer: &Placer, seats| {
+                let seats = placer.seats_on_offer().max(seats);
+                let voters = placer.voters_for_new_world(seats, bytes, &lost);
                 match rule {
                     Rule::ForceWorld => Ok(voters),
-                    _ => worlds::with_room(chart, voters),
+                    _ => worlds::with_room(placer, voters),
                 }
             };
             return Ok(worlds::create(store, world, bytes, choose)?.to_packed());

@@ -8,8 +8,8 @@ use reprise_types::probe::planted;
 use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies};
-use crate::chart::Chart;
 use crate::limits::MAX_SHARED_POSITION;
+use crate::placer::Placer;
 use crate::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
 use crate::{
     Burden, CRAMMED, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
@@ -27,8 +27,8 @@ pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
 }
 
 /// Refuses the voters of a new world if one of them is crammed.
-pub(super) fn with_room(chart: &Chart, voters: Vec<NodeId>) -> Ruled<Vec<NodeId>> {
-    match (voters.iter().map(|it| &chart.nodes[it])).find(|it| it.is_crammed()) {
+pub(super) fn with_room(placer: &Placer, voters: Vec<NodeId>) -> Ruled<Vec<NodeId>> {
+    match (voters.iter().map(|it| &placer.nodes[it])).find(|it| it.is_crammed()) {
         Some(site) => Err(Refusal(format!("node `{}` {CRAMMED}", site.row.name))),
         None => Ok(voters),
     }
@@ -38,7 +38,7 @@ pub(super) fn create(
     store: &mut Store,
     (name, nonce, token): (String, u64, Option<u64>),
     bytes: u64,
-    choose: impl FnOnce(&Chart, usize) -> Ruled<Vec<NodeId>>,
+    choose: impl FnOnce(&Placer, usize) -> Ruled<Vec<NodeId>>,
 ) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
@@ -48,7 +48,7 @@ pub(super) fn create(
     if let Some(token) = token {
         tokens::check_room_for_world(tables, token)?;
     }
-    let voters = choose(&Chart::of(tables), seats(tables)?)?;
+    let voters = choose(&Placer::of(tables), seats(tables)?)?;
     let rows = voters.iter().filter_map(|&it| crate::node(tables, it));
     let founders = rows.map(|row| row.sighting.life).collect();
 
@@ -134,7 +134,7 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
     Ok(())
 }
 
-/// The steward plans on a view that may be old, so an order that no longer fits is passed over.
+/// The fleet controller plans on a view that may be old, so an order that no longer fits is passed over.
 pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<NodeId>)) -> Ruled {
     let tables = store.tables();
     let Some(old) = crate::placement(tables, world) else {

@@ -1,7 +1,8 @@
 //! Telling the view actors and the replicator what the latest entries did.
 
 use reprise_actor::{
-    Effect, Fault, Listing, Progress, ReplicatorEvent, ToGateway, ToReplicator, UnauditedListing,
+    DirectorySnapshot, Effect, Fault, Progress, ReplicatorEvent, ToGateway, ToReplicator,
+    UnauditedDirectory,
 };
 use reprise_snapshot::Label;
 use reprise_types::probe::reached;
@@ -24,7 +25,7 @@ impl Running {
         if self.announced == Some(index) {
             return;
         }
-        self.process.breadcrumbs.reach(world).note_run(index);
+        self.process.crash_record.reach(world).note_run(index);
         self.announce_upgrade(effects);
         self.report_guests();
         if let Some(since) = self.waiting_since.take() {
@@ -59,7 +60,7 @@ impl Running {
 
         self.announced = Some(index);
         let progress = ToReplicator::Executed(Box::new(Progress {
-            incarnation: self.incarnation(),
+            generation: self.generation(),
             index,
             position: self.world.position(),
             revision: self.world.revision(),
@@ -72,7 +73,7 @@ impl Running {
             served_since: self.world.served_since(),
             default_quota_bytes: self.world.default_quota_bytes(),
             cap_bytes: self.world.cap_bytes(),
-            edition: self.edition,
+            catalog_version: self.catalog_version,
             timings: std::mem::take(&mut self.timings),
             departures: std::mem::take(&mut self.departures),
             processes: self.world.attached_processes().collect(),
@@ -82,15 +83,15 @@ impl Running {
             bytes: self.world.room().used_bytes,
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
-            sieved_bytes: self.world.sieved_bytes(),
-            draft_sieved_bytes: self.world.draft_sieved_bytes(),
+            partial_index_bytes: self.world.partial_index_bytes(),
+            draft_partial_index_bytes: self.world.draft_partial_index_bytes(),
             receipt_bytes: self.world.receipt_bytes(),
-            receipt_loan_bytes: self.world.receipt_loan_bytes(),
+            receipt_limit_bytes: self.world.receipt_limit_bytes(),
             staged_bytes: self.world.staged_bytes(),
             is_published: self.world.is_published(),
             is_paused: self.world.is_paused(),
             checks: self.checks.progress(),
-            agreed_listing: self.agreed_listing.clone(),
+            agreed_directory: self.agreed_directory.clone(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
     }
@@ -101,26 +102,26 @@ impl Running {
         if self.applied.world != WorldId::DIRECTORY {
             return Ok(());
         }
-        if let Some(agreed) = self.checks.take_agreed_listing() {
-            let audited = self.listing.clone().filter(|it| agreed.is_at(it));
-            self.agreed_listing = Some(audited.map_or_else(|| self.audit(agreed), Ok)?);
+        if let Some(agreed) = self.checks.take_agreed_directory() {
+            let audited = self.directory.clone().filter(|it| agreed.is_at(it));
+            self.agreed_directory = Some(audited.map_or_else(|| self.audit(agreed), Ok)?);
         }
-        let latest = UnauditedListing::of(&self.world);
-        if !self.listing.as_ref().is_some_and(|it| latest.is_at(it)) {
-            let listing = self.audit(latest)?;
-            self.listing = Some(listing.clone());
+        let latest = UnauditedDirectory::of(&self.world);
+        if !self.directory.as_ref().is_some_and(|it| latest.is_at(it)) {
+            let directory = self.audit(latest)?;
+            self.directory = Some(directory.clone());
             let world = WorldId::DIRECTORY;
-            self.process.metrics.on_listed(&listing);
-            let listed = ToReplicator::Listed(listing.clone());
+            self.process.metrics.on_listed(&directory);
+            let listed = ToReplicator::Listed(directory.clone());
             effects.push(Effect::Replicator(ReplicatorEvent::Local(world, listed)));
-            let news = || ToGateway::Listed(listing.clone());
+            let news = || ToGateway::Listed(directory.clone());
             self.tell_gateways(effects, news);
         }
         Ok(())
     }
 
-    fn audit(&self, listing: UnauditedListing) -> Result<Listing, Fault> {
-        listing.audit().map_err(|corruption| {
+    fn audit(&self, directory: UnauditedDirectory) -> Result<DirectorySnapshot, Fault> {
+        directory.audit().map_err(|corruption| {
             reached("node: a listing fails its audit");
             Fault {
                 reason: format!("the audit found memory corrupted: {corruption}"),

@@ -8,7 +8,7 @@ use reprise_wal::{CORRUPT_ENTRY, Entry};
 use reprise_world::Audit;
 
 use super::Running;
-use super::editions::is_step_of_upgrade;
+use super::catalog_versions::is_step_of_upgrade;
 
 impl Running {
     pub(super) fn check_seal(&self, entry: &Entry) -> Result<(), Fault> {
@@ -35,10 +35,15 @@ impl Running {
         if is_step_of_upgrade(batch) {
             self.renew_mirrors(effects);
         }
-        if batch.inputs.iter().any(|it| matches!(it, Input::Doubt)) {
+        if batch
+            .inputs
+            .iter()
+            .any(|it| matches!(it, Input::InvalidateViews))
+        {
             self.announce(effects);
-            self.tell_view_actors(effects, || FromExecutor::Doubt);
-            self.checks.on_doubt(LogIndex(self.applied.index.0 + 1));
+            self.tell_view_actors(effects, || FromExecutor::InvalidateViews);
+            self.checks
+                .on_invalidate_views(LogIndex(self.applied.index.0 + 1));
         }
     }
 

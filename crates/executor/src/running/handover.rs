@@ -103,7 +103,7 @@ impl Running {
     }
 
     pub(super) fn tell_view_actor(&self, actor: ViewActorId, news: FromExecutor) -> Effect {
-        let event = ViewEvent::Executor(self.incarnation(), news);
+        let event = ViewEvent::Executor(self.generation(), news);
         Effect::Views(self.applied.world, actor, event)
     }
 }

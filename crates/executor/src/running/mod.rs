@@ -1,8 +1,8 @@
 //! An executor that has a state.
 
 mod announcing;
+mod catalog_versions;
 mod corruption;
-mod editions;
 mod handover;
 mod revisions;
 mod serving;
@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
-    Departures, Divergence, Edition, Effect, Effort, Fault, Incarnation, Listing, Offenders,
-    Process, Promise, Quotas, Report, State, Stopwatch, Timings,
+    CatalogVersion, DirectorySnapshot, DisconnectCosts, Divergence, Effect, Effort, Fault,
+    Offenders, Process, Promise, ReadLimiter, Report, State, StateGeneration, Stopwatch, Timings,
 };
 use reprise_query::Event;
 use reprise_snapshot::Label;
@@ -25,10 +25,10 @@ use reprise_wal::Entry;
 use reprise_world::limits::MAX_PART_BYTES;
 use reprise_world::{Frozen, GuestBytes, Output, World};
 
-use self::editions::is_step_of_upgrade;
+use self::catalog_versions::is_step_of_upgrade;
 use self::handover::Handover;
 use super::candidates::Candidates;
-use super::checks::{Checks, Jury};
+use super::checks::{Checks, HashQuorum};
 use super::timings::apply_timed;
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 
@@ -47,7 +47,7 @@ pub(super) struct Running {
     /// What that weighs.
     output_bytes: usize,
     timings: Timings,
-    departures: Departures,
+    departures: DisconnectCosts,
     announced: Option<LogIndex>,
     /// The first actions of a flush have waited longest for the disks, and decide the tail. So they
     /// are announced soon, and those behind them in larger and cheaper runs.
@@ -59,19 +59,19 @@ pub(super) struct Running {
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
     handover: Handover,
-    edition: Edition,
+    catalog_version: CatalogVersion,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
     /// What the directory last told the other actors.
-    listing: Option<Listing>,
+    directory: Option<DirectorySnapshot>,
     /// What it said when a majority last had its hashes.
-    agreed_listing: Option<Listing>,
+    agreed_directory: Option<DirectorySnapshot>,
     logs: VecDeque<LogLine>,
     /// The position that the state was loaded at.
     logs_since: Position,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
-    quotas: Quotas,
+    read_limiter: ReadLimiter,
     offenders: Offenders,
     /// What the node was last told is free for guests.
     free_for_guests: Option<GuestBytes>,
@@ -81,7 +81,7 @@ pub(super) struct Running {
 impl Running {
     pub(super) fn new(id: WorldId, process: Arc<Process>, state: State) -> Self {
         let State {
-            incarnation,
+            generation,
             world,
             index,
             epoch,
@@ -91,7 +91,7 @@ impl Running {
             suspicion,
         } = state;
         let mut checks = Checks::new(
-            Jury {
+            HashQuorum {
                 node: process.config.node,
                 configuration,
                 founders: voters,
@@ -111,7 +111,7 @@ impl Running {
                 epoch,
                 configuration,
             },
-            quotas: Quotas::new(id, meter.clone()),
+            read_limiter: ReadLimiter::new(id, meter.clone()),
             meter,
             process,
             decoder: BatchDecoder::default(),
@@ -120,7 +120,7 @@ impl Running {
             output: Output::default(),
             output_bytes: 0,
             timings: Timings::new(),
-            departures: Departures::new(),
+            departures: DisconnectCosts::new(),
             announced: None,
             unannounced_limit: FIRST_UNANNOUNCED,
             rested_at: None,
@@ -128,13 +128,13 @@ impl Running {
             checks,
             wanted_snapshot: None,
             handover: Handover::default(),
-            edition: Edition {
-                incarnation,
+            catalog_version: CatalogVersion {
+                generation,
                 publishes: 0,
             },
             upgrade: None,
-            listing: None,
-            agreed_listing: None,
+            directory: None,
+            agreed_directory: None,
             logs: VecDeque::new(),
             waiting_since: None,
             offenders: Offenders::default(),
@@ -142,18 +142,18 @@ impl Running {
         }
     }
 
-    pub(super) fn incarnation(&self) -> Incarnation {
-        self.edition.incarnation
+    pub(super) fn generation(&self) -> StateGeneration {
+        self.catalog_version.generation
     }
 
     pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
         if self.world.is_published() {
             self.replan(None, effects)?;
         }
-        self.sieve_upgrade();
+        self.add_upgrade_predicates();
         self.list(effects)?;
         // No entry may follow for as long as the directory is down.
-        if self.agreed_listing.is_some() {
+        if self.agreed_directory.is_some() {
             self.announce(effects);
         }
         Ok(())
@@ -285,7 +285,7 @@ impl Running {
             (self.handover.changes).push(from, to, &self.output.changes[changes..], events);
         }
 
-        self.sieve_upgrade();
+        self.add_upgrade_predicates();
         self.checks.follow(&mut self.output.footprints);
         if !has_ended {
             self.unfinished = Some((sealed, batch, done));

@@ -2,7 +2,7 @@
 
 use reprise_actor::limits::MAX_PLAYER_QUERY_BYTES;
 use reprise_actor::{
-    Admit, Done, Effect, FromExecutor, Party, Permit, Purpose, Reader, Ticket, ToExecutor,
+    Admit, Done, Effect, FromExecutor, Permit, Principal, Purpose, Reader, Ticket, ToExecutor,
     ToGateway, ViewEvent, is_too_costly,
 };
 use reprise_query::{Budget, Query};
@@ -43,17 +43,19 @@ impl Running {
                     },
                 ))
             }
-            ToExecutor::Blame(viewer) => self.quotas.penalise(viewer, now),
+            ToExecutor::Blame(viewer) => self.read_limiter.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
             ToExecutor::Query {
                 ticket,
-                edition,
+                catalog_version,
                 viewer,
                 recipient,
                 query,
             } => Some(
                 match self.permit((viewer, recipient.party()), now, effects) {
-                    Ok(_) if edition != self.edition => self.answer(ticket, Done::Outdated),
+                    Ok(_) if catalog_version != self.catalog_version => {
+                        self.answer(ticket, Done::Outdated)
+                    }
                     Ok(permit) => self.query(ticket, permit.sent_to(recipient), *query),
                     Err(error) => self.answer(ticket, Done::Queried(Err(error))),
                 },
@@ -91,12 +93,12 @@ impl Running {
 
     fn permit(
         &self,
-        reader: (Identity, Party),
+        reader: (Identity, Principal),
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {
         let tuning = &self.process.config.tuning;
-        (self.quotas).permit(reader, Purpose::Other, tuning, now, effects)
+        (self.read_limiter).permit(reader, Purpose::Other, tuning, now, effects)
     }
 
     fn query(&self, ticket: Ticket, permit: Permit, query: Query) -> Effect {
@@ -116,8 +118,14 @@ impl Running {
         };
 
         let (config, tables) = (&self.process.config, self.world.tables());
-        let reader = Reader::new(world, tables, position, self.edition, &config.tuning);
-        let (gateway, incarnation) = (ticket.gateway(), self.incarnation());
+        let reader = Reader::new(
+            world,
+            tables,
+            position,
+            self.catalog_version,
+            &config.tuning,
+        );
+        let (gateway, generation) = (ticket.gateway(), self.generation());
         let actor = config.view_actor_of(gateway);
         // An address could otherwise spend its whole allowance here, on tries that lead to no job.
         let tried =
@@ -127,7 +135,7 @@ impl Running {
                 let job = reader.elsewhere(permit, move |tables, budget, permit| {
                     let done = Done::Queried(run(tables, budget, permit));
                     let news = FromExecutor::Forward(gateway, ToGateway::Done(ticket, done));
-                    Effect::Views(world, actor, ViewEvent::Executor(incarnation, news))
+                    Effect::Views(world, actor, ViewEvent::Executor(generation, news))
                 });
                 job.unwrap_or_else(|error| self.answer(ticket, Done::Queried(Err(error))))
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use reprise_actor::{ArchiveNews, Report};
 use reprise_types::{LogIndex, Moment};
 
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Alarm {
@@ -17,31 +17,31 @@ pub(super) struct Alarm {
 }
 
 impl Alarm {
-    /// Whether an entry up to `owed` has been beyond what is `restorable` for longer than `patience`.
+    /// Whether an entry up to `owed` has been beyond what is `restorable` for longer than `timeout`.
     pub(super) fn is_overdue(
         &mut self,
         owed: LogIndex,
         restorable: LogIndex,
-        patience: Duration,
-        turn: &mut Turn<'_>,
+        timeout: Duration,
+        context: &mut Context<'_>,
     ) -> bool {
         self.debt.take_if(|(index, _)| *index <= restorable);
         if self.debt.is_none() && owed > restorable {
-            self.debt = Some((owed, turn.now()));
+            self.debt = Some((owed, context.now()));
         }
-        (self.debt).is_some_and(|(_, since)| turn.has_come(since + patience))
+        (self.debt).is_some_and(|(_, since)| context.has_come(since + timeout))
     }
 
     /// Tells the operator when it begins to ring, and when it ends.
-    pub(super) fn set(&mut self, problem: Option<&str>, turn: &mut Turn<'_>) {
+    pub(super) fn set(&mut self, problem: Option<&str>, context: &mut Context<'_>) {
         let was_ringing = self.reason.is_some();
         if self.reason.as_deref() != problem {
             self.reason = problem.map(str::to_owned);
         }
         if problem.is_some() != was_ringing {
             let news = (self.reason.clone()).map_or(ArchiveNews::Working, ArchiveNews::Failing);
-            let world = turn.world;
-            turn.report(Report::Archive { world, news });
+            let world = context.world;
+            context.report(Report::Archive { world, news });
         }
     }
 }

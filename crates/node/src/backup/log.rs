@@ -4,17 +4,17 @@
 //! and then asks only about the entries that it had when it began to wait. Those are normally there.
 //! Every few rounds each makes sure that the world could be restored, and sends again whatever has gone.
 
-use reprise_archive::{Coverage, Life, Stretch, Survey};
+use reprise_archive::{Coverage, Stretch, Survey, Timeline};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, Position};
 use reprise_wal::Archived;
 
-use super::errand::Errand;
 use super::look::{Answer, Finding, Question, has_overtaken};
+use super::task::ArchiveTask;
 use super::{Brief, Holdings};
 use crate::limits::{ARCHIVE_ROUNDS_PER_SURVEY, REPLICA_ARCHIVE_INTERVALS};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 const LOSS: &str = "some of the world's past has gone from it";
 
@@ -41,7 +41,7 @@ pub(super) struct LogSender {
     is_resting: bool,
     /// The next segment so far, and its bytes.
     gathered: Option<(Stretch, usize)>,
-    errand: Errand<Done>,
+    task: ArchiveTask<Done>,
     standing: Standing,
     /// Why the archive was last found unable to restore what it has been sent.
     flaw: Option<String>,
@@ -55,7 +55,7 @@ pub(super) struct LogSender {
     idle_epoch: Epoch,
     /// How far an earlier branch had this copy's history, until this one has been found to have it.
     elsewhere: LogIndex,
-    /// For the archivist to take.
+    /// For the archiver to take.
     pub news: Option<News>,
 }
 
@@ -75,7 +75,7 @@ enum Standing {
 
 pub(super) enum News {
     /// The world's archive is now this one.
-    Moved(Life),
+    Moved(Timeline),
     /// This one has another history, so the world needs a new one.
     Refuted(String),
     /// Only a snapshot may be able to mend it. A primary has just found it to end before its own log begins.
@@ -150,7 +150,7 @@ impl LogSender {
     }
 
     pub(super) fn problem(&self) -> Option<&str> {
-        self.errand.problem.as_deref().or(self.flaw.as_deref())
+        self.task.problem.as_deref().or(self.flaw.as_deref())
     }
 
     /// The problem that matters most, since it may never be mended.
@@ -189,9 +189,9 @@ impl LogSender {
         brief: &Brief<'_>,
         known: &mut Archived,
         is_urgent: bool,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
-        self.collect(brief, known, turn);
+        self.collect(brief, known, context);
         if self.standing == Standing::Whole {
             known.reach = known.reach.max(self.settled);
         }
@@ -210,17 +210,17 @@ impl LogSender {
                 || self.restorable() < self.cleared.0
                 || self.flaw.is_some()
                 || brief.copy.is_urgent && self.rounds_to_survey == 0
-                || self.is_last_survey_due(brief, turn))
+                || self.is_last_survey_due(brief, context))
         {
-            self.round = Round::Waiting(turn.now(), self.cleared);
+            self.round = Round::Waiting(context.now(), self.cleared);
         }
         if let Round::Waiting(since, first_seen) = self.round {
             let (intervals, goal) = match brief.copy.is_primary {
                 true => (1, self.cleared),
                 false => (REPLICA_ARCHIVE_INTERVALS, first_seen),
             };
-            let is_urgent = is_urgent && !self.is_resting && self.errand.problem.is_none();
-            if is_urgent || turn.has_come(since + brief.settings.interval * intervals) {
+            let is_urgent = is_urgent && !self.is_resting && self.task.problem.is_none();
+            if is_urgent || context.has_come(since + brief.settings.interval * intervals) {
                 self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
                 if !brief.copy.is_primary || self.must_survey() {
                     self.lacking = None;
@@ -229,21 +229,21 @@ impl LogSender {
             }
         }
         if let Round::Sending(goal) = self.round
-            && !self.errand.is_out()
+            && !self.task.is_out()
         {
-            self.pursue(goal, brief, *known, turn);
+            self.pursue(goal, brief, *known, context);
         }
     }
 
     /// A primary whose world has fallen idle makes sure once more, since no later round will.
     /// A replica does so once for each primary, which may have begun a new life.
-    fn is_last_survey_due(&mut self, brief: &Brief<'_>, turn: &mut Turn<'_>) -> bool {
+    fn is_last_survey_due(&mut self, brief: &Brief<'_>, context: &mut Context<'_>) -> bool {
         let wait = brief.settings.interval * ARCHIVE_ROUNDS_PER_SURVEY;
         let is_unsure = match brief.copy.is_primary {
             true => self.rounds_to_survey < ARCHIVE_ROUNDS_PER_SURVEY,
             false => self.idle_epoch != brief.copy.epoch,
         };
-        let is_due = is_unsure && self.is_checked() && turn.has_come(self.idle_since + wait);
+        let is_due = is_unsure && self.is_checked() && context.has_come(self.idle_since + wait);
         if is_due {
             (self.rounds_to_survey, self.idle_epoch) = (0, brief.copy.epoch);
         }
@@ -254,25 +254,25 @@ impl LogSender {
         self.rounds_to_survey == 0 || self.standing != Standing::Whole
     }
 
-    fn collect(&mut self, brief: &Brief<'_>, known: &mut Archived, turn: &mut Turn<'_>) {
-        match self.errand.take(turn) {
+    fn collect(&mut self, brief: &Brief<'_>, known: &mut Archived, context: &mut Context<'_>) {
+        match self.task.take(context) {
             None => {}
             Some(Ok(Done::Looked(Answer::Moved(life)))) => self.news = Some(News::Moved(life)),
             Some(Ok(Done::Looked(Answer::Found(finding)))) => {
-                self.on_found(&finding, brief, known, turn)
+                self.on_found(&finding, brief, known, context)
             }
             Some(Ok(Done::Sent(last))) => {
                 (self.settled, known.compared) = (self.settled.max(last), known.compared.max(last))
             }
             Some(Err(error)) => {
-                self.errand.fail(&error);
-                self.begin_again(turn);
+                self.task.fail(&error);
+                self.begin_again(context);
             }
         }
     }
 
-    fn begin_again(&mut self, turn: &Turn<'_>) {
-        (self.round, self.lacking) = (Round::Waiting(turn.now(), self.cleared), None);
+    fn begin_again(&mut self, context: &Context<'_>) {
+        (self.round, self.lacking) = (Round::Waiting(context.now(), self.cleared), None);
     }
 
     /// Only a primary begins a new life. A replica that objects waits for it to.
@@ -281,7 +281,7 @@ impl LogSender {
         finding: &Finding,
         brief: &Brief<'_>,
         known: &mut Archived,
-        turn: &Turn<'_>,
+        context: &Context<'_>,
     ) {
         let (copy, Coverage { through, beyond }) = (brief.copy, finding.tail.coverage);
         let (last, commit) = (copy.log.last(), finding.question.commit);
@@ -290,13 +290,13 @@ impl LogSender {
             self.news = copy.is_primary.then(|| News::Refuted(objection.clone()));
             (self.standing, self.flaw) = (Standing::Unchecked, Some(objection));
             known.compared = LogIndex(0);
-            return self.rest(turn);
+            return self.rest(context);
         } else if is_ahead && copy.is_primary && last.epoch == copy.epoch {
             reached("node: the archive is ahead of a primary");
             if !matches!(self.standing, Standing::Ahead(it) if it.epoch == last.epoch) {
                 self.standing = Standing::Ahead(last);
             }
-            return self.rest(turn);
+            return self.rest(context);
         }
 
         self.elsewhere = LogIndex(0);
@@ -338,9 +338,9 @@ impl LogSender {
     }
 
     /// Waits a whole round before it looks again, however urgent that is.
-    fn rest(&mut self, turn: &Turn<'_>) {
-        (self.is_resting, self.errand.problem) = (true, None);
-        self.begin_again(turn);
+    fn rest(&mut self, context: &Context<'_>) {
+        (self.is_resting, self.task.problem) = (true, None);
+        self.begin_again(context);
     }
 
     fn pursue(
@@ -348,17 +348,17 @@ impl LogSender {
         (goal, position): Mark,
         brief: &Brief<'_>,
         known: Archived,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let after = self.settled;
         match self.lacking {
             Some(_) if after >= goal => {
-                (self.round, self.errand.problem) = (Round::Idle, None);
+                (self.round, self.task.problem) = (Round::Idle, None);
                 self.is_resting = self.standing != Standing::Whole;
-                (self.position, self.idle_since) = (Some(position), turn.now());
-                turn.again();
+                (self.position, self.idle_since) = (Some(position), context.now());
+                context.again();
             }
-            Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, turn),
+            Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, context),
             _ => {
                 let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
                 let question = Question {
@@ -375,14 +375,14 @@ impl LogSender {
                     },
                 };
                 let look = move || question.ask(&archive, policy).map(Done::Looked);
-                self.errand.send("look at the archive", turn, look);
+                self.task.send("look at the archive", context, look);
             }
         }
     }
 
     /// Copies a few more entries, since all of an interval's would hold up the replicator, and sends
     /// them once there are enough.
-    fn gather(&mut self, last: LogIndex, brief: &Brief<'_>, turn: &mut Turn<'_>) {
+    fn gather(&mut self, last: LogIndex, brief: &Brief<'_>, context: &mut Context<'_>) {
         let after = self.settled;
         let gathered = self
             .gathered
@@ -399,14 +399,14 @@ impl LogSender {
         if stretch.last() < last && bytes < Stretch::BYTES {
             reached("node: a segment takes several turns to gather");
             self.gathered = Some((stretch, bytes));
-            return turn.again();
+            return context.again();
         }
 
         if !brief.copy.is_primary {
             reached("node: a replica archives what the primary has not");
         }
         let archive = brief.archive.clone();
-        self.errand.send("archive the log", turn, move || {
+        self.task.send("archive the log", context, move || {
             match archive.append(&stretch) {
                 Err(error) if !planted("archive-ignores-failure") => Err(error),
                 _ => Ok(Done::Sent(stretch.last())),

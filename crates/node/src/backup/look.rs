@@ -3,13 +3,13 @@
 //! A file is named only by its entries' indexes, and a log that has gone back uses those again. So nothing
 //! counts as archived until the last entries there that this copy has too have been compared with its own.
 
-use reprise_archive::{Archive, Life, Policy, Survey, Tail};
+use reprise_archive::{Archive, Policy, Survey, Tail, Timeline};
 use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::planted;
 
 use super::Holdings;
-use super::errand::Outcome;
+use super::task::Outcome;
 
 /// What a copy asks.
 #[derive(Clone, Copy)]
@@ -31,7 +31,7 @@ pub(super) struct Question {
 
 pub(super) enum Answer {
     /// The world has gone on in a later life.
-    Moved(Life),
+    Moved(Timeline),
     Found(Finding),
 }
 

@@ -13,14 +13,14 @@
 
 mod alarm;
 mod backlog;
-mod errand;
 mod log;
 mod look;
 mod salvage;
 mod snapshots;
+mod task;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
-use reprise_archive::{Archive, Life};
+use reprise_archive::{Archive, Timeline};
 use reprise_replication::Log;
 use reprise_replication::rules::era;
 use reprise_snapshot::{Snapshot, SnapshotError};
@@ -33,11 +33,11 @@ pub(crate) use self::backlog::{Backlog, Share};
 use self::log::{LogSender, Mark, News};
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
-use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
-use crate::replicator::turn::Turn;
+use crate::limits::{ARCHIVE_TIMEOUT, REPLICA_ARCHIVE_INTERVALS};
+use crate::replicator::context::Context;
 
 #[derive(Default)]
-pub(crate) struct Archivist {
+pub(crate) struct Archiver {
     /// Whether this copy is meant to archive.
     is_on_duty: bool,
     /// Whether a deletion was waiting at the last turn.
@@ -54,13 +54,13 @@ pub(crate) struct Archivist {
     forsaken: u64,
 }
 
-/// What the archivist needs to know of its copy.
+/// What the archiver needs to know of its copy.
 pub(crate) struct Holdings<'a> {
     pub log: &'a Log,
     pub commit: LogIndex,
     /// How far the state has come, if it is fit to be shown to clients.
     pub shown: Option<&'a Progress>,
-    /// The newest snapshot that a majority has borne out.
+    /// The newest snapshot that a majority has confirmed.
     pub proven: Option<&'a Snapshot>,
     pub epoch: Epoch,
     pub is_primary: bool,
@@ -79,7 +79,7 @@ struct Brief<'a> {
     copy: &'a Holdings<'a>,
 }
 
-impl Archivist {
+impl Archiver {
     pub(crate) fn new(known: Option<Archived>) -> Self {
         Self {
             known,
@@ -88,31 +88,31 @@ impl Archivist {
     }
 
     /// Returns the last entry that the log may drop.
-    pub(crate) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
-        let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
+    pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
+        let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
         let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
-        if !is_wanted || !(turn.votes() || is_in_debt && self.is_current(copy)) {
+        if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
                 *self = Self::new(self.known);
             }
             return copy.dispensable;
         }
-        let process = turn.host.process.clone();
+        let process = context.host.process.clone();
         let settings = process
             .config
             .archiving
             .as_ref()
             .expect("it was just asked");
         self.is_on_duty = true;
-        self.find_life(settings, copy, turn);
+        self.find_life(settings, copy, context);
 
-        self.log.note(copy, turn.votes());
+        self.log.note(copy, context.votes());
         // An idle world may not have looked for days, and after a deletion the archive is all that there is.
         if !std::mem::replace(&mut self.is_urgent, copy.is_urgent) && copy.is_urgent {
             self.log.want_survey();
         }
-        let pressure = self.weigh(settings, copy, turn);
+        let pressure = self.weigh(settings, copy, context);
         if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {
             let brief = Brief {
                 archive,
@@ -120,19 +120,19 @@ impl Archivist {
                 copy,
             };
             let mut known = self.known_of(archive.life());
-            (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, turn);
+            (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
             if known != self.known_of(archive.life()) {
                 known.witness = copy.witness(known.compared).unwrap_or(known.witness);
                 self.known = Some(known);
-                turn.write(RecordBody::Archived(known));
+                context.write(RecordBody::Archived(known));
             }
             if self.log.is_checked() {
-                self.salvage.advance(&brief, self.log.owed(), turn);
-                self.snapshots.advance(&brief, self.log.settled(), turn);
+                self.salvage.advance(&brief, self.log.owed(), context);
+                self.snapshots.advance(&brief, self.log.settled(), context);
             }
-            self.take_news(archive.life(), turn);
+            self.take_news(archive.life(), context);
         }
-        self.review_alarm(settings, copy, turn);
+        self.review_alarm(settings, copy, context);
 
         match planted("trim-before-archiving") {
             true => copy.dispensable,
@@ -145,28 +145,28 @@ impl Archivist {
         (self.salvage.owed_after(copy)).unwrap_or(self.log.settled())
     }
 
-    fn find_life(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &Turn<'_>) {
+    fn find_life(&mut self, settings: &Archiving, copy: &Holdings<'_>, context: &Context<'_>) {
         if self.archive.is_none() {
             // A directory that has gone astray could name another world's archive.
-            let known = turn.host.agreed_listing.name_and_life(turn.world);
+            let known = context.host.agreed_directory.name_and_life(context.world);
             self.archive =
                 known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
         }
         let era = copy.log.at(copy.commit).map_or(0, |it| era(it.epoch));
         if let Some(life) = self.life().filter(|it| it.era < era) {
-            let first = Life::first(life.nonce);
-            self.move_to(Life { era, ..first }, LogSender::default());
+            let first = Timeline::first(life.nonce);
+            self.move_to(Timeline { era, ..first }, LogSender::default());
         }
         // An archive that has been emptied no longer shows which branch the world had come to.
         if let Some((life, (era, branch))) = self.life().zip(self.known.map(|it| it.life))
             && life.era == era
             && life.branch < branch
         {
-            self.move_to(Life { branch, ..life }, LogSender::default());
+            self.move_to(Timeline { branch, ..life }, LogSender::default());
         }
     }
 
-    fn known_of(&self, life: Life) -> Archived {
+    fn known_of(&self, life: Timeline) -> Archived {
         let life = (life.era, life.branch);
         (self.known.filter(|it| it.life == life)).unwrap_or(Archived {
             life,
@@ -174,7 +174,7 @@ impl Archivist {
         })
     }
 
-    fn take_news(&mut self, life: Life, turn: &mut Turn<'_>) {
+    fn take_news(&mut self, life: Timeline, context: &mut Context<'_>) {
         match self.log.news.take() {
             None => return,
             Some(News::Short {
@@ -193,18 +193,18 @@ impl Archivist {
             }
             Some(News::Refuted(reason)) => {
                 let branch = life.branch.saturating_add(1);
-                let next = Life { branch, ..life };
+                let next = Timeline { branch, ..life };
                 let flaw = format!("the world leaves life {life} for {next}, since {reason}");
                 self.move_to(next, LogSender::after(flaw));
                 // The operator must hear of it, even if the alarm is ringing already.
                 self.alarm.reason = None;
             }
         }
-        turn.again();
+        context.again();
     }
 
     /// Nothing that the last life had counts in this one.
-    fn move_to(&mut self, life: Life, log: LogSender) {
+    fn move_to(&mut self, life: Timeline, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
         self.salvage = Salvage::default();
@@ -225,40 +225,51 @@ impl Archivist {
         self.is_on_duty
     }
 
-    fn life(&self) -> Option<Life> {
+    fn life(&self) -> Option<Timeline> {
         self.archive.as_ref().map(Archive::life)
     }
 
     /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
     /// and gives it up if there is no more room. Returns whether the archive had better hurry.
-    fn weigh(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> bool {
+    fn weigh(
+        &mut self,
+        settings: &Archiving,
+        copy: &Holdings<'_>,
+        context: &mut Context<'_>,
+    ) -> bool {
         let is_held = copy.dispensable > self.settled(copy);
         // What the archive has is about to be trimmed, which may leave room for the rest.
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
         let held = if is_counted { copy.log.bytes() } else { 0 };
-        let total = self.share.set(held, &turn.host.backlog);
-        if is_counted && total > settings.backlog_bytes || is_held && turn.host.writes.is_full() {
+        let total = self.share.set(held, &context.host.backlog);
+        if is_counted && total > settings.backlog_bytes || is_held && context.host.writes.is_full()
+        {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
             self.forsaken += 1;
-            self.share.set(0, &turn.host.backlog);
+            self.share.set(0, &context.host.backlog);
             let news = ArchiveNews::Forsaken(copy.dispensable);
-            let world = turn.world;
-            turn.report(Report::Archive { world, news });
+            let world = context.world;
+            context.report(Report::Archive { world, news });
         }
-        turn.host.is_leaving || !turn.votes() || is_held && total > settings.backlog_bytes / 4
+        context.host.is_leaving || !context.votes() || is_held && total > settings.backlog_bytes / 4
     }
 
     /// An entry may just miss one round, and so wait for two.
-    fn review_alarm(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) {
+    fn review_alarm(
+        &mut self,
+        settings: &Archiving,
+        copy: &Holdings<'_>,
+        context: &mut Context<'_>,
+    ) {
         let intervals = match copy.is_primary {
             true => 1,
             false => 2 * REPLICA_ARCHIVE_INTERVALS,
         };
-        let patience = settings.interval * intervals + ARCHIVE_PATIENCE;
+        let timeout = settings.interval * intervals + ARCHIVE_TIMEOUT;
         let (owed, restorable) = (self.log.owed(), self.log.restorable());
-        let is_overdue = self.alarm.is_overdue(owed, restorable, patience, turn);
+        let is_overdue = self.alarm.is_overdue(owed, restorable, timeout, context);
         let lateness = is_overdue.then_some(match self.archive {
             Some(_) => "it has fallen behind the world",
             None => "the directory has not confirmed which world this is",
@@ -269,7 +280,7 @@ impl Archivist {
             .or(self.snapshots.problem())
             .or(self.log.problem());
         let problem = problem.or(self.salvage.problem());
-        self.alarm.set(problem.or(lateness), turn);
+        self.alarm.set(problem.or(lateness), context);
     }
 
     /// The snapshot whose files it needs.
@@ -288,9 +299,9 @@ impl Archivist {
     }
 
     /// Fails, and says why, unless the archive could do without this copy up to `last`.
-    pub(crate) fn holds(&self, last: LogIndex, turn: &Turn<'_>) -> Result<(), String> {
+    pub(crate) fn holds(&self, last: LogIndex, context: &Context<'_>) -> Result<(), String> {
         match &self.alarm.reason {
-            _ if turn.config().archiving.is_none() => Ok(()),
+            _ if context.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
             None if self.log.has_just_found(last) => Ok(()),
             None => Err("its archive has yet to catch up".to_owned()),

@@ -3,26 +3,26 @@
 //! A copy that has a snapshot from beyond a hole never fills it. If every copy has such a hole, what comes
 //! before them is in no log proper, and so each sends what it has, before its next trim drops that.
 
-use reprise_archive::{Archive, Life, Policy, Stretch, Survey};
+use reprise_archive::{Archive, Policy, Stretch, Survey, Timeline};
 use reprise_replication::Log;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment};
 
-use super::errand::{Errand, Outcome};
+use super::task::{ArchiveTask, Outcome};
 use super::{Brief, Holdings};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Salvage {
     /// Of those entries, the ones up to here are archived, or have been given up.
     settled: LogIndex,
-    errand: Errand<LogIndex>,
+    task: ArchiveTask<LogIndex>,
     rest_until: Option<Moment>,
 }
 
 impl Salvage {
     pub(super) fn problem(&self) -> Option<&str> {
-        self.errand.problem.as_deref()
+        self.task.problem.as_deref()
     }
 
     /// The first run that is not settled, and the entry after which it is not.
@@ -42,22 +42,31 @@ impl Salvage {
     }
 
     /// It sends nothing beyond `cleared`.
-    pub(super) fn advance(&mut self, brief: &Brief<'_>, cleared: LogIndex, turn: &mut Turn<'_>) {
-        match self.errand.take(turn) {
+    pub(super) fn advance(
+        &mut self,
+        brief: &Brief<'_>,
+        cleared: LogIndex,
+        context: &mut Context<'_>,
+    ) {
+        match self.task.take(context) {
             None => {}
             Some(Ok(through)) => {
-                (self.settled, self.errand.problem) = (self.settled.max(through), None);
+                (self.settled, self.task.problem) = (self.settled.max(through), None);
             }
             Some(Err(error)) => {
-                self.errand.fail(&error);
-                self.rest_until = Some(turn.now() + brief.settings.interval);
+                self.task.fail(&error);
+                self.rest_until = Some(context.now() + brief.settings.interval);
             }
         }
-        if self.errand.is_out() || self.rest_until.is_some_and(|until| !turn.has_come(until)) {
+        if self.task.is_out()
+            || self
+                .rest_until
+                .is_some_and(|until| !context.has_come(until))
+        {
             return;
         }
         let Some((run, after)) = self.next(brief.copy).filter(|it| it.1 < cleared) else {
-            return self.errand.problem = None;
+            return self.task.problem = None;
         };
 
         let entries = run.between(after, cleared.min(run.last().index), Stretch::BYTES);
@@ -65,7 +74,7 @@ impl Salvage {
         let (stretch, archive) = (Stretch { after, entries }, brief.archive.clone());
         let policy = brief.settings.policy;
         let job = move || send(&archive, stretch, policy);
-        (self.errand).send("archive entries from before a hole", turn, job);
+        (self.task).send("archive entries from before a hole", context, job);
     }
 }
 
@@ -90,7 +99,7 @@ fn send(archive: &Archive, mut stretch: Stretch, policy: Policy) -> Outcome<LogI
 fn was_archived_before(archive: &Archive, last: LogIndex, policy: Policy) -> Outcome<bool> {
     let (life, origin, reach, end) = (archive.life(), LogIndex(0), last, last);
     for era in 0..life.era {
-        let earlier = archive.in_life(Life {
+        let earlier = archive.in_life(Timeline {
             era,
             branch: 0,
             ..life
@@ -128,10 +137,10 @@ mod tests {
     /// The first life has so many entries, and the next is sent three. Returns how far that then leads
     /// from the start, and from the first entry.
     fn salvaged_after_a_loss(archived: usize) -> [u64; 2] {
-        let first = Life::first(7);
+        let first = Timeline::first(7);
         let old = Archive::new(Arc::new(MemoryBucket::default()), "world", first);
         old.append(&first_entries(archived)).unwrap();
-        let new = old.in_life(Life { era: 1, ..first });
+        let new = old.in_life(Timeline { era: 1, ..first });
 
         assert_eq!(send(&new, first_entries(3), POLICY).unwrap(), LogIndex(3));
         [0, 1].map(|after| new.coverage(LogIndex(after)).unwrap().through.0)

@@ -6,8 +6,8 @@ use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment};
 
 use super::Brief;
-use super::errand::Errand;
-use crate::replicator::turn::Turn;
+use super::task::ArchiveTask;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct SnapshotSender {
@@ -21,13 +21,13 @@ pub(super) struct SnapshotSender {
     resting: Option<Upload>,
     sent_at: Moment,
     rest_until: Option<Moment>,
-    errand: Errand<Option<Upload>>,
+    task: ArchiveTask<Option<Upload>>,
     pub damage: Option<(LogIndex, SnapshotError)>,
 }
 
 impl SnapshotSender {
     pub(super) fn problem(&self) -> Option<&str> {
-        self.errand.problem.as_deref()
+        self.task.problem.as_deref()
     }
 
     /// The archive lacks something, so it may now need a snapshot that it has had or declined.
@@ -38,48 +38,56 @@ impl SnapshotSender {
     }
 
     /// The log is `settled` up to some entry. Only then can a gap before a snapshot be told.
-    pub(super) fn advance(&mut self, brief: &Brief<'_>, settled: LogIndex, turn: &mut Turn<'_>) {
+    pub(super) fn advance(
+        &mut self,
+        brief: &Brief<'_>,
+        settled: LogIndex,
+        context: &mut Context<'_>,
+    ) {
         let proven = brief.copy.proven.filter(|_| brief.copy.is_primary);
         let index = proven.map(|it| it.label().index);
-        self.collect(index, brief, turn);
+        self.collect(index, brief, context);
         if self.resting.take_if(|_| !brief.copy.is_primary).is_some() {
             reached("node: a deposed primary leaves an upload unfinished");
         }
         self.offered
-            .take_if(|_| self.resting.is_none() && !self.errand.is_out());
+            .take_if(|_| self.resting.is_none() && !self.task.is_out());
         let wanted = proven.filter(|_| index > Some(self.done) && self.damage.is_none());
-        if wanted.is_none() && !self.errand.is_out() {
-            self.errand.problem = None;
+        if wanted.is_none() && !self.task.is_out() {
+            self.task.problem = None;
         }
-        if self.errand.is_out() || self.rest_until.is_some_and(|until| !turn.has_come(until)) {
+        if self.task.is_out()
+            || self
+                .rest_until
+                .is_some_and(|until| !context.has_come(until))
+        {
             return;
         }
 
-        self.sent_at = turn.now();
+        self.sent_at = context.now();
         if let Some(upload) = self.resting.take() {
             let pieces = brief.settings.pieces_per_job;
-            (self.errand).send("archive a snapshot", turn, move || upload.step(pieces));
+            (self.task).send("archive a snapshot", context, move || upload.step(pieces));
         } else if let Some(snapshot) = wanted.filter(|_| index <= Some(settled)) {
             self.offered = Some(snapshot.clone());
             let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
-            let (folder, snapshot) = (turn.folder(), snapshot.clone());
+            let (folder, snapshot) = (context.folder(), snapshot.clone());
             let is_sequel = self.has_one;
             let plan = move || Upload::plan(archive, policy, folder, snapshot, is_sequel);
-            self.errand.send("offer the archive a snapshot", turn, plan);
+            self.task
+                .send("offer the archive a snapshot", context, plan);
         }
     }
 
     /// `proven` is the snapshot that would be offered now.
-    fn collect(&mut self, proven: Option<LogIndex>, brief: &Brief<'_>, turn: &mut Turn<'_>) {
-        let (now, interval) = (turn.now(), brief.settings.interval);
+    fn collect(&mut self, proven: Option<LogIndex>, brief: &Brief<'_>, context: &mut Context<'_>) {
+        let (now, interval) = (context.now(), brief.settings.interval);
         let Some(offered) = self.offered.as_ref().map(|it| it.label().index) else {
             return;
         };
-        match self.errand.take(turn) {
+        match self.task.take(context) {
             None => {}
-            Some(Ok(None)) => {
-                (self.done, self.has_one, self.errand.problem) = (offered, true, None)
-            }
+            Some(Ok(None)) => (self.done, self.has_one, self.task.problem) = (offered, true, None),
             // Resting as long as it worked leaves the disk and the network to the log half of the time.
             Some(Ok(upload)) => {
                 self.resting = upload;
@@ -97,7 +105,7 @@ impl SnapshotSender {
             }
             Some(Err(error)) => {
                 self.has_one &= !matches!(error, ArchiveError::Incomplete(_));
-                self.errand.fail(&error);
+                self.task.fail(&error);
                 self.rest_until = Some(now + interval);
             }
         }

@@ -9,7 +9,7 @@ use reprise_types::{Epoch, LogIndex, Position, WorldId};
 use super::delivery::Delivery;
 use super::intake::stamp;
 use super::time::start_clock;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Beginner {
@@ -25,30 +25,30 @@ impl Beginner {
         &mut self,
         group: &mut Group,
         delivery: &Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> bool {
-        if !group.is_primary() || turn.world == WorldId::DIRECTORY {
+        if !group.is_primary() || context.world == WorldId::DIRECTORY {
             return true;
         }
         if self.reign.0 != group.epoch() {
             (self.reign, self.has_begun) = ((group.epoch(), group.last_index()), false);
         }
-        self.has_begun = self.has_begun || self.begin(group, delivery, turn);
+        self.has_begun = self.has_begun || self.begin(group, delivery, context);
         if !self.has_begun {
-            turn.wake_after(turn.tuning().peer_retry);
+            context.wake_after(context.tuning().peer_retry);
         }
         self.has_begun
     }
 
-    fn begin(&self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+    fn begin(&self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) -> bool {
         let (progress, era) = (delivery.progress(), rules::era(group.epoch()));
         let may_be_new = progress.position == Position(0);
         if !may_be_new && progress.era >= era {
             return true;
         }
 
-        let listing = &turn.host.listing;
-        let row = directory::world(listing.tables(), turn.world);
+        let directory = &context.host.directory;
+        let row = directory::world(directory.tables(), context.world);
         // An executor that is replaying soon shows that its world is not new.
         let is_replaying = delivery.is_running() && progress.index < self.reign.1;
         if may_be_new && progress.era >= era && (is_replaying || row.is_none()) {
@@ -56,12 +56,12 @@ impl Beginner {
         }
         let beginning = Beginning {
             era,
-            revision: listing.revision(),
-            predecessors: row.and_then(|it| directory::last_position(listing.tables(), &it.name)),
+            revision: directory.revision(),
+            predecessors: row.and_then(|it| directory::last_position(directory.tables(), &it.name)),
         };
         if may_be_new && delivery.is_running() && !is_replaying {
-            start_clock(turn);
+            start_clock(context);
         }
-        group.propose(stamp(vec![Input::Begin(beginning)], Vec::new(), turn))
+        group.propose(stamp(vec![Input::Begin(beginning)], Vec::new(), context))
     }
 }

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use reprise_actor::{Divergence, Effect, ExecutorEvent, Incarnation, Progress, State};
+use reprise_actor::{Divergence, Effect, ExecutorEvent, Progress, State, StateGeneration};
 use reprise_replication::Log;
 use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 
 use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Delivery {
@@ -21,14 +21,14 @@ pub(crate) struct Delivery {
     unexecuted: VecDeque<(LogIndex, Moment)>,
     /// Whether it has ever had a module, and run all that it was given. Until then it is replaying, or compiling.
     has_caught_up: bool,
-    /// Whether the executor has a state, which is then that of `progress.incarnation`.
+    /// Whether the executor has a state, which is then that of `progress.generation`.
     is_running: bool,
 }
 
 impl Delivery {
     /// Hands over what is committed, whether or not this node's own disk has it yet: it is durable
     /// on the primary and a replica, which is all that promise 1 asks.
-    pub(crate) fn deliver(&mut self, log: &Log, commit: LogIndex, turn: &mut Turn<'_>) {
+    pub(crate) fn deliver(&mut self, log: &Log, commit: LogIndex, context: &mut Context<'_>) {
         let through = commit.min(LogIndex(self.progress.index.0 + MAX_UNEXECUTED_ENTRIES));
         while self.is_running() && self.delivered < through {
             let first = LogIndex(self.delivered.0 + 1);
@@ -36,15 +36,15 @@ impl Delivery {
             let entries: Vec<_> = entries.cloned().collect();
 
             self.delivered.0 += entries.len() as u64;
-            self.unexecuted.push_back((self.delivered, turn.now()));
-            let at = turn.now();
+            self.unexecuted.push_back((self.delivered, context.now()));
+            let at = context.now();
             let event = ExecutorEvent::Committed { first, entries, at };
-            turn.effects.push(Effect::Executor(turn.world, event));
+            context.effects.push(Effect::Executor(context.world, event));
         }
     }
 
     pub(crate) fn on_executed(&mut self, progress: Progress) {
-        if self.is_current(progress.incarnation) {
+        if self.is_current(progress.generation) {
             while self
                 .unexecuted
                 .pop_front_if(|(index, _)| *index <= progress.index)
@@ -62,16 +62,16 @@ impl Delivery {
         world: Box<World>,
         snapshot: Option<&Snapshot>,
         suspicion: Option<Divergence>,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let at = snapshot.map(Snapshot::label);
         let (index, epoch) = at.map(|at| (at.index, at.epoch)).unwrap_or_default();
-        let incarnation = self.progress.incarnation.next();
+        let generation = self.progress.generation.next();
         *self = Self {
             origin: index,
             delivered: index,
             progress: Progress {
-                incarnation,
+                generation,
                 revision: world.revision(),
                 ..Progress::default()
             },
@@ -80,38 +80,41 @@ impl Delivery {
             is_running: true,
         };
         let state = Box::new(State {
-            incarnation,
+            generation,
             world,
             index,
             epoch,
             configuration: at.map(|at| at.configuration).unwrap_or_default(),
             is_proven: snapshot.is_some_and(|it| it.proof() == Proof::Proven),
-            voters: turn.configuration.voters,
+            voters: context.configuration.voters,
             suspicion,
         });
-        turn.effects
-            .push(Effect::Executor(turn.world, ExecutorEvent::Restore(state)));
+        context.effects.push(Effect::Executor(
+            context.world,
+            ExecutorEvent::Restore(state),
+        ));
     }
 
-    pub(crate) fn retire(&mut self, turn: &mut Turn<'_>) {
+    pub(crate) fn retire(&mut self, context: &mut Context<'_>) {
         let progress = Progress {
-            incarnation: self.progress.incarnation,
+            generation: self.progress.generation,
             ..Progress::default()
         };
         *self = Self {
             progress,
             ..Self::default()
         };
-        turn.effects
-            .push(Effect::Executor(turn.world, ExecutorEvent::Retire));
+        context
+            .effects
+            .push(Effect::Executor(context.world, ExecutorEvent::Retire));
     }
 
     pub(crate) fn is_running(&self) -> bool {
         self.is_running
     }
 
-    pub(crate) fn is_current(&self, incarnation: Incarnation) -> bool {
-        self.is_running && incarnation == self.progress.incarnation
+    pub(crate) fn is_current(&self, generation: StateGeneration) -> bool {
+        self.is_running && generation == self.progress.generation
     }
 
     pub(crate) fn revision(&self) -> Option<Revision> {
@@ -170,7 +173,7 @@ mod tests {
         assert_eq!(backlog(it, 1100, true, 1500), 400);
     }
 
-    /// Its edition counts no publish.
+    /// Its catalog version counts no publish.
     #[test]
     fn a_copy_whose_module_came_with_its_snapshot_can_be_swamped() {
         let it = &mut running();

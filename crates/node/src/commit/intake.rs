@@ -3,7 +3,7 @@
 //!
 //! Nothing here is reliable. Whoever wants an input repeats it until they hear its result.
 //! But a publish is repeated seldom, and a few fill the primary's room, so large inputs wait for theirs.
-//! And the repeat of a large input goes no further while an earlier copy is [`UnderWay`].
+//! And the repeat of a large input goes no further while an earlier copy is [`InFlightInputs`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,24 +15,24 @@ use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId, wire};
 
+use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
-use super::held::Held;
+use super::in_flight_inputs::{InFlightInputs, Mark};
 use super::scheduling::{Ready, Scheduling};
-use super::under_way::{Mark, UnderWay};
 use crate::commit::scheduler::Grant;
 use crate::limits::{
     BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES,
     MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
 };
 use crate::peers::message::Message;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Intake {
     inputs: VecDeque<Proposal>,
     checks: Vec<Check>,
-    held: Held,
-    pub(crate) under_way: UnderWay,
+    deferred: DeferredInputs,
+    pub(crate) in_flight: InFlightInputs,
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
     next_batch_at: Moment,
@@ -51,7 +51,7 @@ impl Intake {
     pub(crate) fn clear(&mut self) {
         self.inputs.clear();
         self.checks.clear();
-        self.held.clear();
+        self.deferred.clear();
         self.scheduling = None;
     }
 
@@ -59,22 +59,27 @@ impl Intake {
         self.inputs.is_empty() && self.checks.is_empty()
     }
 
-    pub(crate) fn on_executed(&mut self, progress: &Progress, turn: &Turn<'_>) {
+    pub(crate) fn on_executed(&mut self, progress: &Progress, context: &Context<'_>) {
         if let Some(scheduling) = &mut self.scheduling {
-            scheduling.on_executed(progress, turn.now());
+            scheduling.on_executed(progress, context.now());
         }
     }
 
-    pub(crate) fn submit(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
-        (self.under_way).review(group.epoch(), delivery.progress().index, turn.now());
+    pub(crate) fn submit(
+        &mut self,
+        group: &mut Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        (self.in_flight).review(group.epoch(), delivery.progress().index, context.now());
         let Some(primary) = group.primary() else {
             return self.clear();
         };
-        self.pass_on(primary, group, delivery, turn);
+        self.pass_on(primary, group, delivery, context);
         if !group.is_primary() {
-            self.under_way.ask(primary, turn);
+            self.in_flight.ask(primary, context);
         } else if self.inputs.is_empty() {
-            self.under_way.answer(group.last_index(), turn);
+            self.in_flight.answer(group.last_index(), context);
         }
     }
 
@@ -83,42 +88,42 @@ impl Intake {
         primary: NodeId,
         group: &mut Group,
         delivery: &Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         (self.scheduling).take_if(|it| !group.is_primary() || it.epoch != group.epoch());
         if self.scheduling.is_none() {
-            self.held.clear();
+            self.deferred.clear();
         }
         let is_handing_over = group.is_primary() && !group.takes_entries();
         let is_idle = self.is_empty()
-            && self.held.is_empty()
+            && self.deferred.is_empty()
             && self
                 .scheduling
                 .as_ref()
                 .is_none_or(|it| it.scheduler.is_idle());
-        if is_idle || is_handing_over || !self.is_due(turn) {
+        if is_idle || is_handing_over || !self.is_due(context) {
             return;
         }
 
-        self.under_way.drop_repeats(&mut self.inputs);
+        self.in_flight.drop_repeats(&mut self.inputs);
         if group.is_primary() {
-            return self.log(group, delivery, turn);
+            return self.log(group, delivery, context);
         }
         let marks = self.inputs.iter().filter_map(|it| Mark::of(&it.input));
-        marks.for_each(|mark| self.under_way.on_forwarded(mark));
+        marks.for_each(|mark| self.in_flight.on_forwarded(mark));
         while !self.is_empty() {
-            let count = batch_length(self.inputs.iter().map(|it| &it.input), turn.tuning());
+            let count = batch_length(self.inputs.iter().map(|it| &it.input), context.tuning());
             let inputs = self.inputs.drain(..count).collect();
             let checks = std::mem::take(&mut self.checks);
-            turn.send(primary, Message::Forward { inputs, checks });
+            context.send(primary, Message::Forward { inputs, checks });
         }
     }
 
-    fn log(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
+    fn log(&mut self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) {
         let scheduling =
-            (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), turn));
+            (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), context));
         let mut ready = VecDeque::<Ready>::new();
-        self.held.expire(turn.tuning(), turn.now());
+        self.deferred.expire(context.tuning(), context.now());
         for input in self.inputs.drain(..) {
             let bytes = payload_bytes(&input.input).saturating_sub(CALL_ENVELOPE_BYTES);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
@@ -127,46 +132,46 @@ impl Intake {
             let unscheduled = match input.payer {
                 Some(payer) => {
                     let mark = Mark::of(&input.input);
-                    let dropped = scheduling.add(input, payer, bytes, turn.now());
+                    let dropped = scheduling.add(input, payer, bytes, context.now());
                     if let Some(mark) = mark.filter(|_| dropped.is_none()) {
-                        self.under_way.on_scheduled(mark, turn);
+                        self.in_flight.on_scheduled(mark, context);
                     }
                     dropped.filter(is_parting)
                 }
                 None if bytes > LARGE_INPUT_BYTES => {
-                    self.held.add(input, turn.now());
+                    self.deferred.add(input, context.now());
                     None
                 }
                 None => Some(input),
             };
             ready.extend(unscheduled.map(|input| (input, None)));
         }
-        scheduling.decide(&mut ready, delivery, turn);
+        scheduling.decide(&mut ready, delivery, context);
 
         let mut has_room = true;
         loop {
             if ready.is_empty() {
                 // The entry's head is allowed for, generously.
                 let fits = |bytes| has_room && group.has_room_for(bytes + LARGE_INPUT_BYTES);
-                ready.extend(self.held.take_if(fits).map(|input| (input, None)));
+                ready.extend(self.deferred.take_if(fits).map(|input| (input, None)));
             }
             if ready.is_empty() && self.checks.is_empty() {
                 break;
             }
-            let count = batch_length(within_budget(&ready), turn.tuning());
+            let count = batch_length(within_budget(&ready), context.tuning());
             let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0.input)));
-            let (inputs, grants) = scheduling.encode(ready.drain(..count), turn);
+            let (inputs, grants) = scheduling.encode(ready.drain(..count), context);
             let checks = std::mem::take(&mut self.checks);
-            let entry = stamp_encoded((grants.len(), &inputs), checks, turn);
+            let entry = stamp_encoded((grants.len(), &inputs), checks, context);
             has_room = has_room && group.propose(entry);
-            scheduling.on_proposed(grants, has_room.then(|| group.last_index()), turn.now());
+            scheduling.on_proposed(grants, has_room.then(|| group.last_index()), context.now());
             for mark in marks {
-                self.under_way.on_proposed(mark, group.last_index());
+                self.in_flight.on_proposed(mark, group.last_index());
             }
         }
-        if !has_room || !self.held.is_empty() {
+        if !has_room || !self.deferred.is_empty() {
             reached("node: the primary has no room for inputs");
-            turn.wake_after(turn.tuning().peer_retry);
+            context.wake_after(context.tuning().peer_retry);
         }
     }
 
@@ -174,11 +179,11 @@ impl Intake {
     ///
     /// A timer costs more than a message. A busy world is woken all the time in any case, so its
     /// alarm is set late, and rings only when it has stopped being busy.
-    fn is_due(&mut self, turn: &mut Turn<'_>) -> bool {
-        let (now, gap) = (turn.now(), entry_gap(turn));
+    fn is_due(&mut self, context: &mut Context<'_>) -> bool {
+        let (now, gap) = (context.now(), entry_gap(context));
         if now < self.next_batch_at {
             let slack = gap * if self.is_busy { BUSY_ALARM_GAPS } else { 0 };
-            turn.wake_after(self.next_batch_at.since(now) + slack);
+            context.wake_after(self.next_batch_at.since(now) + slack);
             return false;
         }
         self.is_busy = self.inputs.len() >= BUSY_BATCH_INPUTS && now < self.next_batch_at + gap * 2;
@@ -212,30 +217,30 @@ fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Input> {
 
 /// Each of the directory's entries goes to every node. Spacing them by as much keeps what its primary
 /// sends in a second the same in a fleet of any size.
-fn entry_gap(turn: &Turn<'_>) -> Duration {
-    match turn.world {
+fn entry_gap(context: &Context<'_>) -> Duration {
+    match context.world {
         WorldId::DIRECTORY => {
-            turn.tuning().entry_gap * turn.host.peers.linked().len().max(1) as u32
+            context.tuning().entry_gap * context.host.peers.linked().len().max(1) as u32
         }
-        _ => turn.tuning().entry_gap,
+        _ => context.tuning().entry_gap,
     }
 }
 
-pub(crate) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, turn: &mut Turn<'_>) -> Vec<u8> {
+pub(crate) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, context: &mut Context<'_>) -> Vec<u8> {
     let mut encoded = Vec::new();
     inputs.iter().for_each(|it| wire::write(&mut encoded, it));
-    stamp_encoded((inputs.len(), &encoded), checks, turn)
+    stamp_encoded((inputs.len(), &encoded), checks, context)
 }
 
 /// The same, for so many inputs that have been encoded end to end.
 fn stamp_encoded(
     (count, inputs): (usize, &[u8]),
     checks: Vec<Check>,
-    turn: &mut Turn<'_>,
+    context: &mut Context<'_>,
 ) -> Vec<u8> {
     let head = Batch {
-        time: turn.world_time(),
-        seed: turn.host.random.random(),
+        time: context.world_time(),
+        seed: context.host.random.random(),
         inputs: Vec::new(),
         checks,
     };

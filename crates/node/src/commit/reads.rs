@@ -13,7 +13,7 @@ use reprise_types::{BootId, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
 use crate::limits::MAX_WAITING_READS;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 enum Reader {
     Gateway(Ticket),
@@ -31,13 +31,13 @@ pub(crate) struct Reads {
     ask_at: Moment,
     /// When the last round began, unless it has been answered.
     unanswered_since: Option<Moment>,
-    currency: Currency,
+    catch_up: CatchUpState,
 }
 
 /// Whether the copy has caught up since it was last unfit to serve. It does so in laps: it asks how
 /// far the world has come, and runs that far.
 #[derive(Default)]
-enum Currency {
+enum CatchUpState {
     #[default]
     Unknown,
     /// [`Reader::Service`] is waiting or granted.
@@ -64,39 +64,39 @@ impl Reads {
     }
 
     /// Whether the executor has reached a commit index that was learned since the last `doubt`.
-    pub(crate) fn is_current(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
-        match self.currency {
-            Currency::Unknown => self.begin_lap(None, turn),
-            Currency::Running(lap, goal) if delivery.progress().index >= goal => {
-                self.end_lap(lap, turn)
+    pub(crate) fn is_current(&mut self, delivery: &Delivery, context: &mut Context<'_>) -> bool {
+        match self.catch_up {
+            CatchUpState::Unknown => self.begin_lap(None, context),
+            CatchUpState::Running(lap, goal) if delivery.progress().index >= goal => {
+                self.end_lap(lap, context)
             }
             _ => {}
         }
-        matches!(self.currency, Currency::Current)
+        matches!(self.catch_up, CatchUpState::Current)
     }
 
-    fn begin_lap(&mut self, previous: Option<Duration>, turn: &mut Turn<'_>) {
-        let began = turn.now();
-        self.currency = Currency::Asking(Lap { began, previous });
+    fn begin_lap(&mut self, previous: Option<Duration>, context: &mut Context<'_>) {
+        let began = context.now();
+        self.catch_up = CatchUpState::Asking(Lap { began, previous });
         self.waiting.push_back((self.round + 1, Reader::Service));
-        turn.again();
+        context.again();
     }
 
     /// The world has moved on during a long replay, and clients would have to wait out the rest. So
     /// the copy asks again, for as long as that brings it closer.
-    fn end_lap(&mut self, lap: Lap, turn: &mut Turn<'_>) {
-        let time = turn.now().since(lap.began);
+    fn end_lap(&mut self, lap: Lap, context: &mut Context<'_>) {
+        let time = context.now().since(lap.began);
         let is_gaining = lap.previous.is_none_or(|previous| time * 4 < previous * 3);
-        if is_gaining && time > turn.tuning().peer_timeout {
+        if is_gaining && time > context.tuning().peer_timeout {
             reached("node: a copy that has replayed asks again how far behind it is");
-            self.begin_lap(Some(time), turn);
+            self.begin_lap(Some(time), context);
         } else {
-            self.currency = Currency::Current;
+            self.catch_up = CatchUpState::Current;
         }
     }
 
     pub(crate) fn doubt(&mut self) {
-        if let Currency::Asking(_) = std::mem::take(&mut self.currency) {
+        if let CatchUpState::Asking(_) = std::mem::take(&mut self.catch_up) {
             let is_gateway = |reader: &Reader| matches!(reader, Reader::Gateway(_));
             self.waiting.retain(|(_, reader)| is_gateway(reader));
             self.granted.retain(|(_, reader)| is_gateway(reader));
@@ -111,60 +111,60 @@ impl Reads {
         };
     }
 
-    pub(crate) fn ask(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
-        if self.waiting.is_empty() || group.primary().is_none() || !turn.has_come(self.ask_at) {
+    pub(crate) fn ask(&mut self, group: &mut Group, context: &mut Context<'_>) {
+        if self.waiting.is_empty() || group.primary().is_none() || !context.has_come(self.ask_at) {
             return;
         }
-        if (self.unanswered_since).is_some_and(|since| turn.now() < since + group.lag(turn)) {
-            self.ask_at = turn.wake_after(turn.tuning().peer_retry);
+        if (self.unanswered_since).is_some_and(|since| context.now() < since + group.lag(context)) {
+            self.ask_at = context.wake_after(context.tuning().peer_retry);
             return;
         }
-        self.unanswered_since = Some(turn.now());
+        self.unanswered_since = Some(context.now());
         // Every round has a name of its own: Raft takes an answer to one for an answer to all
         // before it, which a late answer to a name that was used twice would not be.
         self.round += 1;
-        self.ask_at = turn.wake_after(turn.tuning().peer_retry);
-        group.read_index(wire::encode(&(turn.host.process.boot, self.round)));
+        self.ask_at = context.wake_after(context.tuning().peer_retry);
+        group.read_index(wire::encode(&(context.host.process.boot, self.round)));
 
         if planted("read-from-deposed-primary") && group.is_primary() {
-            self.grant(self.round, group.commit(), turn);
+            self.grant(self.round, group.commit(), context);
         }
     }
 
-    pub(crate) fn on_answers(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
+    pub(crate) fn on_answers(&mut self, group: &mut Group, context: &mut Context<'_>) {
         for (name, index) in group.take_read_answers() {
             if let Ok((boot, round)) = wire::decode::<(BootId, u64)>(&name)
-                && boot == turn.host.process.boot
+                && boot == context.host.process.boot
             {
-                self.grant(round, index, turn);
+                self.grant(round, index, context);
             }
         }
     }
 
-    fn grant(&mut self, round: u64, index: LogIndex, turn: &mut Turn<'_>) {
+    fn grant(&mut self, round: u64, index: LogIndex, context: &mut Context<'_>) {
         while let Some((_, reader)) = self.waiting.pop_front_if(|(first, _)| *first <= round) {
-            if let (Reader::Service, Currency::Asking(lap)) = (&reader, &mut self.currency) {
-                lap.began = turn.now();
+            if let (Reader::Service, CatchUpState::Asking(lap)) = (&reader, &mut self.catch_up) {
+                lap.began = context.now();
             }
             self.granted.push_back((index, reader));
         }
         // If each answer began a round, all that had ever been repeated would stay under way for good.
         if round >= self.round {
-            (self.ask_at, self.unanswered_since) = (turn.now(), None);
+            (self.ask_at, self.unanswered_since) = (context.now(), None);
         }
         if !self.waiting.is_empty() {
-            turn.again();
+            context.again();
         }
     }
 
-    pub(crate) fn release(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
+    pub(crate) fn release(&mut self, delivery: &Delivery, context: &mut Context<'_>) {
         let delivered = delivery.delivered();
         while let Some((index, reader)) = self.granted.pop_front_if(|(it, _)| *it <= delivered) {
             match reader {
-                Reader::Gateway(ticket) => turn.tell_executor(ToExecutor::Sync(ticket)),
+                Reader::Gateway(ticket) => context.tell_executor(ToExecutor::Sync(ticket)),
                 Reader::Service => {
-                    if let Currency::Asking(lap) = self.currency {
-                        self.currency = Currency::Running(lap, index);
+                    if let CatchUpState::Asking(lap) = self.catch_up {
+                        self.catch_up = CatchUpState::Running(lap, index);
                     }
                 }
             }

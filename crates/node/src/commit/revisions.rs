@@ -13,7 +13,7 @@ use reprise_types::input::Input;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Pledge, Revision, WorldId};
 
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// A primary's part in that.
 #[derive(Default)]
@@ -23,43 +23,43 @@ pub(crate) struct Reviser {
 
 impl Reviser {
     /// The input that takes the world beyond its `live` revision, if it is time for one.
-    pub(crate) fn advance(&mut self, live: Revision, turn: &mut Turn<'_>) -> Option<Input> {
-        let ceiling = ceiling(turn);
+    pub(crate) fn advance(&mut self, live: Revision, context: &mut Context<'_>) -> Option<Input> {
+        let ceiling = ceiling(context);
         if ceiling <= live {
             return None;
         }
         let pledge = |node| {
-            let is_lost = turn.host.is_known_lost(node)
-                || planted("pledge-for-a-replacement") && !turn.host.peers.lost().is_empty();
+            let is_lost = context.host.is_known_lost(node)
+                || planted("pledge-for-a-replacement") && !context.host.peers.lost().is_empty();
             let of_the_lost = || is_lost.then_some(ceiling);
-            let revision = (turn.host.peers.revision(node).or_else(of_the_lost))?.min(ceiling);
+            let revision = (context.host.peers.revision(node).or_else(of_the_lost))?.min(ceiling);
             (revision > live).then_some(Pledge { node, revision })
         };
-        if turn.world == WorldId::DIRECTORY {
-            return gather(every_node(turn)?, pledge);
+        if context.world == WorldId::DIRECTORY {
+            return gather(every_node(context)?, pledge);
         }
 
         // A busy world has many turns, and an idle one gets none when a read copy is removed.
-        let is_due = turn.now() >= self.look_at;
-        let input = is_due.then(|| gather(turn.holders().into_iter(), pledge));
+        let is_due = context.now() >= self.look_at;
+        let input = is_due.then(|| gather(context.holders().into_iter(), pledge));
         if is_due {
-            self.look_at = turn.now() + turn.tuning().input_retry;
+            self.look_at = context.now() + context.tuning().input_retry;
         }
-        turn.has_come(self.look_at);
+        context.has_come(self.look_at);
         input.flatten()
     }
 }
 
-fn ceiling(turn: &Turn<'_>) -> Revision {
-    let own = turn.config().machine.revision;
-    match turn.world == WorldId::DIRECTORY || planted("revise-ahead-of-directory") {
+fn ceiling(context: &Context<'_>) -> Revision {
+    let own = context.config().machine.revision;
+    match context.world == WorldId::DIRECTORY || planted("revise-ahead-of-directory") {
         true => own,
-        false => own.min(turn.host.listing.revision()),
+        false => own.min(context.host.directory.revision()),
     }
 }
 
-fn every_node<'a>(turn: &'a Turn<'_>) -> Option<impl Iterator<Item = NodeId> + 'a> {
-    let tables = turn.host.listing.tables();
+fn every_node<'a>(context: &'a Context<'_>) -> Option<impl Iterator<Item = NodeId> + 'a> {
+    let tables = context.host.directory.tables();
     directory::is_founded(tables).then(|| directory::nodes(tables).map(|row| row.id))
 }
 

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_actor::{Edition, Payer, Progress, Proposal, Report};
+use reprise_actor::{CatalogVersion, Payer, Progress, Proposal, Report};
 use reprise_types::input::{Action, Attempt, Input, Throttled};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment};
@@ -13,7 +13,7 @@ use reprise_world::attempt_of;
 use super::delivery::Delivery;
 use crate::commit::scheduler::{Decision, Grant, Scheduler};
 use crate::limits::MAX_SCHEDULED_LAG;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// An input that is ready for the log.
 pub(crate) type Ready = (Proposal, Option<Grant>);
@@ -24,16 +24,16 @@ pub(crate) struct Scheduling {
     pub scheduler: Scheduler<Proposal>,
     /// By entry, and place in it.
     logged: VecDeque<((LogIndex, usize), Grant)>,
-    edition: Edition,
+    catalog_version: CatalogVersion,
 }
 
 impl Scheduling {
-    pub(crate) fn new(epoch: Epoch, turn: &Turn<'_>) -> Self {
+    pub(crate) fn new(epoch: Epoch, context: &Context<'_>) -> Self {
         Self {
             epoch,
-            scheduler: Scheduler::new(turn.tuning().call_patience),
+            scheduler: Scheduler::new(context.tuning().max_queue_wait),
             logged: VecDeque::new(),
-            edition: Edition::default(),
+            catalog_version: CatalogVersion::default(),
         }
     }
 
@@ -59,11 +59,11 @@ impl Scheduling {
         &mut self,
         ready: &mut VecDeque<Ready>,
         delivery: &Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
-        let now = turn.now();
+        let now = context.now();
         if let Some(alarm) = self.scheduler.poll(is_thread_behind(delivery, now), now) {
-            turn.wake_after(alarm.since(now));
+            context.wake_after(alarm.since(now));
         }
         ready.extend(self.scheduler.decisions().map(|decision| match decision {
             Decision::Admit(input, grant) => (input, Some(grant)),
@@ -77,7 +77,7 @@ impl Scheduling {
     pub(crate) fn encode(
         &mut self,
         ready: impl Iterator<Item = Ready>,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> (Vec<u8>, Vec<Option<Grant>>) {
         let (mut encoded, mut grants) = (Vec::new(), Vec::new());
         for (proposal, grant) in ready {
@@ -85,8 +85,10 @@ impl Scheduling {
                 grants.push(grant);
             } else {
                 reached("node: a corrupted input is dropped");
-                turn.report(Report::CorruptInput { world: turn.world });
-                self.on_proposed(vec![grant], None, turn.now());
+                context.report(Report::CorruptInput {
+                    world: context.world,
+                });
+                self.on_proposed(vec![grant], None, context.now());
             }
         }
         (encoded, grants)
@@ -121,7 +123,9 @@ impl Scheduling {
         for &(player, timing) in &progress.departures {
             self.scheduler.charge_departure(player, timing, now);
         }
-        if std::mem::replace(&mut self.edition, progress.edition) != progress.edition {
+        if std::mem::replace(&mut self.catalog_version, progress.catalog_version)
+            != progress.catalog_version
+        {
             self.scheduler.forgive();
         }
     }

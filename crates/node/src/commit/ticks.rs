@@ -14,7 +14,7 @@ use super::intake::stamp;
 use super::time::{Ticker, has_come};
 use crate::commit::scheduler::{TimerShare, time_taken};
 use crate::limits::{LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// One primary's ticks. The next starts afresh.
 pub(crate) struct Ticks {
@@ -45,13 +45,13 @@ impl Ticks {
         group: &mut Group,
         ticker: &Ticker,
         progress: &Progress,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
-        if let Some(tick) = ticker.due(progress, turn) {
-            self.ordinary.propose(&tick, group, turn);
+        if let Some(tick) = ticker.due(progress, context) {
+            self.ordinary.propose(&tick, group, context);
         }
-        if (progress.next_background).is_some_and(|due| has_come(due, turn)) {
-            (self.background).propose(&Input::BackgroundTick, group, turn);
+        if (progress.next_background).is_some_and(|due| has_come(due, context)) {
+            (self.background).propose(&Input::BackgroundTick, group, context);
         }
     }
 
@@ -71,19 +71,19 @@ impl Ticks {
 }
 
 impl Kind {
-    fn propose(&mut self, tick: &Input, group: &mut Group, turn: &mut Turn<'_>) {
+    fn propose(&mut self, tick: &Input, group: &mut Group, context: &mut Context<'_>) {
         loop {
-            match self.share.wait(turn.now()) {
+            match self.share.wait(context.now()) {
                 Some(Duration::ZERO) => {}
                 Some(wait) => {
                     reached("node: a tick waits for the timers' share");
-                    turn.wake_after(wait);
+                    context.wake_after(wait);
                     return;
                 }
                 None => return,
             }
-            let time = turn.world_time();
-            if !group.propose(stamp(vec![tick.clone()], Vec::new(), turn)) {
+            let time = context.world_time();
+            if !group.propose(stamp(vec![tick.clone()], Vec::new(), context)) {
                 return;
             }
             self.share.admit();

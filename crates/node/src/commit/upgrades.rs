@@ -14,7 +14,7 @@ use reprise_world::Candidate;
 use super::intake::{Intake, stamp};
 use crate::fleet::fullness::room_for_upgrade;
 use crate::limits::RECOUNT_TIMEOUTS;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// This copy's part in the upgrade that is under way.
 pub(crate) struct Upgrade {
@@ -29,11 +29,11 @@ pub(crate) struct Upgrade {
     /// The primary's last step, and when the next may follow it.
     stepped: (Epoch, LogIndex),
     step_at: Moment,
-    room: Room,
+    room: UpgradeMemory,
 }
 
 #[derive(Default)]
-struct Room {
+struct UpgradeMemory {
     /// The least room that the nodes have had for it lately. What they say is a little old, and so leaves out
     /// what has been converted since.
     bytes: Option<u64>,
@@ -41,7 +41,7 @@ struct Room {
     short_since: Option<Moment>,
 }
 
-impl Room {
+impl UpgradeMemory {
     /// When to count it again, if the upgrade is short of it. With no steps for a while, what the nodes say is exact.
     fn recount_at(&mut self, is_short: bool, tuning: &Tuning, now: Moment) -> Option<Moment> {
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
@@ -62,93 +62,95 @@ impl Upgrade {
         own: &mut Option<Self>,
         progress: &Progress,
         (group, intake): (&mut Group, &mut Intake),
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let Some((standing, candidate)) = &progress.upgrade else {
             return *own = None;
         };
         own.take_if(|own| own.began != standing.began);
-        let own = own.get_or_insert_with(|| Self::new(standing.began, candidate.clone(), turn));
+        let own = own.get_or_insert_with(|| Self::new(standing.began, candidate.clone(), context));
 
         own.compiled = own.compiled.take().or_else(|| own.compiling.take());
-        own.tell(standing, intake, turn);
+        own.tell(standing, intake, context);
         let may_lead = group.is_primary() && !progress.checks.is_disputed;
-        if may_lead && own.are_all_ready(standing, group, turn) {
-            own.step(progress, group, turn);
+        if may_lead && own.are_all_ready(standing, group, context) {
+            own.step(progress, group, context);
         }
     }
 
-    fn new(began: Position, candidate: Candidate, turn: &mut Turn<'_>) -> Self {
-        let runtime = turn.host.process.runtime.clone();
+    fn new(began: Position, candidate: Candidate, context: &mut Context<'_>) -> Self {
+        let runtime = context.host.process.runtime.clone();
         Self {
             began,
-            known_at: turn.now(),
-            compiling: turn.spawn("compile", move || {
+            known_at: context.now(),
+            compiling: context.spawn("compile", move || {
                 Box::new(candidate.compile(&runtime)) as _
             }),
             compiled: None,
-            tell_at: turn.now(),
+            tell_at: context.now(),
             stepped: Default::default(),
-            step_at: turn.now(),
-            room: Room::default(),
+            step_at: context.now(),
+            room: UpgradeMemory::default(),
         }
     }
 
-    fn tell(&mut self, standing: &Standing, intake: &mut Intake, turn: &mut Turn<'_>) {
-        let (upgrade, node) = (self.began, turn.config().node);
+    fn tell(&mut self, standing: &Standing, intake: &mut Intake, context: &mut Context<'_>) {
+        let (upgrade, node) = (self.began, context.config().node);
         let is_owed = matches!(&standing.stage, Stage::Compiling(nodes) if !nodes.contains(&node));
-        if is_owed && self.compiled.is_some() && turn.has_come(self.tell_at) {
+        if is_owed && self.compiled.is_some() && context.has_come(self.tell_at) {
             intake.add(vec![Input::Compiled { upgrade, node }.into()], Vec::new());
-            self.tell_at = turn.wake_after(turn.tuning().input_retry);
+            self.tell_at = context.wake_after(context.tuning().input_retry);
         }
     }
 
     /// A copy that is out of reach has no players to stall, and a stopped one would never be ready.
-    fn are_all_ready(&self, standing: &Standing, group: &Group, turn: &mut Turn<'_>) -> bool {
+    fn are_all_ready(&self, standing: &Standing, group: &Group, context: &mut Context<'_>) -> bool {
         let Stage::Compiling(ready) = &standing.stage else {
             return true;
         };
-        let own = turn.config().node;
+        let own = context.config().node;
         let is_awaited =
-            |node| !ready.contains(&node) && (node == own || turn.host.peers.is_up(node));
+            |node| !ready.contains(&node) && (node == own || context.host.peers.is_up(node));
         if !group.copies().any(is_awaited) {
             return true;
         }
-        let is_tired = turn.has_come(self.known_at + turn.tuning().compile_patience);
+        let is_tired = context.has_come(self.known_at + context.tuning().compile_timeout);
         if is_tired {
             reached("node: an upgrade goes ahead without a copy that has not compiled it");
         }
         is_tired && self.compiled.is_some()
     }
 
-    fn step(&mut self, progress: &Progress, group: &mut Group, turn: &mut Turn<'_>) {
+    fn step(&mut self, progress: &Progress, group: &mut Group, context: &mut Context<'_>) {
         if self.stepped.0 != group.epoch() {
             self.stepped = (group.epoch(), group.last_index());
         }
-        if progress.index < self.stepped.1 || !turn.has_come(self.step_at) {
+        if progress.index < self.stepped.1 || !context.has_come(self.step_at) {
             return;
         }
         let is_short = progress.is_upgrade_short_of_room;
-        let recount_at = self.room.recount_at(is_short, turn.tuning(), turn.now());
-        if recount_at.is_some_and(|it| !turn.has_come(it)) {
+        let recount_at = self
+            .room
+            .recount_at(is_short, context.tuning(), context.now());
+        if recount_at.is_some_and(|it| !context.has_come(it)) {
             return;
         }
 
         // It has an entry to itself, so that views can be brought up to the very eve of the switch.
-        let (upgrade, budget_us) = (self.began, turn.tuning().slice_us);
-        let step = match self.room.for_step(room_for_upgrade(progress, turn)) {
+        let (upgrade, budget_us) = (self.began, context.tuning().slice_us);
+        let step = match self.room.for_step(room_for_upgrade(progress, context)) {
             Some(room_bytes) => Input::UpgradeWithin {
                 upgrade,
                 budget_us,
                 // Not every copy has indexes of visible rows, so the world cannot count them itself.
-                room_bytes: room_bytes.saturating_sub(progress.draft_sieved_bytes),
+                room_bytes: room_bytes.saturating_sub(progress.draft_partial_index_bytes),
             },
             None => Input::Upgrade { upgrade, budget_us },
         };
-        if group.propose(stamp(vec![step], Vec::new(), turn)) {
+        if group.propose(stamp(vec![step], Vec::new(), context)) {
             self.stepped.1 = group.last_index();
         }
-        self.step_at = turn.wake_after(turn.tuning().slice_interval);
+        self.step_at = context.wake_after(context.tuning().slice_interval);
     }
 }
 
@@ -158,7 +160,7 @@ mod tests {
 
     #[test]
     fn an_upgrade_keeps_to_the_least_room_of_any_step_until_that_is_counted_again() {
-        let (mut room, tuning) = (Room::default(), Tuning::default());
+        let (mut room, tuning) = (UpgradeMemory::default(), Tuning::default());
         let said = [None, Some(10), Some(1), Some(u64::MAX), None];
         let given = said.map(|it| {
             assert_eq!(room.recount_at(false, &tuning, Moment(0)), None);

@@ -3,35 +3,35 @@
 use reprise_actor::Report;
 use reprise_directory as directory;
 use reprise_replication::{Group, Settings};
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::{Configuration, VoterId};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, WorldId};
 use reprise_wal::{HardState, RecordBody, Run, WorldLog};
 
 use super::WorldCopy;
-use crate::backup::Archivist;
-use crate::replicator::turn::Turn;
-use crate::state::Keeper;
+use crate::backup::Archiver;
+use crate::replicator::context::Context;
+use crate::state::StateManager;
 use crate::state::poison::Poison;
 
 impl WorldCopy {
     /// Begins an empty log, at the world's founding. The last configuration that the directory has heard
     /// of is its floor, since this node may once have helped to commit it.
-    pub(super) fn create(&mut self, turn: &mut Turn<'_>) {
-        let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
-        // A node that has gone on alone may have a listing of its own making.
+    pub(super) fn create(&mut self, context: &mut Context<'_>) {
+        let placement = directory::placement(context.host.agreed_directory.tables(), context.world);
+        // A node that has gone on alone may have a directory snapshot of its own making.
         let is_outgrown = std::mem::take(&mut self.is_outgrown);
         let floor = placement.filter(|_| !is_outgrown).map(|it| it.seating.at());
         let floor = floor.unwrap_or_default();
-        if is_outgrown && turn.world == WorldId::DIRECTORY {
-            turn.report(Report::Outgrown);
+        if is_outgrown && context.world == WorldId::DIRECTORY {
+            context.report(Report::Outgrown);
         }
-        let configuration = founding(self.group.life(), turn);
-        turn.write(RecordBody::Create { floor });
-        turn.write(RecordBody::Configuration(Box::new(configuration)));
+        let configuration = founding(self.group.life(), context);
+        context.write(RecordBody::Create { floor });
+        context.write(RecordBody::Configuration(Box::new(configuration)));
 
-        if let Some(row) = directory::world(turn.host.agreed_listing.tables(), turn.world) {
-            self.record_nonce(row.nonce, turn);
+        if let Some(row) = directory::world(context.host.agreed_directory.tables(), context.world) {
+            self.record_nonce(row.nonce, context);
         }
 
         let log = WorldLog {
@@ -39,18 +39,18 @@ impl WorldCopy {
             configuration,
             ..self.empty_log(0)
         };
-        self.group = start_group(log, turn);
-        turn.configuration = configuration;
+        self.group = start_group(log, context);
+        context.configuration = configuration;
     }
 
     /// The copy becomes a new incarnation, since it forgets what it acknowledged. So the world counts it as
     /// harmed, and goes on only in a new era. All of this is one write.
-    pub(super) fn start_before_holes(&mut self, turn: &mut Turn<'_>) {
+    pub(super) fn start_before_holes(&mut self, context: &mut Context<'_>) {
         reached("node: a log is cut back to what can be run");
-        let Run { base, entries } = self.group.log().run_from(self.keeper.own_state());
+        let Run { base, entries } = self.group.log().run_from(self.state_manager.own_state());
         let (configuration, nonce) = (*self.group.configuration(), self.nonce);
         let floor = self.group.log().base();
-        self.vacate(turn);
+        self.vacate(context);
 
         let (index, epoch) = base;
         let commit = LogIndex(index.0 + entries.len() as u64);
@@ -65,9 +65,11 @@ impl WorldCopy {
             },
             RecordBody::Commit(commit),
         ] {
-            turn.write(record);
+            context.write(record);
         }
-        nonce.into_iter().for_each(|it| self.record_nonce(it, turn));
+        nonce
+            .into_iter()
+            .for_each(|it| self.record_nonce(it, context));
         let log = WorldLog {
             floor,
             base,
@@ -76,32 +78,37 @@ impl WorldCopy {
             configuration,
             ..self.empty_log(0)
         };
-        self.group = start_group(log, turn);
-        turn.configuration = configuration;
+        self.group = start_group(log, context);
+        context.configuration = configuration;
     }
 
     /// Leaves the copy as if it were new. It keeps its executor, and the counts that tell news of an old
     /// state or an old read from the present one.
-    pub(super) fn vacate(&mut self, turn: &mut Turn<'_>) {
-        self.delivery.retire(turn);
+    pub(super) fn vacate(&mut self, context: &mut Context<'_>) {
+        self.delivery.retire(context);
         self.reads.abandon();
-        turn.host.world_clocks.remove(&turn.world);
-        (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
+        context.host.world_clocks.remove(&context.world);
+        (self.poison, self.archiver) = (Poison::new(context), Archiver::default());
         (self.fence, self.finisher, self.nonce) = Default::default();
-        (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
+        (
+            self.intake,
+            self.system_inputs,
+            self.apply_lag,
+            self.last_primary,
+        ) = Default::default();
         (self.beginner, self.skips) = Default::default();
 
         let mut log = self.empty_log(1);
         // Its epoch is of the other history too, and may be far beyond the world's.
         if self.is_outgrown {
             log.hard_state = HardState::default();
-            turn.write(RecordBody::HardState(log.hard_state));
+            context.write(RecordBody::HardState(log.hard_state));
         }
-        let group = start_group(log, turn);
+        let group = start_group(log, context);
         let group = std::mem::replace(&mut self.group, group);
-        let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
-        turn.discard((group, keeper));
-        turn.configuration = Configuration::default();
+        let state_manager = std::mem::replace(&mut self.state_manager, StateManager::new());
+        context.discard((group, state_manager));
+        context.configuration = Configuration::default();
     }
 
     pub(crate) fn empty_log(&self, incarnations_later: u32) -> WorldLog {
@@ -118,34 +125,38 @@ impl WorldCopy {
 }
 
 /// A node that joined the cluster later learns the directory's voters from its log.
-fn founding(life: Life, turn: &Turn<'_>) -> Configuration {
-    if turn.world != WorldId::DIRECTORY {
-        let row = directory::world(turn.host.agreed_listing.tables(), turn.world);
+fn founding(life: VoterId, context: &Context<'_>) -> Configuration {
+    if context.world != WorldId::DIRECTORY {
+        let row = directory::world(context.host.agreed_directory.tables(), context.world);
         return row.map(|row| row.founding()).unwrap_or_default();
     }
     // A lone founder would be a quorum by itself, even for accepting a loss. So unless this is the founding
     // itself it does as one that has joined.
-    let is_first_copy = life.incarnation == 0 && turn.host.peers.linked().len() == 0;
-    if turn.config().is_lone_founder() && !is_first_copy {
+    let is_first_copy = life.incarnation == 0 && context.host.peers.linked().len() == 0;
+    if context.config().is_lone_founder() && !is_first_copy {
         return Configuration::default();
     }
-    let founders = turn.config().founders.iter().map(|it| Life::unknown(it.id));
+    let founders = context
+        .config()
+        .founders
+        .iter()
+        .map(|it| VoterId::unknown(it.id));
     let founding = Configuration::founding(founders);
-    match founding.names(turn.config().node) {
+    match founding.names(context.config().node) {
         true => founding,
         false => Configuration::default(),
     }
 }
 
-pub(super) fn start_group(log: WorldLog, turn: &Turn<'_>) -> Group {
-    let tuning = turn.tuning();
+pub(super) fn start_group(log: WorldLog, context: &Context<'_>) -> Group {
+    let tuning = context.tuning();
     let settings = Settings {
         retry: tuning.peer_retry,
         transfer_timeout: tuning.peer_timeout,
         message_bytes: tuning.message_bytes,
         messages_in_flight: tuning.messages_in_flight,
         uncommitted_bytes: tuning.uncommitted_bytes,
-        rotation: turn.world.0,
+        rotation: context.world.0,
     };
-    Group::new(turn.host.process.life, log, settings)
+    Group::new(context.host.process.life, log, settings)
 }

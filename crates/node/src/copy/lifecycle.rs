@@ -17,7 +17,7 @@ use reprise_types::probe::reached;
 use reprise_wal::RecordBody;
 
 use crate::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 pub(crate) struct Lifecycle {
     is_wanted: bool,
@@ -85,9 +85,9 @@ impl Lifecycle {
     }
 
     /// Starts the wait again, if the copy is on its way out.
-    pub(crate) fn linger(&mut self, turn: &Turn<'_>) {
+    pub(crate) fn linger(&mut self, context: &Context<'_>) {
         if let Step::Leaving(until) = &mut self.step {
-            *until = turn.now() + turn.tuning().request_timeout;
+            *until = context.now() + context.tuning().request_timeout;
         }
     }
 
@@ -142,10 +142,10 @@ impl Lifecycle {
         &mut self,
         group: &Group,
         nonce: Option<u64>,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<Transition> {
-        let next = self.next(group, nonce, turn)?;
-        turn.again();
+        let next = self.next(group, nonce, context)?;
+        context.again();
         match (std::mem::replace(&mut self.step, next), &self.step) {
             (Step::Vacant, Step::Held) => {
                 self.has_strays = false;
@@ -160,30 +160,34 @@ impl Lifecycle {
         }
     }
 
-    fn next(&self, group: &Group, nonce: Option<u64>, turn: &mut Turn<'_>) -> Option<Step> {
-        let world = turn.world;
+    fn next(&self, group: &Group, nonce: Option<u64>, context: &mut Context<'_>) -> Option<Step> {
+        let (world, now) = (context.world, context.now());
         match self.step {
             Step::Held if self.is_wanted => None,
-            Step::Held => Some(Step::Leaving(turn.now() + turn.tuning().request_timeout)),
+            Step::Held => Some(Step::Leaving(now + context.tuning().request_timeout)),
             Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
-            Step::Leaving(until) if !turn.has_come(until) || has_unlisted_seat(group, turn) => None,
-            Step::Leaving(_) if is_succeeded(group, turn) => Some(Step::Dropping),
-            Step::Leaving(_) => Some(Step::GivenUp(turn.now())),
-            Step::GivenUp(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::Leaving(until)
+                if !context.has_come(until) || has_unlisted_seat(group, context) =>
+            {
+                None
+            }
+            Step::Leaving(_) if is_succeeded(group, context) => Some(Step::Dropping),
+            Step::Leaving(_) => Some(Step::GivenUp(now)),
+            Step::GivenUp(until) if !context.has_come(until) || context.has_jobs() => None,
             Step::GivenUp(_) => {
-                let (aside, log) = (turn.aside(group.log().last()), image(group, nonce));
+                let (aside, log) = (context.aside(group.log().last()), image(group, nonce));
                 let keeps_start = self.keeps_start;
                 let keep = move || match keeps_start {
                     true => aside.take_log(log),
                     false => aside.take_copy(log),
                 };
-                Some(Step::SettingAside(turn.spawn("set a copy aside", keep)))
+                Some(Step::SettingAside(context.spawn("set a copy aside", keep)))
             }
             Step::SettingAside(ref kept) => Some(match kept.take()? {
                 Ok(()) => {
                     reached("node: a copy is set aside");
                     let prefix = aside::prefix(world, group.log().last());
-                    turn.report(Report::SetAside { world, prefix });
+                    context.report(Report::SetAside { world, prefix });
                     if self.keeps_start {
                         Step::Held
                     } else {
@@ -192,35 +196,37 @@ impl Lifecycle {
                 }
                 Err(error) => {
                     let problem = format!("this copy cannot be set aside: {error}");
-                    turn.report(Report::SnapshotFailed { world, problem });
-                    Step::GivenUp(turn.now() + MAX_RETRY_WAIT)
+                    context.report(Report::SnapshotFailed { world, problem });
+                    Step::GivenUp(now + MAX_RETRY_WAIT)
                 }
             }),
-            Step::Dropping => Some(Step::Erasing(turn.write(RecordBody::Drop))),
-            Step::Erasing(write) => turn.is_flushed(write).then(|| Step::Settling(turn.now())),
-            Step::Settling(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::Dropping => Some(Step::Erasing(context.write(RecordBody::Drop))),
+            Step::Erasing(write) => context.is_flushed(write).then_some(Step::Settling(now)),
+            Step::Settling(until) if !context.has_come(until) || context.has_jobs() => None,
             Step::Settling(_) => {
-                let folder = turn.folder();
-                let strays = Strays::of(turn).filter(|_| self.has_strays);
+                let folder = context.folder();
+                let strays = Strays::of(context).filter(|_| self.has_strays);
                 let sweep = move || {
                     let kept = strays.map_or(Ok(Vec::new()), Strays::set_aside)?;
                     snapshot::remove_unused(&*folder, world, &[]).map_err(|it| it.to_string())?;
                     Ok(kept)
                 };
-                Some(Step::Sweeping(turn.spawn("remove a copy's files", sweep)))
+                Some(Step::Sweeping(
+                    context.spawn("remove a copy's files", sweep),
+                ))
             }
             Step::Sweeping(ref swept) => Some(match swept.take()? {
                 Ok(kept) => {
                     reached("node: a copy is dropped");
                     for prefix in kept {
-                        turn.report(Report::SetAside { world, prefix });
+                        context.report(Report::SetAside { world, prefix });
                     }
-                    turn.report(Report::Dropped { world });
+                    context.report(Report::Dropped { world });
                     Step::Vacant
                 }
                 Err(problem) => {
-                    turn.report(Report::SnapshotFailed { world, problem });
-                    Step::Settling(turn.now() + MAX_RETRY_WAIT)
+                    context.report(Report::SnapshotFailed { world, problem });
+                    Step::Settling(now + MAX_RETRY_WAIT)
                 }
             }),
             Step::Vacant => None,

@@ -14,12 +14,12 @@ use reprise_wal::{RecordBody, Run, WorldLog};
 
 use super::WorldCopy;
 use crate::commit::intake::stamp;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 impl WorldCopy {
     pub(crate) fn holding(&self, world: WorldId) -> Holding {
         let is_replaying = world == WorldId::DIRECTORY && self.delivery.behind_since().is_some();
-        let condition = if self.keeper.is_loading() {
+        let condition = if self.state_manager.is_loading() {
             Condition::Loading
         } else if self.group.primary().is_some() || self.group.is_forced() {
             Condition::Led
@@ -34,24 +34,25 @@ impl WorldCopy {
             world,
             last: self.group.log().last(),
             condition,
-            gap: self.keeper.gap(self.group.log()),
+            gap: self.state_manager.gap(self.group.log()),
             refusal: self.service.refusal(),
         }
     }
 
     /// Returns whether the world was waiting for that. A request that was held up finds another log.
-    pub(crate) fn accept_loss(&mut self, last: EntryId, turn: &mut Turn<'_>) -> bool {
+    pub(crate) fn accept_loss(&mut self, last: EntryId, context: &mut Context<'_>) -> bool {
         let is_due = self.service.is_incomplete() && self.group.log().last() == last;
-        let stands = is_due && self.group.accept_loss(turn);
+        let stands = is_due && self.group.accept_loss(context);
         // A lone voter has been elected already.
-        self.begin_era(turn);
+        self.begin_era(context);
         stands
     }
 
     /// Returns whether the copy was waiting for that.
     pub(crate) fn cut_back(&mut self, last: EntryId, now: Moment) -> bool {
         let log = self.group.log();
-        let is_due = log.last() == last && self.keeper.gap(log).is_some_and(|it| it.is_lasting);
+        let is_due =
+            log.last() == last && self.state_manager.gap(log).is_some_and(|it| it.is_lasting);
         if is_due {
             self.lifecycle.cut_back(now);
         }
@@ -60,32 +61,32 @@ impl WorldCopy {
 
     /// A forced primary of the directory logs this as soon as it is elected. So it comes before every other
     /// input of the era, and before the configuration without which the era has no second primary.
-    pub(super) fn begin_era(&mut self, turn: &mut Turn<'_>) {
+    pub(super) fn begin_era(&mut self, context: &mut Context<'_>) {
         let (epoch, group) = (self.group.epoch(), &mut self.group);
-        if turn.world == WorldId::DIRECTORY
+        if context.world == WorldId::DIRECTORY
             && group.is_forced()
             && group.is_primary()
             && std::mem::replace(&mut self.era_begun, era(epoch)) != era(epoch)
         {
             reached("node: the directory begins an era");
-            let call = turn.host.own_call(calls::begin_era(era(epoch) as u32));
-            group.propose(stamp(vec![call], Vec::new(), turn));
-            group.advance(turn);
+            let call = context.host.own_call(calls::begin_era(era(epoch) as u32));
+            group.propose(stamp(vec![call], Vec::new(), context));
+            group.advance(context);
         }
     }
 
-    /// Gives the copy up unless a fresh and agreed listing has its very world. Only the directory's going
+    /// Gives the copy up unless a fresh and agreed directory snapshot has its very world. Only the directory's going
     /// back can take a row away and leave no word of its deletion.
-    pub(crate) fn check_row(&mut self, turn: &mut Turn<'_>) {
-        let tables = turn.host.agreed_listing.tables();
-        let listed = directory::world(tables, turn.world).map(|row| row.nonce);
+    pub(crate) fn check_row(&mut self, context: &mut Context<'_>) {
+        let tables = context.host.agreed_directory.tables();
+        let listed = directory::world(tables, context.world).map(|row| row.nonce);
         match (self.nonce, listed) {
-            (None, Some(nonce)) => self.record_nonce(nonce, turn),
-            (Some(own), Some(nonce)) if own != nonce => self.lifecycle.give_up(turn.now()),
+            (None, Some(nonce)) => self.record_nonce(nonce, context),
+            (Some(own), Some(nonce)) if own != nonce => self.lifecycle.give_up(context.now()),
             (_, None) if directory::era(tables) > 0 => {
                 reached("node: a copy has no row");
                 self.lifecycle.want(false);
-                self.lifecycle.give_up(turn.now());
+                self.lifecycle.give_up(context.now());
             }
             _ => {}
         }
@@ -96,26 +97,26 @@ impl WorldCopy {
         !self.is_held() || nonce.is_some() && nonce == self.nonce
     }
 
-    pub(super) fn record_nonce(&mut self, nonce: u64, turn: &mut Turn<'_>) {
+    pub(super) fn record_nonce(&mut self, nonce: u64, context: &mut Context<'_>) {
         self.nonce = Some(nonce);
-        turn.write(RecordBody::Nonce(nonce));
+        context.write(RecordBody::Nonce(nonce));
     }
 }
 
 /// Whether the copy has a seat that the directory has forgotten, or has yet to hear of: the report of a move
 /// that was given up may be logged late.
-pub(crate) fn has_unlisted_seat(group: &Group, turn: &Turn<'_>) -> bool {
+pub(crate) fn has_unlisted_seat(group: &Group, context: &Context<'_>) -> bool {
     let own = group.configuration();
-    own.names(turn.config().node) && listed_seating(turn).is_some_and(|it| it < own.at)
+    own.names(context.config().node) && listed_seating(context).is_some_and(|it| it < own.at)
 }
 
 /// Whether the voters that the directory lists are known to have gone on from this copy's history.
-pub(crate) fn is_succeeded(group: &Group, turn: &Turn<'_>) -> bool {
-    listed_seating(turn).is_none_or(|it| era(it.epoch) <= group.followed_era())
+pub(crate) fn is_succeeded(group: &Group, context: &Context<'_>) -> bool {
+    listed_seating(context).is_none_or(|it| era(it.epoch) <= group.followed_era())
 }
 
-fn listed_seating(turn: &Turn<'_>) -> Option<EntryId> {
-    let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
+fn listed_seating(context: &Context<'_>) -> Option<EntryId> {
+    let placement = directory::placement(context.host.agreed_directory.tables(), context.world);
     placement.map(|it| it.seating.at())
 }
 
@@ -126,11 +127,12 @@ pub(crate) struct Strays {
 }
 
 impl Strays {
-    pub(crate) fn of(turn: &Turn<'_>) -> Option<Self> {
-        let is_deleted = directory::is_deleted(turn.host.agreed_listing.tables(), turn.world);
+    pub(crate) fn of(context: &Context<'_>) -> Option<Self> {
+        let is_deleted =
+            directory::is_deleted(context.host.agreed_directory.tables(), context.world);
         (!is_deleted).then(|| Self {
-            place: turn.aside(EntryId::default()),
-            seating: listed_seating(turn),
+            place: context.aside(EntryId::default()),
+            seating: listed_seating(context),
         })
     }
 

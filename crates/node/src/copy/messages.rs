@@ -9,23 +9,23 @@ use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
 use super::WorldCopy;
-use crate::peers::Cargo;
+use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 use crate::state::Sources;
 
 impl WorldCopy {
-    pub(crate) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
+    pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
         match message {
-            Message::Abandon { is_order } => self.on_abandon(from, is_order, turn),
+            Message::Abandon { is_order } => self.on_abandon(from, is_order, context),
             Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
-                turn.send(
+                context.send(
                     from,
                     Message::Snapshot(SnapshotMessage::Withdrawn { index }),
                 );
             }
             _ if self.has_abandoned() => {}
-            Message::Replication(message) => self.on_replication(from, message, turn),
+            Message::Replication(message) => self.on_replication(from, message, context),
             Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
             Message::NoCopy { has_left: false } => self.group.forget(from),
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
@@ -34,49 +34,54 @@ impl WorldCopy {
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
-                self.intake.under_way.on_question(from, question)
+                self.intake.in_flight.on_question(from, question)
             }
-            Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, turn),
-            Message::Traced(trace) => self.intake.under_way.on_answer(trace),
-            Message::Volunteer { order, serves } => self.moves.on_offer(from, order, serves, turn),
+            Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, context),
+            Message::Traced(trace) => self.intake.in_flight.on_answer(trace),
+            Message::Volunteer { order, serves } => {
+                self.moves.on_offer(from, order, serves, context)
+            }
             Message::End { is_order } => {
-                (self.finisher).on_asked(from, is_order, &mut self.group, turn)
+                (self.finisher).on_asked(from, is_order, &mut self.group, context)
             }
             Message::EndIfIdle(position) => {
                 let progress = self.delivery.progress();
-                (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, turn)
+                (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
             Message::Nominate => self.nominate(),
-            Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),
-            Message::Slow => self.spread.on_slow_peer(from, turn),
+            Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
+            Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
                 let left = Arc::new(AtomicUsize::new(invitation.players));
                 let news = || ToGateway::Invited(from, invitation, left.clone());
-                (turn.host.process).tell_gateways(turn.world, turn.effects, news);
+                (context.host.process).tell_gateways(context.world, context.effects, news);
             }
             Message::Snapshot(SnapshotMessage::Offer { history, .. })
                 if !self.group.may_borrow_from(history) => {}
             Message::Snapshot(message) => {
                 let sources = Sources::of(&self.group, self.last_primary);
-                self.keeper.on_message(from, message, sources, turn);
+                self.state_manager
+                    .on_message(from, message, sources, context);
             }
-            Message::Recall { base } if turn.is_crossing(from, Cargo::Recalled(base)) => {}
-            Message::Recall { base } => {
+            Message::FetchEntries { base }
+                if context.is_crossing(from, InFlightKey::FetchedEntries(base)) => {}
+            Message::FetchEntries { base } => {
                 let earlier = self
                     .group
                     .log()
-                    .ending_at(base, turn.tuning().message_bytes);
+                    .ending_at(base, context.tuning().message_bytes);
                 if let Some((after, entries)) = earlier {
-                    let message = Message::Recalled { after, entries };
-                    turn.send_cargo(from, Cargo::Recalled(base), message);
+                    let message = Message::FetchedEntries { after, entries };
+                    context.send_keyed(from, InFlightKey::FetchedEntries(base), message);
                 }
             }
-            Message::Recalled { after, entries } => {
-                if self.keeper.is_recalling()
-                    && let Some(write) = self.group.prepend(after, entries, turn)
+            Message::FetchedEntries { after, entries } => {
+                if self.state_manager.is_fetching_entries()
+                    && let Some(write) = self.group.prepend(after, entries, context)
                 {
-                    self.keeper.on_recalled(Some(from), after, write, turn);
+                    self.state_manager
+                        .on_fetched_entries(Some(from), after, write, context);
                 }
             }
         }
@@ -86,33 +91,37 @@ impl WorldCopy {
         &mut self,
         from: NodeId,
         message: reprise_replication::Message,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         if message.leads().is_some() {
             self.last_primary = Some(from);
-        } else if self.departures.shuts_out(from, &self.group, turn) {
+        } else if self.removed_copies.shuts_out(from, &self.group, context) {
             return;
         }
         let had_rival = self.group.has_rival();
-        match self.group.on_message(message, turn) {
+        match self.group.on_message(message, context) {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
-                self.keeper.on_behind(first, &mut self.delivery, turn);
+                self.state_manager
+                    .on_behind(first, &mut self.delivery, context);
             }
             Some(Need::FreshStart) => {
                 reached("node: a copy has missed the acceptance of a loss");
-                self.lifecycle.give_up(turn.now());
+                self.lifecycle.give_up(context.now());
             }
             Some(Need::Company) => {
                 self.is_outgrown = true;
-                self.lifecycle.give_up(turn.now());
+                self.lifecycle.give_up(context.now());
             }
             Some(Need::Choice) if had_rival => {}
             Some(Need::Choice) => {
-                let (world, peer) = (turn.world, turn.host.listing.name(from, turn.config()));
-                turn.report(Report::RivalCopy { world, peer });
+                let (world, peer) = (
+                    context.world,
+                    context.host.directory.name(from, context.config()),
+                );
+                context.report(Report::RivalCopy { world, peer });
                 // A confined reader has a say in its own worlds' logs, and none in the directory's.
-                turn.host.has_rival |= world == WorldId::DIRECTORY;
+                context.host.has_rival |= world == WorldId::DIRECTORY;
             }
             None => {}
         }

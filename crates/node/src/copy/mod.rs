@@ -16,39 +16,39 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 use reprise_wal::{Entry, WorldLog};
 
-use crate::backup::{Archivist, Holdings};
+use crate::backup::{Archiver, Holdings};
+use crate::commit::apply_lag::ApplyLag;
 use crate::commit::beginning::Beginner;
-use crate::commit::chores::Chores;
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
-use crate::commit::pace::Pace;
 use crate::commit::reads::Reads;
 use crate::commit::scheduling::is_thread_behind;
+use crate::commit::system_inputs::SystemInputs;
 use crate::copy::lifecycle::{Lifecycle, Transition};
 use crate::copy::service::{Parts, Service};
-use crate::fleet::departures::Departures;
+use crate::fleet::controller::Scale;
 use crate::fleet::ending::Finisher;
 use crate::fleet::moves::Moves;
+use crate::fleet::removed_copies::RemovedCopies;
 use crate::fleet::spread::Spread;
-use crate::fleet::steward::Scale;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 use crate::state::fence::Fence;
 use crate::state::poison::Poison;
-use crate::state::{Keeper, Sources};
+use crate::state::{Sources, StateManager};
 
 pub(crate) struct WorldCopy {
     group: Group,
     intake: Intake,
     beginner: Beginner,
-    chores: Chores,
+    system_inputs: SystemInputs,
     delivery: Delivery,
-    keeper: Keeper,
-    archivist: Archivist,
+    state_manager: StateManager,
+    archiver: Archiver,
     poison: Poison,
     fence: Fence,
     finisher: Finisher,
-    pace: Pace,
+    apply_lag: ApplyLag,
     reads: Reads,
     service: Service,
     spread: Spread,
@@ -56,9 +56,9 @@ pub(crate) struct WorldCopy {
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
     moves: Moves,
-    departures: Departures,
+    removed_copies: RemovedCopies,
     scale: Scale,
-    /// How far it had come at the last census: in its log, and towards a state.
+    /// How far it had come at the last report: in its log, and towards a state.
     milestone: (LogIndex, usize),
     /// How often it has skipped to a snapshot since it last served.
     skips: u32,
@@ -73,36 +73,36 @@ pub(crate) struct WorldCopy {
 }
 
 impl WorldCopy {
-    pub(crate) fn new(log: WorldLog, lifecycle: Lifecycle, turn: &mut Turn<'_>) -> Self {
-        start_executor(turn);
+    pub(crate) fn new(log: WorldLog, lifecycle: Lifecycle, context: &mut Context<'_>) -> Self {
+        start_executor(context);
         let mut fence = Fence::default();
         if log.has_abandoned {
             fence.abandoned = Some(0);
-            let now = turn.now();
-            turn.host.abandonments.finish_at(turn.world, now);
+            let now = context.now();
+            context.host.abandonments.finish_at(context.world, now);
         }
         Self {
             nonce: log.nonce,
             era_begun: 0,
-            archivist: Archivist::new(log.archived),
+            archiver: Archiver::new(log.archived),
             is_outgrown: false,
-            group: creation::start_group(log, turn),
+            group: creation::start_group(log, context),
             intake: Intake::default(),
             beginner: Beginner::default(),
-            chores: Chores::default(),
+            system_inputs: SystemInputs::default(),
             delivery: Delivery::default(),
-            keeper: Keeper::new(),
-            poison: Poison::new(turn),
+            state_manager: StateManager::new(),
+            poison: Poison::new(context),
             fence,
             finisher: Finisher::default(),
-            pace: Pace::default(),
+            apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             service: Service::default(),
             spread: Spread::default(),
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
-            departures: Departures::default(),
+            removed_copies: RemovedCopies::default(),
             scale: Scale::default(),
             milestone: Default::default(),
             skips: 0,
@@ -123,25 +123,27 @@ impl WorldCopy {
         self.service.is_serving()
     }
 
-    pub(crate) fn on_local(&mut self, message: ToReplicator, turn: &mut Turn<'_>) {
+    pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
         match message {
             // A gateway hears of a new copy a moment before it is made.
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
             _ if !self.is_held() || self.has_abandoned() => {}
-            ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(turn) => {}
+            ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
-            ToReplicator::Failover => self.group.transfer(None, turn),
+            ToReplicator::Failover => self.group.transfer(None, context),
             ToReplicator::Executed(progress) => {
-                self.intake.on_executed(&progress, turn);
-                self.chores.on_executed(&progress, turn.now());
+                self.intake.on_executed(&progress, context);
+                self.system_inputs.on_executed(&progress, context.now());
                 self.delivery.on_executed(*progress);
             }
-            ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
-                self.keeper.on_fault(*fault, &mut self.delivery, turn);
+            ToReplicator::Faulted(generation, fault) if self.delivery.is_current(generation) => {
+                self.state_manager
+                    .on_fault(*fault, &mut self.delivery, context);
             }
             ToReplicator::Corrupted(state, problem) if self.delivery.is_current(state) => {
-                self.keeper.on_corrupted(&problem, &mut self.delivery, turn);
+                self.state_manager
+                    .on_corrupted(&problem, &mut self.delivery, context);
             }
             ToReplicator::Faulted(..)
             | ToReplicator::Corrupted(..)
@@ -152,13 +154,18 @@ impl WorldCopy {
             | ToReplicator::EndIfIdle(..)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
-            | ToReplicator::Stir => {}
+            | ToReplicator::Wake => {}
         }
     }
 
     /// Our own code panicked over this world's state, so the state is not to be trusted.
-    pub(crate) fn on_panic(&mut self, reason: String, place: Option<Place>, turn: &mut Turn<'_>) {
-        start_executor(turn);
+    pub(crate) fn on_panic(
+        &mut self,
+        reason: String,
+        place: Option<Place>,
+        context: &mut Context<'_>,
+    ) {
+        start_executor(context);
         let fault = Fault {
             reason: match place {
                 Some(place) => format!("{place} trips a fault in the server: {reason}"),
@@ -169,144 +176,153 @@ impl WorldCopy {
             divergence: None,
             unknown_revision: None,
         };
-        self.keeper.on_fault(fault, &mut self.delivery, turn);
+        self.state_manager
+            .on_fault(fault, &mut self.delivery, context);
     }
 
     /// Whether it has stopped for a second history. If only its own world has one, that can still be deleted.
-    fn is_split(&self, turn: &Turn<'_>) -> bool {
-        turn.host.has_rival || self.group.has_rival() && self.is_held() && !self.has_abandoned()
+    fn is_split(&self, context: &Context<'_>) -> bool {
+        context.host.has_rival || self.group.has_rival() && self.is_held() && !self.has_abandoned()
     }
 
-    pub(crate) fn advance(&mut self, turn: &mut Turn<'_>) {
-        if self.is_split(turn) {
+    pub(crate) fn advance(&mut self, context: &mut Context<'_>) {
+        if self.is_split(context) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {
                 self.fence.review(&self.group);
-                self.keep_state(turn);
+                self.keep_state(context);
             }
-            return self.review_service(turn);
+            return self.review_service(context);
         }
         // A leaver that has won a forced election must first hand its log to the voters, and any must
         // hand it to the archive.
-        if self.group.is_forced() && self.group.is_primary() || self.archivist.is_on_duty() {
-            self.lifecycle.linger(turn);
+        if self.group.is_forced() && self.group.is_primary() || self.archiver.is_on_duty() {
+            self.lifecycle.linger(context);
         }
-        match self.lifecycle.advance(&self.group, self.nonce, turn) {
-            Some(Transition::Create) => self.create(turn),
-            Some(Transition::CutBack) => self.start_before_holes(turn),
-            Some(Transition::Drop) => self.vacate(turn),
+        match self.lifecycle.advance(&self.group, self.nonce, context) {
+            Some(Transition::Create) => self.create(context),
+            Some(Transition::CutBack) => self.start_before_holes(context),
+            Some(Transition::Drop) => self.vacate(context),
             None => {}
         }
         if self.is_held() && !self.has_abandoned() {
-            self.take_part(turn);
+            self.take_part(context);
         }
-        self.review_service(turn);
-        self.offer_services(turn);
+        self.review_service(context);
+        self.offer_services(context);
     }
 
-    fn review_service(&mut self, turn: &mut Turn<'_>) {
+    fn review_service(&mut self, context: &mut Context<'_>) {
         let parts = Parts {
             group: &self.group,
-            keeper: &self.keeper,
+            state_manager: &self.state_manager,
             delivery: &self.delivery,
-            pace: &self.pace,
+            apply_lag: &self.apply_lag,
             fence: &self.fence,
             lifecycle: &self.lifecycle,
-            archivist: &self.archivist,
+            archiver: &self.archiver,
         };
-        self.service.review(parts, &mut self.reads, turn);
-        (self.spread).review(self.service.is_serving(), &self.delivery, turn);
+        self.service.review(parts, &mut self.reads, context);
+        (self.spread).review(self.service.is_serving(), &self.delivery, context);
     }
 
-    fn take_part(&mut self, turn: &mut Turn<'_>) {
-        self.replicate(turn);
-        self.keep_pace(turn);
-        self.put_back_entries(turn);
+    fn take_part(&mut self, context: &mut Context<'_>) {
+        self.replicate(context);
+        self.keep_pace(context);
+        self.put_back_entries(context);
         self.fence.review(&self.group);
-        self.recall(turn);
-        self.keep_state(turn);
+        self.fetch_entries(context);
+        self.keep_state(context);
 
-        let held_by_learners = self.group.held_by_learners(turn);
+        let held_by_learners = self.group.held_by_learners(context);
         let held_by_all = self.delivery.progress().checks.held_by_all;
         let held_by_all = held_by_all.min(held_by_learners);
         let dispensable =
-            self.keeper
-                .dispensable(self.group.log(), held_by_all, &self.delivery, turn);
-        let dispensable = self.archive(dispensable, turn);
-        self.trim(dispensable, turn);
-        self.finish(turn);
+            self.state_manager
+                .dispensable(self.group.log(), held_by_all, &self.delivery, context);
+        let dispensable = self.archive(dispensable, context);
+        self.trim(dispensable, context);
+        self.finish(context);
     }
 
     /// Loads a state if it has none, and runs what is committed.
-    fn keep_state(&mut self, turn: &mut Turn<'_>) {
+    fn keep_state(&mut self, context: &mut Context<'_>) {
         let sources = Sources::of(&self.group, self.last_primary);
         // A fence keeps a stopped copy from taking a state, and not from lending one.
-        if self.fence.bars_snapshots() && self.keeper.stopped_at().is_some() {
-            self.keeper.lend(sources, &self.delivery, turn);
-        } else if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
+        if self.fence.bars_snapshots() && self.state_manager.stopped_at().is_some() {
+            self.state_manager.lend(sources, &self.delivery, context);
+        } else if let Some(snapshot) =
+            self.state_manager
+                .advance(sources, &mut self.delivery, context)
+        {
             self.fence.on_snapshot(snapshot.index);
-            let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
+            let old =
+                (self.group).install_snapshot(snapshot.into(), snapshot.configuration, context);
             if let Some(old) = old {
-                turn.discard(old);
-                turn.again();
+                context.discard(old);
+                context.again();
             }
         }
-        self.execute(turn);
+        self.execute(context);
     }
 
     /// Once a peer has filled a hole, what lies before it is here already. A piece goes back with each flush.
-    fn put_back_entries(&mut self, turn: &mut Turn<'_>) {
+    fn put_back_entries(&mut self, context: &mut Context<'_>) {
         let log = self.group.log();
-        if self.keeper.is_recalling()
-            && turn.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
-            && let Some((after, entries)) = log.ending_at(log.base(), turn.tuning().message_bytes)
-            && let Some(write) = self.group.prepend(after, entries, turn)
+        if self.state_manager.is_fetching_entries()
+            && context.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+            && let Some((after, entries)) =
+                log.ending_at(log.base(), context.tuning().message_bytes)
+            && let Some(write) = self.group.prepend(after, entries, context)
         {
             reached("node: entries from before a hole are put back");
-            self.keeper.on_recalled(None, after, write, turn);
+            self.state_manager
+                .on_fetched_entries(None, after, write, context);
         }
     }
 
     /// Asks peers, and then the archive, for what a copy that has lost its snapshot needs.
-    fn recall(&mut self, turn: &mut Turn<'_>) {
-        let is_peer_behind = self.group.has_trimmed_past_a_copy(turn);
+    fn fetch_entries(&mut self, context: &mut Context<'_>) {
+        let is_peer_behind = self.group.has_trimmed_past_a_copy(context);
         if is_peer_behind {
-            self.keeper.recall_for_peers(self.group.log().base(), turn);
+            self.state_manager
+                .fetch_entries_for_peers(self.group.log().base(), context);
         }
-        let (archive, sources) = (self.archivist.vouched(), Sources::of(&self.group, None));
+        let (archive, sources) = (self.archiver.vouched(), Sources::of(&self.group, None));
         let delivery = &mut self.delivery;
         if let Some((after, entries)) =
-            self.keeper
-                .borrow(archive, is_peer_behind, sources, delivery, turn)
-            && let Some(write) = self.group.prepend(after, entries, turn)
+            self.state_manager
+                .borrow(archive, is_peer_behind, sources, delivery, context)
+            && let Some(write) = self.group.prepend(after, entries, context)
         {
-            self.keeper.on_recalled(None, after, write, turn);
+            self.state_manager
+                .on_fetched_entries(None, after, write, context);
         }
     }
 
     /// Drops entries a few at a time, since freeing them all would be a stall.
-    fn trim(&mut self, through: LogIndex, turn: &mut Turn<'_>) {
+    fn trim(&mut self, through: LogIndex, context: &mut Context<'_>) {
         let base = self.group.log().base().index;
         if through > base
-            && turn.has_come(turn.host.next_trim_at)
+            && context.has_come(context.host.next_trim_at)
             && self
                 .group
-                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), turn)
+                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), context)
         {
             reached("node: the log is trimmed");
-            turn.host.next_trim_at = turn.wake_after(TRIM_PAUSE);
+            context.host.next_trim_at = context.wake_after(TRIM_PAUSE);
         }
     }
 
-    pub(crate) fn save_commit(&mut self, turn: &mut Turn<'_>) {
-        self.group.save_commit(turn);
+    pub(crate) fn save_commit(&mut self, context: &mut Context<'_>) {
+        self.group.save_commit(context);
     }
 
     /// Only a primary that has stopped logs a fence, so a late request cannot halt a world that has been
     /// cured. Returns whether the world is fenced, as yet.
     pub(crate) fn set_fence(&mut self, is_up: bool) -> bool {
         let check = match (is_up, self.fence.holds(&self.group)) {
-            (true, false) if self.keeper.stopped_at().is_some() => Some(Check::Fence),
+            (true, false) if self.state_manager.stopped_at().is_some() => Some(Check::Fence),
             (false, true) => Some(Check::Unfence),
             _ => None,
         };
@@ -317,85 +333,93 @@ impl WorldCopy {
     }
 
     /// Returns how much of what is otherwise dispensable the archive has no more need of.
-    fn archive(&mut self, dispensable: LogIndex, turn: &mut Turn<'_>) -> LogIndex {
-        let last = self.last_entry(turn);
+    fn archive(&mut self, dispensable: LogIndex, context: &mut Context<'_>) -> LogIndex {
+        let last = self.last_entry(context);
         let holdings = Holdings {
             last,
             is_urgent: self.group.is_primary() && (last.is_some() || self.finisher.is_asked()),
             log: self.group.log(),
             commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),
-            proven: self.keeper.proven(),
+            proven: self.state_manager.proven(),
             epoch: self.group.epoch(),
             is_primary: self.group.is_primary(),
             dispensable,
         };
-        let dispensable = self.archivist.advance(&holdings, turn);
-        self.keeper.hold(self.archivist.upload(), turn);
-        if let Some((index, error)) = self.archivist.take_damage() {
-            self.keeper.on_damaged(index, &error, turn);
+        let dispensable = self.archiver.advance(&holdings, context);
+        self.state_manager.hold(self.archiver.upload(), context);
+        if let Some((index, error)) = self.archiver.take_damage() {
+            self.state_manager.on_damaged(index, &error, context);
         }
         dispensable
     }
 
-    fn execute(&mut self, turn: &mut Turn<'_>) {
+    fn execute(&mut self, context: &mut Context<'_>) {
         let (log, commit) = (self.group.log(), self.fence.limit(self.group.commit()));
-        let through = (self.poison).advance(commit, &mut self.keeper, &mut self.delivery, turn);
-        self.delivery.deliver(log, through, turn);
+        let through =
+            (self.poison).advance(commit, &mut self.state_manager, &mut self.delivery, context);
+        self.delivery.deliver(log, through, context);
 
         // A request that has been brought up to date is served even by a copy that turns others away.
         if !self.delivery.progress().checks.is_disputed {
-            self.reads.release(&self.delivery, turn);
+            self.reads.release(&self.delivery, context);
         }
     }
 
-    fn replicate(&mut self, turn: &mut Turn<'_>) {
+    fn replicate(&mut self, context: &mut Context<'_>) {
         // A copy without a state still logs and votes, since the others may need it to.
-        let is_willing = turn.host.is_willing_to_lead()
+        let is_willing = context.host.is_willing_to_lead()
             && self.delivery.is_running()
-            && !self.pace.is_straggling(&self.delivery, turn);
+            && !self.apply_lag.is_straggling(&self.delivery, context);
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
-        let is_deaf = turn.other_voters().any(|it| !turn.host.peers.is_up(it));
+        let is_deaf = context
+            .other_voters()
+            .any(|it| !context.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
-        (self.group).keep_a_primary(is_willing && !is_in_the_way, turn);
-        self.begin_era(turn);
+        (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
+        self.begin_era(context);
         let group = &mut self.group;
 
-        let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
-        self.chores.set_behind(is_behind, turn.now());
-        (self.keeper.retraction).review(group.last_index(), &self.delivery, turn);
+        let is_behind =
+            is_thread_behind(&self.delivery, context.now()) || self.apply_lag.is_outrun(context);
+        self.system_inputs.set_behind(is_behind, context.now());
+        (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);
         if self.fence.has_ended() {
             self.intake.clear();
-        } else if self.beginner.advance(group, &self.delivery, turn) {
-            (self.chores).propose(group, &self.delivery, &mut self.intake, turn);
+        } else if self.beginner.advance(group, &self.delivery, context) {
+            (self.system_inputs).propose(group, &self.delivery, &mut self.intake, context);
             if group.primary().is_some()
-                && let Some(doubt) =
-                    (self.keeper.retraction).advance(self.service.is_serving(), group.epoch(), turn)
+                && let Some(doubt) = (self.state_manager.retraction).advance(
+                    self.service.is_serving(),
+                    group.epoch(),
+                    context,
+                )
             {
                 self.intake.add(vec![doubt.into()], Vec::new());
             }
-            self.intake.submit(group, &self.delivery, turn);
+            self.intake.submit(group, &self.delivery, context);
         }
-        self.departures.forget_the_departed(group, turn);
+        self.removed_copies.forget_the_departed(group, context);
         if self.service.is_serving() {
-            self.departures.lead(group, &self.delivery, turn);
+            self.removed_copies.lead(group, &self.delivery, context);
         }
-        self.reads.ask(group, turn);
-        group.advance(turn);
-        if self.moves.lead(group, turn) {
-            group.advance(turn);
+        self.reads.ask(group, context);
+        group.advance(context);
+        if self.moves.lead(group, context) {
+            group.advance(context);
         }
-        turn.configuration = *group.configuration();
-        self.reads.on_answers(group, turn);
+        context.configuration = *group.configuration();
+        self.reads.on_answers(group, context);
     }
 
-    fn keep_pace(&mut self, turn: &mut Turn<'_>) {
-        self.pace.review(&self.delivery, turn);
+    fn keep_pace(&mut self, context: &mut Context<'_>) {
+        self.apply_lag.review(&self.delivery, context);
         let commit = self.group.commit();
         let is_replica = self.group.primary().is_some() && !self.group.is_primary();
-        if is_replica && self.pace.is_losing(&self.delivery, commit, turn) {
+        if is_replica && self.apply_lag.is_losing(&self.delivery, commit, context) {
             reached("node: a slow replica skips to a snapshot");
-            self.keeper.on_behind(commit, &mut self.delivery, turn);
+            self.state_manager
+                .on_behind(commit, &mut self.delivery, context);
             self.skips = self.skips.saturating_add(1);
         }
     }
@@ -406,14 +430,15 @@ impl WorldCopy {
 
     pub(crate) fn awaits_flush(&self) -> bool {
         match self.is_held() {
-            true => self.group.awaits_flush() || self.keeper.awaits_flush(),
+            true => self.group.awaits_flush() || self.state_manager.awaits_flush(),
             false => !self.is_vacant(),
         }
     }
 }
 
-fn start_executor(turn: &mut Turn<'_>) {
-    let process = turn.host.process.clone();
-    turn.effects
-        .push(Effect::StartExecutor(turn.world, process));
+fn start_executor(context: &mut Context<'_>) {
+    let process = context.host.process.clone();
+    context
+        .effects
+        .push(Effect::StartExecutor(context.world, process));
 }

@@ -1,17 +1,17 @@
 //! A copy as the rest of the fleet sees it: who it takes the voters to be, what it costs, and what
 //! it is fit to take on.
 
-use reprise_actor::Listing;
+use reprise_actor::DirectorySnapshot;
 use reprise_directory::{Departure, Placement, Weight};
-use reprise_types::membership::{Configuration, Growth, Life};
+use reprise_types::membership::{Configuration, Growth, VoterId};
 use reprise_types::{LogIndex, Moment, NodeId, Position};
 
 use super::WorldCopy;
+use crate::fleet::controller::Stall;
 use crate::fleet::moves::lost_partner;
-use crate::fleet::steward::Hitch;
 use crate::limits::HOPELESS_SKIPS;
 use crate::peers::Peers;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 use crate::state::Rebuild;
 
 impl WorldCopy {
@@ -28,7 +28,7 @@ impl WorldCopy {
 
     /// Returns whether the copy needs a turn.
     pub(crate) fn on_departure(&mut self, uncleared: Option<Departure>) -> bool {
-        self.departures.on_listed(uncleared)
+        self.removed_copies.on_listed(uncleared)
     }
 
     /// Returns whether the copy needs a turn.
@@ -38,8 +38,8 @@ impl WorldCopy {
         self.lifecycle.want(false) || was_held || self.is_vacant()
     }
 
-    pub(crate) fn sweep(&mut self, turn: &mut Turn<'_>) {
-        self.lifecycle.sweep(turn.now());
+    pub(crate) fn sweep(&mut self, context: &mut Context<'_>) {
+        self.lifecycle.sweep(context.now());
     }
 
     pub(crate) fn configuration(&self) -> &Configuration {
@@ -51,8 +51,8 @@ impl WorldCopy {
     }
 
     /// For the copy of the directory.
-    pub(crate) fn agreed_listing(&self) -> Option<&Listing> {
-        self.delivery.progress().agreed_listing.as_ref()
+    pub(crate) fn agreed_directory(&self) -> Option<&DirectorySnapshot> {
+        self.delivery.progress().agreed_directory.as_ref()
     }
 
     pub(crate) fn primary(&self) -> Option<NodeId> {
@@ -62,7 +62,7 @@ impl WorldCopy {
     /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
     pub(crate) fn used_bytes(&self) -> u64 {
         let progress = self.delivery.progress();
-        progress.bytes + progress.draft_bytes + progress.sieved_bytes
+        progress.bytes + progress.draft_bytes + progress.partial_index_bytes
     }
 
     pub(crate) fn receipt_bytes(&self) -> u64 {
@@ -78,7 +78,7 @@ impl WorldCopy {
     pub(crate) fn has_started(&self, peers: &Peers) -> bool {
         let configuration = self.configuration();
         let is_founding = configuration.at.index == LogIndex(0);
-        let is_stale = |seat: Life| {
+        let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
         self.group.commit() > LogIndex(0) && !(is_founding && configuration.lives().any(is_stale))
@@ -111,8 +111,8 @@ impl WorldCopy {
     }
 
     /// Why it has come no nearer to serving since this was last asked, if the fault may be its own.
-    pub(crate) fn hitch(&mut self) -> Option<Hitch> {
-        let rebuild = self.keeper.rebuild_so_far();
+    pub(crate) fn stall(&mut self) -> Option<Stall> {
+        let rebuild = self.state_manager.rebuild_so_far();
         let steps = match rebuild {
             Rebuild::Steps(steps) => steps,
             Rebuild::AwaitsPeers | Rebuild::Hopeless => 0,
@@ -126,10 +126,10 @@ impl WorldCopy {
             return None;
         }
         match (self.primary(), rebuild) {
-            (None, _) | (_, Rebuild::Hopeless) => Some(Hitch::Halted),
-            _ if self.skips >= HOPELESS_SKIPS => Some(Hitch::Halted),
+            (None, _) | (_, Rebuild::Hopeless) => Some(Stall::Halted),
+            _ if self.skips >= HOPELESS_SKIPS => Some(Stall::Halted),
             (_, Rebuild::AwaitsPeers) => None,
-            (_, Rebuild::Steps(_)) => (!has_moved).then_some(Hitch::Busy),
+            (_, Rebuild::Steps(_)) => (!has_moved).then_some(Stall::Busy),
         }
     }
 
@@ -138,25 +138,28 @@ impl WorldCopy {
     }
 
     /// Only a copy that serves asks for a seat, or to lead, unless none can serve without it.
-    pub(super) fn offer_services(&mut self, turn: &mut Turn<'_>) {
-        let (is_nominated, node) = (std::mem::take(&mut self.is_nominated), turn.config().node);
+    pub(super) fn offer_services(&mut self, context: &mut Context<'_>) {
+        let (is_nominated, node) = (
+            std::mem::take(&mut self.is_nominated),
+            context.config().node,
+        );
         let is_unled = self.is_held() && self.primary().is_none();
-        self.moves.seek_primary(is_unled, turn);
+        self.moves.seek_primary(is_unled, context);
         let Some(primary) = self.primary().filter(|&it| it != node) else {
             return;
         };
         if !self.is_serving() {
-            if self.lacks_only_a_voter(&turn.host.peers) {
-                self.moves.volunteer(primary, false, turn);
+            if self.lacks_only_a_voter(&context.host.peers) {
+                self.moves.volunteer(primary, false, context);
             }
             return;
         }
         let progress = self.delivery.progress();
         if progress.checks.agreed.is_some() || progress.position == Position(0) {
-            self.moves.volunteer(primary, true, turn);
+            self.moves.volunteer(primary, true, context);
         }
         if is_nominated {
-            self.group.transfer(Some(node), turn);
+            self.group.transfer(Some(node), context);
         }
     }
 

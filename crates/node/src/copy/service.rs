@@ -15,14 +15,14 @@ use reprise_replication::{Group, Obstacle};
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::lifecycle::Lifecycle;
-use crate::backup::Archivist;
+use crate::backup::Archiver;
+use crate::commit::apply_lag::ApplyLag;
 use crate::commit::delivery::Delivery;
-use crate::commit::pace::Pace;
 use crate::commit::reads::Reads;
 use crate::fleet::moves::lost_partner;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 use crate::state::fence::Fence;
-use crate::state::{Keeper, poison};
+use crate::state::{StateManager, poison};
 
 const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
 
@@ -49,17 +49,17 @@ pub(crate) struct Service {
 /// The other parts of a copy, any of which may make it unfit.
 pub(crate) struct Parts<'a> {
     pub group: &'a Group,
-    pub keeper: &'a Keeper,
+    pub state_manager: &'a StateManager,
     pub delivery: &'a Delivery,
-    pub pace: &'a Pace,
+    pub apply_lag: &'a ApplyLag,
     pub fence: &'a Fence,
     pub lifecycle: &'a Lifecycle,
-    pub archivist: &'a Archivist,
+    pub archiver: &'a Archiver,
 }
 
-fn second_history(group: &Group, turn: &Turn<'_>) -> Option<&'static str> {
+fn second_history(group: &Group, context: &Context<'_>) -> Option<&'static str> {
     let own = group.has_rival().then_some(WORLD_HAS_TWO_HISTORIES);
-    turn.host.has_rival.then_some(TWO_HISTORIES).or(own)
+    context.host.has_rival.then_some(TWO_HISTORIES).or(own)
 }
 
 fn has_one_seat(group: &Group) -> bool {
@@ -67,20 +67,25 @@ fn has_one_seat(group: &Group) -> bool {
 }
 
 impl Service {
-    pub(crate) fn review(&mut self, parts: Parts<'_>, reads: &mut Reads, turn: &mut Turn<'_>) {
+    pub(crate) fn review(
+        &mut self,
+        parts: Parts<'_>,
+        reads: &mut Reads,
+        context: &mut Context<'_>,
+    ) {
         let Parts {
             group,
-            keeper,
+            state_manager,
             delivery,
-            pace,
+            apply_lag,
             fence,
             lifecycle,
-            archivist,
+            archiver,
         } = parts;
-        let stop = poison::stop(keeper, fence, group, turn);
-        let cut_off = (self.cut_off(group, turn)).filter(|_| lifecycle.is_following());
-        let stopped = second_history(group, turn);
-        let stopped = (stopped.or(keeper.stopped())).or(self.dispute(delivery, turn));
+        let stop = poison::stop(state_manager, fence, group, context);
+        let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
+        let stopped = second_history(group, context);
+        let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
         let stopped = stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
             true => INCOMPLETE_ALONE,
             false => INCOMPLETE,
@@ -91,11 +96,11 @@ impl Service {
             None if group.is_primary() => Role::Primary,
             None => Role::Replica,
         };
-        let trouble = match (stopped, keeper.explain()) {
+        let trouble = match (stopped, state_manager.explain()) {
             _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
             _ if fence.is_up() => Some(FENCED.to_owned()),
             (Some(reason), _) => {
-                let advice = poison::advice(stop, turn);
+                let advice = poison::advice(stop, context);
                 Some(format!("this copy has stopped: {reason}{advice}"))
             }
             (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
@@ -104,7 +109,7 @@ impl Service {
                 .then(|| "this copy is catching up with its peers".to_owned()),
         };
         let trouble = lifecycle.explain().map(str::to_owned).or(trouble);
-        let is_lagging = role == Role::Replica && pace.is_straggling(delivery, turn);
+        let is_lagging = role == Role::Replica && apply_lag.is_straggling(delivery, context);
         if trouble.is_some() || is_lagging {
             reads.doubt();
         }
@@ -112,15 +117,15 @@ impl Service {
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let (refusal, notice) = match trouble {
             Some(_) => (trouble, Duration::ZERO),
-            None if turn.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
-            None if is_lagging && pace.is_far_behind(delivery, turn) => {
+            None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
+            None if is_lagging && apply_lag.is_far_behind(delivery, context) => {
                 unfit("this copy is lagging", Duration::ZERO)
             }
             None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
-            None if reads.is_current(delivery, turn) => (None, Duration::ZERO),
+            None if reads.is_current(delivery, context) => (None, Duration::ZERO),
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
-        let is_cut_off = refusal.is_some() && (keeper.is_outdated() || cut_off.is_some());
+        let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
         let refusal = refusal.map(as_error);
         let status = Status {
             role,
@@ -131,18 +136,18 @@ impl Service {
             is_cut_off,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
-            is_out_of_room: turn.is_out_of_room(),
+            is_out_of_room: context.is_out_of_room(),
             votes: group.is_seated(),
             stop,
-            is_outrun: pace.is_outrun(turn),
-            archive: archivist.status().map(Box::new),
+            is_outrun: apply_lag.is_outrun(context),
+            archive: archiver.status().map(Box::new),
         };
-        self.meter(turn).on_headway(headway(delivery));
-        self.announce(status, turn);
+        self.meter(context).on_headway(headway(delivery));
+        self.announce(status, context);
     }
 
-    fn meter(&mut self, turn: &Turn<'_>) -> &CopyMeter {
-        (self.meter).get_or_insert_with(|| turn.host.process.metrics.meter(turn.world))
+    fn meter(&mut self, context: &Context<'_>) -> &CopyMeter {
+        (self.meter).get_or_insert_with(|| context.host.process.metrics.meter(context.world))
     }
 
     pub(crate) fn is_serving(&self) -> bool {
@@ -154,14 +159,16 @@ impl Service {
     }
 
     /// The third copy usually settles a dispute within a flush or two.
-    fn dispute(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> Option<&'static str> {
-        let since = self.disputed_since.unwrap_or(turn.now());
+    fn dispute(&mut self, delivery: &Delivery, context: &mut Context<'_>) -> Option<&'static str> {
+        let since = self.disputed_since.unwrap_or(context.now());
         self.disputed_since = delivery.progress().checks.is_disputed.then_some(since);
 
-        let patience = turn.tuning().peer_timeout * 2;
-        let is_stopped = (self.disputed_since).is_some_and(|it| turn.has_come(it + patience));
+        let timeout = context.tuning().peer_timeout * 2;
+        let is_stopped = (self.disputed_since).is_some_and(|it| context.has_come(it + timeout));
         if !std::mem::replace(&mut self.is_stopped, is_stopped) && is_stopped {
-            turn.report(Report::Disputed { world: turn.world });
+            context.report(Report::Disputed {
+                world: context.world,
+            });
         }
         is_stopped.then_some("the world's copies have different hashes, and no two agree")
     }
@@ -171,41 +178,42 @@ impl Service {
     }
 
     /// Why nothing that this node is asked can get to the world and back, if it cannot.
-    fn cut_off(&mut self, group: &Group, turn: &mut Turn<'_>) -> Option<String> {
-        if let Some(reason) = second_history(group, turn) {
+    fn cut_off(&mut self, group: &Group, context: &mut Context<'_>) -> Option<String> {
+        if let Some(reason) = second_history(group, context) {
             return Some(reason.to_owned());
         }
-        let since = self.leaderless_since.unwrap_or(turn.now());
+        let since = self.leaderless_since.unwrap_or(context.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
-        let timeout = turn.tuning().peer_timeout;
-        let has_lasted = (self.leaderless_since).is_some_and(|it| turn.has_come(it + timeout));
+        let timeout = context.tuning().peer_timeout;
+        let has_lasted = (self.leaderless_since).is_some_and(|it| context.has_come(it + timeout));
 
-        let obstacle = group.obstacle(turn);
+        let obstacle = group.obstacle(context);
         // The verdict rests on what peers last said, so they are given time to say otherwise.
         self.incomplete_since = (obstacle == Some(Obstacle::Incomplete))
-            .then(|| self.incomplete_since.unwrap_or(turn.now()));
-        let is_incomplete = (self.incomplete_since).is_some_and(|it| turn.has_come(it + timeout));
+            .then(|| self.incomplete_since.unwrap_or(context.now()));
+        let is_incomplete =
+            (self.incomplete_since).is_some_and(|it| context.has_come(it + timeout));
         self.is_incomplete = is_incomplete;
         // Peers have no copy of a deleted world either, and a directory that is still being replayed may not know of it.
         let is_alarming = is_incomplete
-            && (turn.world == WorldId::DIRECTORY
-                || !turn.host.likely_voters(turn.world).is_empty());
+            && (context.world == WorldId::DIRECTORY
+                || !context.host.likely_voters(context.world).is_empty());
         if !std::mem::replace(&mut self.has_raised_alarm, is_alarming) && is_alarming {
-            let (world, is_alone) = (turn.world, has_one_seat(group));
-            turn.report(Report::Incomplete { world, is_alone });
+            let (world, is_alone) = (context.world, has_one_seat(group));
+            context.report(Report::Incomplete { world, is_alone });
         }
         // Full disks look like stalled ones, and their nodes like absent ones.
-        let is_stalled = turn.host.writes.is_stalled();
+        let is_stalled = context.host.writes.is_stalled();
         let is_absent = matches!(obstacle, Some(Obstacle::Absent(_) | Obstacle::Unreachable));
-        if turn.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
+        if context.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
             return Some(OUT_OF_ROOM.to_owned());
         } else if is_stalled {
             return Some("this node's disk is stalled or full".to_owned());
         }
         if group.is_primary()
-            && let Some(lost) = lost_partner(group.configuration(), &turn.host.peers)
+            && let Some(lost) = lost_partner(group.configuration(), &context.host.peers)
         {
-            let name = turn.host.listing.name(lost, turn.config());
+            let name = context.host.directory.name(lost, context.config());
             return Some(format!(
                 "the world has every write, but needs a second voter now that node {name} is lost; if no \
                  other node is running, start a lost one again under its name, on an empty folder"
@@ -213,8 +221,10 @@ impl Service {
         }
         match obstacle {
             // Nodes that start together should not each be told to declare the other lost.
-            Some(Obstacle::Absent(node)) if turn.has_come(since + turn.tuning().node_lost) => {
-                let name = turn.host.listing.name(node, turn.config());
+            Some(Obstacle::Absent(node))
+                if context.has_come(since + context.tuning().node_lost) =>
+            {
+                let name = context.host.directory.name(node, context.config());
                 Some(format!(
                     "the world cannot prove that it has every write without node {name}, which is out \
                      of reach or cannot write; if that machine is gone for good, run `reprise node lost {name}`"
@@ -227,41 +237,45 @@ impl Service {
         }
     }
 
-    fn announce(&mut self, status: Status, turn: &mut Turn<'_>) {
+    fn announce(&mut self, status: Status, context: &mut Context<'_>) {
         let old = self.status.as_ref();
         if old == Some(&status) {
             return;
         }
         // A copy that has stopped can still be elected, and no election may go unreported.
-        let (world, node) = (turn.world, turn.config().node);
+        let (world, node) = (context.world, context.config().node);
         let part = |it: &Status| match it.primary == Some(node) {
             true => (Role::Primary, it.epoch),
             false => (it.role, it.epoch),
         };
         let (role, epoch) = part(&status);
         if old.map(part) != Some((role, epoch)) {
-            turn.report(Report::Role { world, role, epoch });
+            context.report(Report::Role { world, role, epoch });
         }
         if old.is_some_and(|old| old.role == Role::Recovering)
             && matches!(status.role, Role::Primary | Role::Replica)
         {
-            turn.report(Report::Seated { world });
+            context.report(Report::Seated { world });
         }
         if old.is_none_or(|old| old.refusal != status.refusal) {
             let refusal = status.refusal.as_ref().map(|error| error.message.clone());
-            turn.report(Report::Serving { world, refusal });
+            context.report(Report::Serving { world, refusal });
         }
 
         if status.refusal.is_none() {
-            turn.host
+            context
+                .host
                 .process
-                .breadcrumbs
+                .crash_record
                 .reach(world)
                 .note_serving(world);
         }
-        self.meter(turn).on_status(&status);
+        self.meter(context).on_status(&status);
         let news = || ToGateway::Status(status.clone());
-        turn.host.process.tell_gateways(world, turn.effects, news);
+        context
+            .host
+            .process
+            .tell_gateways(world, context.effects, news);
         self.status = Some(status);
     }
 }

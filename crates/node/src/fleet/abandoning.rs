@@ -2,7 +2,7 @@
 //!
 //! Its name must still not be freed while any voters could serve it. So each copy that could vote is asked to
 //! *abandon* it: to note in its log that it takes no more part. A commit or a fresh read takes two copies, so
-//! the world is over once all but one have done so or been declared lost. That is judged by a listing which
+//! the world is over once all but one have done so or been declared lost. That is judged by a directory snapshot which
 //! may be old, so the directory deletes the world only if it has had no order to move since.
 //!
 //! They are first asked only whether they would, so that a deletion that is bound to fail changes nothing. A
@@ -12,13 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::{Effect, Ending, Now};
 use reprise_directory::{self as directory, Placement, calls};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, Moment, NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::peers::message::{Body, Message};
 use crate::replicator::Replicator;
-use crate::replicator::turn::Host;
+use crate::replicator::context::Host;
 
 /// What copies have said is kept for this many of `Tuning::input_retry` after the last question.
 const RETRIES_REMEMBERED: u32 = 4;
@@ -45,7 +45,7 @@ pub(crate) struct Answer {
     pub reach: Position,
     pub disk: DiskId,
     /// Those of the last configuration that it knows.
-    pub seats: Vec<Life>,
+    pub seats: Vec<VoterId>,
 }
 
 impl Abandonments {
@@ -68,7 +68,7 @@ impl Abandonments {
 impl Host {
     /// Until a world has carried out its last order, any of its copies may have a seat.
     pub(crate) fn possible_voters(&self, world: WorldId) -> BTreeSet<NodeId> {
-        let tables = self.listing.tables();
+        let tables = self.directory.tables();
         let Some(placement) = directory::placement(tables, world) else {
             return BTreeSet::new();
         };
@@ -88,7 +88,7 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) -> Ending {
-        let Some(placement) = directory::placement(self.host.listing.tables(), world) else {
+        let Some(placement) = directory::placement(self.host.directory.tables(), world) else {
             return Ending::Unready("this node does not know where its copies are".to_owned());
         };
         let config = &self.host.process.config;
@@ -113,7 +113,7 @@ impl Replicator {
     }
 
     fn judge_tally(&self, placement: &Placement, tally: &Tally) -> Ending {
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let (directory, config) = (&self.host.directory, &self.host.process.config);
         // A lone voter commits by itself until it has seated another.
         let spare = usize::from(
             placement.seating.voters.len() > 1 && !self.may_have_twin(placement, tally),
@@ -128,7 +128,7 @@ impl Replicator {
         if left.len() <= spare {
             return Ending::Ready;
         }
-        let names = Vec::from_iter(left.iter().map(|&it| listing.name(it, config)));
+        let names = Vec::from_iter(left.iter().map(|&it| directory.name(it, config)));
         Ending::Unready(format!(
             "nodes {} are out of reach or cannot write, and could go on serving it; bring them back, or \
              if they are gone for good run `reprise node lost` with their names",
@@ -139,7 +139,7 @@ impl Replicator {
     /// Whether a node that has answered may have its seat on another machine, which has not.
     fn may_have_twin(&self, placement: &Placement, tally: &Tally) -> bool {
         let seats = || tally.answers.values().flat_map(|it| &it.seats);
-        let is_elsewhere = |seat: &Life| {
+        let is_elsewhere = |seat: &VoterId| {
             (tally.answers.get(&seat.node)).is_some_and(|it| it.disk != seat.disk)
                 && !self.host.is_fenced(*seat)
         };
@@ -154,7 +154,7 @@ impl Replicator {
         let lives = self
             .host
             .last_lives(node)
-            .filter(|&it| it != Life::unknown(node));
+            .filter(|&it| it != VoterId::unknown(node));
         let lives = Vec::from_iter(lives);
         (!lives.is_empty() || self.host.declared_lost.contains(&node))
             && (lives.iter()).all(|it| self.host.peers.lost().contains(&it.disk))
@@ -170,8 +170,8 @@ impl Replicator {
         for world in Vec::from_iter(due.map(|it| *it.0)) {
             let next = now.steady + self.host.process.config.tuning.input_retry;
             self.host.abandonments.finish_at(world, next);
-            // A listing that is being replayed may name voters of long ago.
-            if self.directory().is_serving() {
+            // A directory snapshot that is being replayed may name voters of long ago.
+            if self.directory_copy().is_serving() {
                 self.ask_to_abandon(world, true, Position(0), now, effects);
             }
         }

@@ -22,10 +22,10 @@ use reprise_types::probe::reached;
 use reprise_types::whereabouts::Stop;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
-use crate::backup::Archivist;
+use crate::backup::Archiver;
 use crate::peers::message::{Body, Message};
 use crate::replicator::Replicator;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// A question stands for this many of `Tuning::input_retry`, and is repeated much more often.
 const RETRIES_REMEMBERED: u32 = 4;
@@ -42,18 +42,18 @@ pub(crate) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> 
 }
 
 /// While an archive is being given to one node after another, only a primary that has it can answer for it.
-fn is_archived(last: LogIndex, archivist: &Archivist, turn: &Turn<'_>) -> Result<(), String> {
-    let has_archive = |voter| turn.host.peers.archives(voter);
-    if turn.config().archiving.is_none() && turn.other_voters().any(has_archive) {
+fn is_archived(last: LogIndex, archiver: &Archiver, context: &Context<'_>) -> Result<(), String> {
+    let has_archive = |voter| context.host.peers.archives(voter);
+    if context.config().archiving.is_none() && context.other_voters().any(has_archive) {
         return Err("its primary's node has no `--archive`, though another voter's has".to_owned());
     }
-    archivist.holds(last, turn)
+    archiver.holds(last, context)
 }
 
-fn tell(node: NodeId, ending: Ending, reach: Position, turn: &mut Turn<'_>) {
-    match node == turn.config().node {
-        true => (turn.host.deletions).answer(turn.world, &ending, reach, turn.effects),
-        false => turn.send(node, Message::Ending(ending, reach)),
+fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>) {
+    match node == context.config().node {
+        true => (context.host.deletions).answer(context.world, &ending, reach, context.effects),
+        false => context.send(node, Message::Ending(ending, reach)),
     }
 }
 
@@ -129,12 +129,12 @@ impl Finisher {
         from: NodeId,
         is_order: bool,
         group: &mut Group,
-        turn: &Turn<'_>,
+        context: &Context<'_>,
     ) {
-        if !group.is_primary() || turn.world == WorldId::DIRECTORY {
+        if !group.is_primary() || context.world == WorldId::DIRECTORY {
             return;
         }
-        let until = turn.now() + turn.tuning().input_retry * RETRIES_REMEMBERED;
+        let until = context.now() + context.tuning().input_retry * RETRIES_REMEMBERED;
         self.askers.insert(from, until);
         self.told = None;
         let epoch = Some(group.epoch());
@@ -150,19 +150,19 @@ impl Finisher {
         position: Position,
         progress: &Progress,
         group: &mut Group,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let is_running = progress.is_published && !progress.is_paused;
         let has_run_all = progress.index == group.last_index();
         let is_in_use = progress.position > position || is_running;
         if is_in_use && group.is_primary() {
-            return tell(from, Ending::InUse(position), progress.position, turn);
+            return tell(from, Ending::InUse(position), progress.position, context);
         }
         self.on_asked(
             from,
             has_run_all && progress.position == position,
             group,
-            turn,
+            context,
         );
     }
 
@@ -170,9 +170,10 @@ impl Finisher {
         !self.askers.is_empty()
     }
 
-    fn is_in_charge(&mut self, group: &Group, turn: &mut Turn<'_>) -> bool {
-        let later = turn.now() + turn.tuning().node_lost;
-        group.is_primary() || turn.votes() && turn.has_come(*self.step_in_at.get_or_insert(later))
+    fn is_in_charge(&mut self, group: &Group, context: &mut Context<'_>) -> bool {
+        let later = context.now() + context.tuning().node_lost;
+        group.is_primary()
+            || context.votes() && context.has_come(*self.step_in_at.get_or_insert(later))
     }
 
     /// `last` is the last entry that the archive must have, if the world has ended.
@@ -181,30 +182,31 @@ impl Finisher {
         group: &Group,
         last: Option<LogIndex>,
         reach: Position,
-        archivist: &Archivist,
-        turn: &mut Turn<'_>,
+        archiver: &Archiver,
+        context: &mut Context<'_>,
     ) {
-        (self.askers).retain(|_, until| group.is_primary() && !turn.has_come(*until));
+        (self.askers).retain(|_, until| group.is_primary() && !context.has_come(*until));
         if !self.is_asked() {
             self.owed = None;
-            let is_complete = last.is_some_and(|it| is_archived(it, archivist, turn).is_ok());
+            let is_complete = last.is_some_and(|it| is_archived(it, archiver, context).is_ok());
             if is_complete
-                && self.is_in_charge(group, turn)
-                && turn.has_come(self.tell_directory_at)
+                && self.is_in_charge(group, context)
+                && context.has_come(self.tell_directory_at)
             {
                 reached("node: a world finishes its own deletion");
-                turn.host
-                    .call_directory(calls::delete_world(turn.world, reach));
-                self.tell_directory_at = turn.wake_after(turn.tuning().input_retry);
+                context
+                    .host
+                    .call_directory(calls::delete_world(context.world, reach));
+                self.tell_directory_at = context.wake_after(context.tuning().input_retry);
             }
             return;
         }
 
-        let owed = *self.owed.get_or_insert(archivist.cleared());
-        let ending = match (last, is_archived(last.unwrap_or(owed), archivist, turn)) {
+        let owed = *self.owed.get_or_insert(archiver.cleared());
+        let ending = match (last, is_archived(last.unwrap_or(owed), archiver, context)) {
             (Some(_), Ok(())) => Ending::Complete,
             (Some(_), Err(reason)) => Ending::Unarchived(reason),
-            _ if !turn.reaches_majority() || turn.is_out_of_room() => {
+            _ if !context.reaches_majority() || context.is_out_of_room() => {
                 Ending::Unready("too few of its voters can write".to_owned())
             }
             (None, Ok(())) => Ending::Ready,
@@ -212,7 +214,7 @@ impl Finisher {
         };
         if self.told.as_ref() != Some(&ending) {
             for &node in self.askers.keys() {
-                tell(node, ending.clone(), reach, turn);
+                tell(node, ending.clone(), reach, context);
             }
             self.told = Some(ending);
         }

@@ -13,10 +13,10 @@ use reprise_wal::{RecordBody, Recovered};
 
 use crate::limits::FOUNDING_GRACE;
 use crate::replicator::Replicator;
-use crate::replicator::turn::Host;
+use crate::replicator::context::Host;
 
 #[derive(Clone, Copy)]
-pub(crate) enum Founding {
+pub(crate) enum Bootstrap {
     /// With the moment since which every founder has been heard to have none, while that lasts.
     Unknown(Option<Moment>),
     /// It has said why it will not found the cluster, and waits to hear of a founding.
@@ -26,7 +26,7 @@ pub(crate) enum Founding {
     Known,
 }
 
-impl Founding {
+impl Bootstrap {
     /// When to found the cluster, if no one has called by then.
     pub(crate) fn deadline(self) -> Option<Moment> {
         match self {
@@ -45,7 +45,7 @@ impl Replicator {
 
     /// Takes what a peer's present process says that its founding is.
     pub(crate) fn hear_founding(&mut self, id: FoundingId) {
-        if let Founding::Unknown(_) | Founding::Objecting = self.founding {
+        if let Bootstrap::Unknown(_) | Bootstrap::Objecting = self.founding {
             self.adopt(id);
         }
     }
@@ -53,7 +53,7 @@ impl Replicator {
     pub(crate) fn report_stranger(&self, peer: NodeId, theirs: FoundingId) -> Option<Effect> {
         reached("node: a peer is of another founding");
         Some(Effect::Report(Report::OtherFounding {
-            peer: self.host.listing.name(peer, &self.host.process.config),
+            peer: self.host.directory.name(peer, &self.host.process.config),
             ours: self.host.peers.founding()?,
             theirs,
         }))
@@ -62,17 +62,17 @@ impl Replicator {
     /// The pings of a node that has peers give this its turns.
     pub(crate) fn review_founding(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         match self.founding {
-            Founding::Unknown(since) if !self.host.process.config.founders.is_empty() => {
+            Bootstrap::Unknown(since) if !self.host.process.config.founders.is_empty() => {
                 let Host { process, peers, .. } = &self.host;
                 let are_all_empty =
                     (process.config.fellow_founders()).all(|it| peers.has_no_founding(it));
                 let since = are_all_empty.then(|| since.unwrap_or(now));
-                self.founding = Founding::Unknown(since);
+                self.founding = Bootstrap::Unknown(since);
                 if since.is_some_and(|since| now >= since + FOUNDING_GRACE) {
                     self.found_or_object(effects);
                 }
             }
-            Founding::Writing(id, write) if write <= self.host.writes.flushed() => {
+            Bootstrap::Writing(id, write) if write <= self.host.writes.flushed() => {
                 self.know_founding(id, effects);
             }
             _ => {}
@@ -87,7 +87,7 @@ impl Replicator {
         });
         if let Some(objection) = process.config.objection_to_founding.clone().or(reader) {
             effects.push(Effect::Report(Report::NotFounding(objection)));
-            self.founding = Founding::Objecting;
+            self.founding = Bootstrap::Objecting;
         } else if is_agreed && self.is_first_founder() {
             self.draw_founding();
         }
@@ -105,17 +105,17 @@ impl Replicator {
 
     fn adopt(&mut self, id: FoundingId) {
         let write = (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Founding(id));
-        self.founding = Founding::Writing(id, write);
+        self.founding = Bootstrap::Writing(id, write);
         // A lone founder has waited with its copy of the directory, in which it would have elected itself.
         if let Some(directory) = self.copies.get_mut(&WorldId::DIRECTORY) {
             directory.on_listed(None, Some(true));
-            self.stirred.insert(WorldId::DIRECTORY);
+            self.woken.insert(WorldId::DIRECTORY);
         }
     }
 
     fn know_founding(&mut self, id: FoundingId, effects: &mut Vec<Effect>) {
         effects.push(Effect::Report(Report::Founding(id)));
-        self.founding = Founding::Known;
+        self.founding = Bootstrap::Known;
         self.host.peers.set_founding(id);
     }
 }

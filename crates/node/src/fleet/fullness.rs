@@ -20,7 +20,7 @@ use crate::limits::{
     MEMORY_PER_WAITING_IMPORT_BYTE, WORLD_BYTES_PER_FREE_BYTE,
 };
 use crate::replicator::Replicator;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// A node's part in that.
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl Replicator {
 
     /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
-        let tables = self.host.listing.tables();
+        let tables = self.host.directory.tables();
         let rows = self.copies.iter().map(|(&world, copy)| {
             let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
             directory::unweighed_bytes(copy.used_bytes(), listed)
@@ -99,16 +99,20 @@ fn crowding(staged: impl Iterator<Item = (Identity, u64)>, memory_bytes: u64) ->
 
 impl Capper {
     /// The input that changes the world's cap, if it should change.
-    pub(crate) fn review(&mut self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
-        if turn.world == WorldId::DIRECTORY
+    pub(crate) fn review(
+        &mut self,
+        progress: &Progress,
+        context: &mut Context<'_>,
+    ) -> Option<Input> {
+        if context.world == WorldId::DIRECTORY
             || !Features::at(progress.revision).full_nodes_cap_growth
         {
             return None;
         }
         let mut cap = progress.cap_bytes;
-        if turn.now() >= self.look_at {
-            self.look_at = turn.now() + turn.tuning().peer_retry;
-            let free = free_but_for_drafts(progress, turn);
+        if context.now() >= self.look_at {
+            self.look_at = context.now() + context.tuning().peer_retry;
+            let free = free_but_for_drafts(progress, context);
             cap = free.map_or(cap, |free| cap_for(progress.bytes, free, cap));
         }
         if planted("keep-a-cap") {
@@ -116,37 +120,38 @@ impl Capper {
         }
         // An idle world has no turns, and its next call must not fail for want of one.
         if cap.is_some() {
-            turn.wake_after(turn.tuning().input_retry);
+            context.wake_after(context.tuning().input_retry);
         }
         (cap != progress.cap_bytes).then_some(Input::Cap(cap))
     }
 }
 
 /// What an upgrade's drafts and indexes of visible rows may come to. Even on a full node, a small one can be made.
-pub(crate) fn room_for_upgrade(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
-    let free = free_but_for_drafts(progress, turn)?;
+pub(crate) fn room_for_upgrade(progress: &Progress, context: &Context<'_>) -> Option<u64> {
+    let free = free_but_for_drafts(progress, context)?;
     (Features::at(progress.revision).bounded_conversion).then_some(free.max(LEAST_CAP_BYTES))
 }
 
 /// A world's own drafts go when its upgrade ends, either way. A node with nothing left does not say how far
 /// over it is.
-fn free_but_for_drafts(progress: &Progress, turn: &Turn<'_>) -> Option<u64> {
-    least_of_voters(turn, |it| match it.free_bytes {
+fn free_but_for_drafts(progress: &Progress, context: &Context<'_>) -> Option<u64> {
+    least_of_voters(context, |it| match it.free_bytes {
         0 => 0,
-        free => free.saturating_add(progress.draft_bytes + progress.draft_sieved_bytes),
+        free => free.saturating_add(progress.draft_bytes + progress.draft_partial_index_bytes),
     })
 }
 
-pub(crate) fn least_of_voters(turn: &Turn<'_>, bytes: impl Fn(Memory) -> u64) -> Option<u64> {
-    let memory = |node| match node == turn.config().node {
-        true => turn.host.fullness.memory,
-        false => turn.host.peers.memory(node),
+pub(crate) fn least_of_voters(context: &Context<'_>, bytes: impl Fn(Memory) -> u64) -> Option<u64> {
+    let memory = |node| match node == context.config().node {
+        true => context.host.fullness.memory,
+        false => context.host.peers.memory(node),
     };
     // Nothing waits for a node that never votes, and no world needs it.
     let may_vote = |&node: &_| {
-        directory::node(turn.host.listing.tables(), node).is_none_or(|it| it.duty == Duty::Votes)
+        directory::node(context.host.directory.tables(), node)
+            .is_none_or(|it| it.duty == Duty::Votes)
     };
-    let holders = turn.holders().into_iter().filter(may_vote);
+    let holders = context.holders().into_iter().filter(may_vote);
     holders.filter_map(memory).map(bytes).min()
 }
 

@@ -3,13 +3,13 @@
 use reprise_actor::survey::Inventory;
 use reprise_actor::{Effect, Loss, Now, Report};
 use reprise_directory as directory;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{DiskId, Error, ErrorCode, NodeId, WorldId};
 use reprise_wal::RecordBody;
 
 use crate::replicator::Replicator;
-use crate::replicator::turn::Host;
+use crate::replicator::context::Host;
 
 /// It is a machine that is lost, and not its name or its id, which pass to whatever replaces it.
 impl Host {
@@ -20,18 +20,18 @@ impl Host {
 
     /// The same, even if the word came from a peer or before this process started.
     pub(crate) fn is_known_lost(&self, node: NodeId) -> bool {
-        let has_been_seen = self.last_lives(node).any(|it| it != Life::unknown(node));
+        let has_been_seen = self.last_lives(node).any(|it| it != VoterId::unknown(node));
         self.is_lost(node) || has_been_seen && self.last_lives(node).all(|it| self.is_fenced(it))
     }
 
     /// Whether a life's disk has been declared lost, or no one has ever seen it.
-    pub(crate) fn is_fenced(&self, life: Life) -> bool {
-        life == Life::unknown(life.node) || self.peers.lost().contains(&life.disk)
+    pub(crate) fn is_fenced(&self, life: VoterId) -> bool {
+        life == VoterId::unknown(life.node) || self.peers.lost().contains(&life.disk)
     }
 
-    /// Those that the steward and this process last saw a node to have.
-    pub(crate) fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
-        let row = directory::node(self.listing.tables(), node);
+    /// Those that the fleet controller and this process last saw a node to have.
+    pub(crate) fn last_lives(&self, node: NodeId) -> impl Iterator<Item = VoterId> + use<> {
+        let row = directory::node(self.directory.tables(), node);
         let sighted = row.map(|it| it.sighting.life.into());
         sighted.into_iter().chain(self.peers.life(node))
     }
@@ -40,16 +40,16 @@ impl Host {
 impl Replicator {
     /// What this node holds and knows, for an operator who may be about to accept a loss.
     pub fn inventory(&self) -> Inventory {
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let (directory, config) = (&self.host.directory, &self.host.process.config);
         // No other node would follow a confined reader's copy of the directory, so it must not be chosen.
         let is_of_use = |world| world != WorldId::DIRECTORY || !config.auth.is_confined();
         let held =
             (self.copies.iter()).filter(|&(&world, copy)| copy.is_held() && is_of_use(world));
         Inventory {
             node: config.node,
-            stamp: listing.stamp(),
-            nodes: listing.members(config).collect(),
-            worlds: directory::worlds(listing.tables())
+            stamp: directory.stamp(),
+            nodes: directory.members(config).collect(),
+            worlds: directory::worlds(directory.tables())
                 .map(|it| (it.id, it.name))
                 .collect(),
             lost: (self.host.declared_lost.iter().copied())
@@ -61,15 +61,15 @@ impl Replicator {
     }
 
     /// Every life that this node last saw, or that has a seat in one of its worlds.
-    pub(crate) fn known_lives(&self) -> impl Iterator<Item = Life> {
-        let listed = directory::nodes(self.host.listing.tables()).map(|it| it.id);
+    pub(crate) fn known_lives(&self) -> impl Iterator<Item = VoterId> {
+        let listed = directory::nodes(self.host.directory.tables()).map(|it| it.id);
         let nodes = listed.chain(self.host.peers.linked());
         let seats = self
             .copies
             .values()
             .flat_map(|it| it.configuration().lives());
         let lives = nodes.flat_map(|it| self.host.last_lives(it)).chain(seats);
-        lives.filter(|&it| it != Life::unknown(it.node))
+        lives.filter(|&it| it != VoterId::unknown(it.node))
     }
 
     /// Returns the worlds that it concerns on this node.
@@ -83,8 +83,8 @@ impl Replicator {
             Loss::Node(node, disks) => self.declare_lost(node, disks, effects),
             Loss::Accepted(world, last) => {
                 let mut stands = false;
-                self.with_copy(world, now, effects, |copy, turn| {
-                    stands = copy.accept_loss(last, turn)
+                self.with_copy(world, now, effects, |copy, context| {
+                    stands = copy.accept_loss(last, context)
                 });
                 Ok(Vec::from_iter(stands.then_some(world)))
             }
@@ -93,12 +93,12 @@ impl Replicator {
                     .copies
                     .get_mut(&world)
                     .map(|it| it.cut_back(last, now.steady));
-                self.stirred.extend(is_cut.map(|_| world));
+                self.woken.extend(is_cut.map(|_| world));
                 Ok(Vec::from_iter((is_cut == Some(true)).then_some(world)))
             }
             Loss::Fence(world, is_up) => {
                 let is_fenced = self.copies.get_mut(&world).map(|it| it.set_fence(is_up));
-                self.stirred.extend(is_fenced.map(|_| world));
+                self.woken.extend(is_fenced.map(|_| world));
                 Ok(Vec::from_iter((is_fenced == Some(true)).then_some(world)))
             }
         }
@@ -110,18 +110,18 @@ impl Replicator {
         meant: Option<Vec<DiskId>>,
         effects: &mut Vec<Effect>,
     ) -> Result<Vec<WorldId>, Error> {
-        let (peers, listing) = (&self.host.peers, &self.host.listing);
+        let (peers, directory) = (&self.host.peers, &self.host.directory);
         // Most nodes of a fleet have no link to it, and go by the directory for as long as that answers.
         let is_listed_as_up =
-            !peers.has_link(node) && self.directory().is_serving() && listing.is_up(node);
+            !peers.has_link(node) && self.directory_copy().is_serving() && directory.is_up(node);
         if peers.is_up(node) || is_listed_as_up {
-            let name = listing.name(node, &self.host.process.config);
+            let name = directory.name(node, &self.host.process.config);
             return Err(
                 ErrorCode::Malformed.because(format!("node `{name}` is running; stop it first"))
             );
         }
         let lives = Vec::from_iter(self.known_lives().filter(|it| it.node == node));
-        let is_meant = |it: &Life| meant.as_ref().is_none_or(|all| all.contains(&it.disk));
+        let is_meant = |it: &VoterId| meant.as_ref().is_none_or(|all| all.contains(&it.disk));
         if !lives
             .iter()
             .all(|it| is_meant(it) || self.host.is_fenced(*it))
@@ -135,7 +135,10 @@ impl Replicator {
         let worlds = seated.map(|(&world, _)| world).collect();
         // A node that no one has met has no disk to fence, and is listed with the one that stands for none.
         if lives.is_empty() {
-            self.host.process.lost_disks.note(Life::unknown(node).disk);
+            self.host
+                .process
+                .lost_disks
+                .note(VoterId::unknown(node).disk);
         }
         for life in lives {
             self.fence(life.disk, effects);
@@ -144,7 +147,7 @@ impl Replicator {
             self.host.declared_lost.push(node);
             self.host.are_links_stale = true;
         }
-        self.stir_all();
+        self.wake_all();
         Ok(worlds)
     }
 
@@ -153,7 +156,7 @@ impl Replicator {
         if self.host.peers.fence(disk) {
             self.host.process.lost_disks.note(disk);
             (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Lost(disk));
-            self.stir_all();
+            self.wake_all();
             self.exit_if_lost(effects);
         }
     }

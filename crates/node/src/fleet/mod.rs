@@ -2,14 +2,14 @@
 //! placing and moving their copies, and dealing with machines that are lost.
 
 pub(crate) mod abandoning;
-pub(crate) mod departures;
+pub(crate) mod controller;
 pub(crate) mod ending;
 pub(crate) mod founding;
 pub(crate) mod fullness;
 pub(crate) mod losses;
 pub(crate) mod moves;
 pub(crate) mod placement;
+pub(crate) mod removed_copies;
 pub(crate) mod rivals;
 pub(crate) mod spread;
 pub(crate) mod starting;
-pub(crate) mod steward;

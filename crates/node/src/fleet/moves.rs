@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 use rand::seq::IteratorRandom;
 use reprise_directory::{self as directory, Duty, Placement, calls};
 use reprise_replication::Group;
-use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, Life};
+use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, VoterId};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
 use crate::peers::Peers;
 use crate::peers::message::Message;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// How many of a volunteer's offers in a row may be lost before it is taken to have withdrawn.
 const OFFERS_MISSED: u32 = 4;
@@ -41,83 +41,93 @@ impl Moves {
         std::mem::replace(&mut self.placement, placement) != self.placement
     }
 
-    pub(crate) fn on_offer(&mut self, from: NodeId, order: u64, serves: bool, turn: &Turn<'_>) {
+    pub(crate) fn on_offer(
+        &mut self,
+        from: NodeId,
+        order: u64,
+        serves: bool,
+        context: &Context<'_>,
+    ) {
         // It may be replaying a time when there was that need.
-        if !serves && lost_partner(&turn.configuration, &turn.host.peers).is_none() {
+        if !serves && lost_partner(&context.configuration, &context.host.peers).is_none() {
             return;
         }
-        let tuning = turn.tuning();
-        let until = turn.now() + tuning.peer_timeout + tuning.peer_retry * OFFERS_MISSED;
+        let tuning = context.tuning();
+        let until = context.now() + tuning.peer_timeout + tuning.peer_retry * OFFERS_MISSED;
         self.offers.insert(from, (order, until));
     }
 
     /// A node that has seen an order naming it keeps its copy until the world has settled on a later one,
     /// so it can never drop a copy that has a seat.
-    pub(crate) fn volunteer(&mut self, primary: NodeId, serves: bool, turn: &mut Turn<'_>) {
-        let node = turn.config().node;
+    pub(crate) fn volunteer(&mut self, primary: NodeId, serves: bool, context: &mut Context<'_>) {
+        let node = context.config().node;
         let named = self
-            .current(&turn.configuration)
+            .current(&context.configuration)
             .filter(|it| it.goal.contains(&node));
         let order = named
             .map(|it| it.order)
-            .or(needs_no_order(turn).then_some(0));
+            .or(needs_no_order(context).then_some(0));
         if let Some(order) = order
-            && !turn.votes()
-            && turn.has_come(self.offer_at)
+            && !context.votes()
+            && context.has_come(self.offer_at)
         {
-            turn.send(primary, Message::Volunteer { order, serves });
-            self.offer_at = turn.wake_after(turn.tuning().peer_retry);
+            context.send(primary, Message::Volunteer { order, serves });
+            self.offer_at = context.wake_after(context.tuning().peer_retry);
         }
     }
 
     /// A joiner that cannot reach the primary asks a voter that it does reach to take over.
-    pub(crate) fn seek_primary(&mut self, is_unled: bool, turn: &mut Turn<'_>) {
-        let (node, later) = (turn.config().node, turn.now() + turn.tuning().node_lost);
+    pub(crate) fn seek_primary(&mut self, is_unled: bool, context: &mut Context<'_>) {
+        let (node, later) = (
+            context.config().node,
+            context.now() + context.tuning().node_lost,
+        );
         let is_joining = |it: &&Placement| is_unled && it.joiners().any(|it| it == node);
         let Some(placement) = self.placement.as_ref().filter(is_joining) else {
             return self.nominate_at = None;
         };
-        if !turn.has_come(*self.nominate_at.get_or_insert(later)) {
+        if !context.has_come(*self.nominate_at.get_or_insert(later)) {
             return;
         }
-        self.nominate_at = Some(turn.wake_after(turn.tuning().node_lost));
+        self.nominate_at = Some(context.wake_after(context.tuning().node_lost));
         let voters = placement.seating.voters.iter().copied();
-        let voters = voters.filter(|&it| turn.host.peers.is_willing_to_lead(it));
-        if let Some(voter) = voters.choose(&mut turn.host.random) {
+        let voters = voters.filter(|&it| context.host.peers.is_willing_to_lead(it));
+        if let Some(voter) = voters.choose(&mut context.host.random) {
             reached("node: a joiner asks for a primary that it can reach");
-            turn.send(voter, Message::Nominate);
+            context.send(voter, Message::Nominate);
         }
     }
 
     /// Takes the primary's next step, if there is one. Returns whether it has begun a change.
-    pub(crate) fn lead(&mut self, group: &mut Group, turn: &mut Turn<'_>) -> bool {
-        self.offers.retain(|_, (_, until)| !turn.has_come(*until));
+    pub(crate) fn lead(&mut self, group: &mut Group, context: &mut Context<'_>) -> bool {
+        self.offers
+            .retain(|_, (_, until)| !context.has_come(*until));
         let Some(&present) = group.settled_configuration() else {
             return false;
         };
-        self.report(&present, turn);
+        self.report(&present, context);
 
         let mut nodes: Vec<_> = present.voters.nodes().collect();
         let mut order = present.order;
         if nodes.len() > LEAST_SEATS
-            && let Some(gone) = present.voters.lives().find(|&seat| is_gone(seat, turn))
+            && let Some(gone) = present.voters.lives().find(|&seat| is_gone(seat, context))
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
-        } else if needs_no_order(turn) {
+        } else if needs_no_order(context) {
             let may_vote = |node: &NodeId| {
-                let row = directory::node(turn.host.listing.tables(), *node);
+                let row = directory::node(context.host.directory.tables(), *node);
                 !present.names(*node) && row.is_some_and(|it| it.duty == Duty::Votes)
             };
             nodes.extend(self.offers.keys().copied().find(may_vote));
         } else if let Some(placement) = self.current(&present) {
-            self.step_towards(placement, &mut nodes, group, turn);
+            self.step_towards(placement, &mut nodes, group, context);
             if placement.goal.iter().all(|node| nodes.contains(node)) {
                 order = placement.order;
             }
         }
         let is_change = order != present.order || !present.voters.nodes().eq(nodes.iter().copied());
-        is_change && group.change_voters(&nodes, order, turn)
+        is_change && group.change_voters(&nodes, order, context)
     }
 
     /// Seats one volunteer, if there is any.
@@ -126,7 +136,7 @@ impl Moves {
         placement: &Placement,
         nodes: &mut Vec<NodeId>,
         group: &Group,
-        turn: &Turn<'_>,
+        context: &Context<'_>,
     ) {
         let Placement { goal, order, .. } = placement;
         let has_offered = |node| self.offers.get(node).is_some_and(|it| it.0 == *order);
@@ -140,7 +150,7 @@ impl Moves {
             return nodes.push(joiner);
         }
         // One that is of no use goes first, so that the world is no worse off in between.
-        let peers = &turn.host.peers;
+        let peers = &context.host.peers;
         let worth = |node| {
             let can_write = peers.disk_failing_since(node).is_none();
             (peers.is_up(node), can_write, group.is_keeping_up(node))
@@ -151,11 +161,13 @@ impl Moves {
         }
     }
 
-    fn report(&mut self, present: &Configuration, turn: &mut Turn<'_>) {
+    fn report(&mut self, present: &Configuration, context: &mut Context<'_>) {
         let is_news = (self.placement.as_ref()).is_some_and(|it| it.seating.at() < present.at);
-        if is_news && (self.reported.0 != present.at || turn.has_come(self.reported.1)) {
-            turn.host.call_directory(calls::seat(turn.world, present));
-            self.reported = (present.at, turn.wake_after(turn.tuning().input_retry));
+        if is_news && (self.reported.0 != present.at || context.has_come(self.reported.1)) {
+            context
+                .host
+                .call_directory(calls::seat(context.world, present));
+            self.reported = (present.at, context.wake_after(context.tuning().input_retry));
         }
     }
 
@@ -176,16 +188,20 @@ pub(crate) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Opti
 }
 
 /// A directory that cannot serve gives no orders, even to itself. No node ever drops its copy of it.
-fn needs_no_order(turn: &Turn<'_>) -> bool {
-    turn.world == WorldId::DIRECTORY
-        && lost_partner(&turn.configuration, &turn.host.peers).is_some()
+fn needs_no_order(context: &Context<'_>) -> bool {
+    context.world == WorldId::DIRECTORY
+        && lost_partner(&context.configuration, &context.host.peers).is_some()
 }
 
 /// Without a seat that no one will fill, either of the other two can reboot and need no operator.
-fn is_gone(seat: Life, turn: &mut Turn<'_>) -> bool {
-    turn.host.peers.down_since(seat.node).is_some_and(|since| {
-        let patience = turn.tuning().drop_absent_after;
-        turn.host.peers.lost().contains(&seat.disk)
-            || patience.is_some_and(|patience| turn.has_come(since + patience))
-    })
+fn is_gone(seat: VoterId, context: &mut Context<'_>) -> bool {
+    context
+        .host
+        .peers
+        .down_since(seat.node)
+        .is_some_and(|since| {
+            let timeout = context.tuning().drop_absent_after;
+            context.host.peers.lost().contains(&seat.disk)
+                || timeout.is_some_and(|timeout| context.has_come(since + timeout))
+        })
 }

@@ -1,11 +1,11 @@
 //! Making the node's copies match the directory.
 //!
-//! Copies come and go only by a listing that is both fresh and agreed. One from before the process started
+//! Copies come and go only by a directory snapshot that is both fresh and agreed. One from before the process started
 //! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
-//! have borne out could come from corrupted memory, and found a world with voters of its own.
+//! have confirmed could come from corrupted memory, and found a world with voters of its own.
 
 use rand::seq::IteratorRandom;
-use reprise_actor::{Effect, Listing, Now, Pending, Report};
+use reprise_actor::{DirectorySnapshot, Effect, Now, Pending, Report};
 use reprise_directory as directory;
 use reprise_snapshot as snapshot;
 use reprise_types::probe::{planted, reached};
@@ -21,7 +21,7 @@ use crate::replicator::Replicator;
 pub(crate) struct Placement {
     /// Where the directory was when this process first served it.
     fresh_from: Option<(u64, Position)>,
-    /// Whether the copies have been told of a listing from there on.
+    /// Whether the copies have been told of a directory snapshot from there on.
     is_fresh: bool,
     /// When to ask for another primary of the directory, if there is still none within reach.
     nominate_at: Option<Moment>,
@@ -31,42 +31,47 @@ pub(crate) struct Placement {
 }
 
 impl Replicator {
-    pub(crate) fn on_listed(&mut self, listing: Listing, now: Now, effects: &mut Vec<Effect>) {
-        if listing.revision() > self.host.listing.revision() {
-            self.stir_all();
+    pub(crate) fn on_listed(
+        &mut self,
+        directory: DirectorySnapshot,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        if directory.revision() > self.host.directory.revision() {
+            self.wake_all();
         }
-        if self.host.listing.update(listing).is_some() {
+        if self.host.directory.update(directory).is_some() {
             self.host.are_links_stale = true;
-            self.steward.on_listed(now.steady, &self.host);
+            self.controller.on_listed(now.steady, &self.host);
             if self.placement.fresh_from.is_some() {
                 self.add_copies(now, effects);
             }
         }
     }
 
-    pub(crate) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if self.directory().primary().is_some() {
+    pub(crate) fn obey_directory(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory_copy().primary().is_some() {
             self.placement.nominate_at = None;
         }
         // What was fresh in one era says nothing of the next, which may be replayed from its start.
-        let latest = self.host.listing.stamp();
+        let latest = self.host.directory.stamp();
         self.placement.fresh_from.take_if(|from| from.0 != latest.0);
-        if self.placement.fresh_from.is_none() && self.directory().is_serving() {
+        if self.placement.fresh_from.is_none() && self.directory_copy().is_serving() {
             self.placement.fresh_from = Some(latest);
         }
-        let known = self.host.agreed_listing.stamp();
+        let known = self.host.agreed_directory.stamp();
         let news = self
-            .directory()
-            .agreed_listing()
+            .directory_copy()
+            .agreed_directory()
             .filter(|it| it.stamp() > known)
             .cloned();
-        let stamp = news.as_ref().map_or(known, Listing::stamp);
+        let stamp = news.as_ref().map_or(known, DirectorySnapshot::stamp);
         let is_fresh = self.placement.fresh_from.is_some_and(|from| from <= stamp)
             || planted("trust-old-listing");
 
         if std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh || news.is_some() {
             news.into_iter()
-                .for_each(|news| self.host.agreed_listing = news);
+                .for_each(|news| self.host.agreed_directory = news);
             // A node that restarts while the directory is down must get back all that it has acted on.
             self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
             if is_fresh {
@@ -85,8 +90,8 @@ impl Replicator {
 
     /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to
     /// make one. If that stays out of reach, the node asks a voter that it does reach to take over.
-    pub(crate) fn seek_fresh_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if self.directory().primary().is_some() {
+    pub(crate) fn seek_fresh_directory(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory_copy().primary().is_some() {
             return;
         }
         let next = now.steady + self.host.process.config.tuning.node_lost;
@@ -105,15 +110,15 @@ impl Replicator {
 
     /// Whether this node is known to be meant to have no copy of a world.
     pub(crate) fn is_unwanted(&self, world: WorldId) -> bool {
-        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
-        self.placement.is_fresh && !listing.is_here(world, config)
+        let (directory, config) = (&self.host.agreed_directory, &self.host.process.config);
+        self.placement.is_fresh && !directory.is_here(world, config)
     }
 
     /// They stay vacant until they are told that they are wanted.
     fn add_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let (host, node) = (&self.host, self.host.process.config.node);
-        let listed =
-            [&host.listing, &host.agreed_listing].map(|it| directory::copies_on(it.tables(), node));
+        let listed = [&host.directory, &host.agreed_directory]
+            .map(|it| directory::copies_on(it.tables(), node));
         for copy in listed.into_iter().flatten() {
             if !self.copies.contains_key(&copy.world) {
                 self.add_vacant_copy(copy.world, now, effects);
@@ -146,7 +151,7 @@ impl Replicator {
 
     /// Has the log let go of every dropped copy whose world has been deleted.
     fn forget_deleted(&mut self) {
-        let (tables, writes) = (self.host.agreed_listing.tables(), &mut self.host.writes);
+        let (tables, writes) = (self.host.agreed_directory.tables(), &mut self.host.writes);
         let is_deleted = |&world: &_, _: &mut _| directory::is_deleted(tables, world);
         let gone = Vec::from_iter(self.dropped.extract_if(.., is_deleted));
         // A dropped copy's incarnation has yet to be used. Founders are 0.
@@ -172,14 +177,14 @@ impl Replicator {
 
     /// Once its files have gone, a deleted world is only an id in a run.
     pub(crate) fn forget_if_deleted(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
-        let is_deleted = || directory::is_deleted(self.host.agreed_listing.tables(), world);
+        let is_deleted = || directory::is_deleted(self.host.agreed_directory.tables(), world);
         if !self.copies[&world].is_vacant() || !is_deleted() {
             return;
         }
         let copy = self.copies.remove(&world).expect("it has just had a turn");
         self.dropped.insert(world, copy.empty_log(0));
         self.forget_deleted();
-        self.stirred.remove(&world);
+        self.woken.remove(&world);
         self.writing.remove(&world);
         self.alarms.set(world, None);
         self.host.jobs.remove(&world);
@@ -193,30 +198,30 @@ impl Replicator {
     }
 
     fn tell_copies(&mut self) {
-        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
+        let (directory, config) = (&self.host.agreed_directory, &self.host.process.config);
         for (&world, copy) in &mut self.copies {
-            let placement = directory::placement(listing.tables(), world);
+            let placement = directory::placement(directory.tables(), world);
             // No one missing row is taken to mean that a copy must go.
             let is_wanted = match &placement {
                 _ if !self.placement.is_fresh => None,
-                _ if listing.is_here(world, config) => Some(true),
+                _ if directory.is_here(world, config) => Some(true),
                 placement => placement
                     .as_ref()
                     .filter(|it| !it.involves(config.node))
                     .map(|_| false),
             };
-            let is_news = match directory::is_deleted(listing.tables(), world) {
+            let is_news = match directory::is_deleted(directory.tables(), world) {
                 true => copy.on_deleted(),
                 false => copy.on_listed(placement, is_wanted),
             };
-            let has_departure = copy.on_departure(directory::departure(listing.tables(), world));
-            self.stirred
+            let has_departure = copy.on_departure(directory::departure(directory.tables(), world));
+            self.woken
                 .extend((is_news || has_departure).then_some(world));
         }
     }
 
     fn check_rows(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let tables = self.host.agreed_listing.tables();
+        let tables = self.host.agreed_directory.tables();
         let nonce = |world| directory::world(tables, world).map(|row| row.nonce);
         let doubtful = (self.copies.range(WorldId(1)..)).filter(|&(&id, it)| !it.is_of(nonce(id)));
         for world in Vec::from_iter(doubtful.map(|(&world, _)| world)) {
@@ -263,7 +268,7 @@ impl Replicator {
         if !placement.has_retired
             && placement.leftovers.is_none()
             && worlds.all(WorldCopy::is_vacant)
-            && directory::is_retired(host.agreed_listing.tables(), host.process.config.node)
+            && directory::is_retired(host.agreed_directory.tables(), host.process.config.node)
         {
             reached("node: a node has retired");
             placement.has_retired = true;

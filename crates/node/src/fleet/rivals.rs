@@ -20,7 +20,7 @@ pub(crate) fn was_never_alone(directory: &Configuration) -> bool {
 impl Replicator {
     /// This needs no handshake, which two nodes that have been given one id could keep each other from.
     pub(crate) fn look_for_rival(&mut self, ping: &Ping) {
-        let is_rival = Growth::are_rivals(self.directory().growth(), ping.health.growth);
+        let is_rival = Growth::are_rivals(self.directory_copy().growth(), ping.health.growth);
         let is_lost = self.host.peers.lost().contains(&ping.life.disk);
         self.host.has_rival |= (is_rival || ping.health.has_rival) && !is_lost;
     }
@@ -29,25 +29,26 @@ impl Replicator {
         if !self.host.has_rival || std::mem::replace(&mut self.has_announced_rival, true) {
             return;
         }
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
-        let voters = self.directory().configuration().nodes();
+        let (directory, config) = (&self.host.directory, &self.host.process.config);
+        let voters = self.directory_copy().configuration().nodes();
         effects.push(Effect::Report(Report::TwoHistories {
-            voters: voters.map(|it| listing.name(it, config)).collect(),
+            voters: voters.map(|it| directory.name(it, config)).collect(),
         }));
-        self.stir_all();
+        self.wake_all();
     }
 }
 
 #[cfg(test)]
 mod tests {
     use reprise_types::NodeId;
-    use reprise_types::membership::Life;
+    use reprise_types::membership::VoterId;
 
     use super::*;
 
     #[test]
     fn a_growth_is_heeded_unless_the_cluster_is_known_to_have_had_several_founders() {
-        let founded = |seats| Configuration::founding((1..=seats).map(NodeId).map(Life::unknown));
+        let founded =
+            |seats| Configuration::founding((1..=seats).map(NodeId).map(VoterId::unknown));
         let grown = Configuration {
             growth: Some(Growth { era: 0, id: 1 }),
             ..founded(3)

@@ -15,7 +15,7 @@ use reprise_types::{Moment, NodeId};
 
 use crate::commit::delivery::Delivery;
 use crate::peers::message::Message;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// A copy invites no one until it has been prompt for this many rounds.
 const PROMPT_ROUNDS: u32 = 6;
@@ -23,9 +23,9 @@ const PROMPT_ROUNDS: u32 = 6;
 const SLOW_ROUNDS: u32 = 2;
 /// In one round a copy invites at most one in this many of the world's players, so that moving them
 /// costs a small part of what serving them does.
-const INVITED_ONE_IN: usize = 64;
+const INVITED_DIVISOR: usize = 64;
 /// A peer may have one in this many more players than this copy, besides `Tuning::spare_players`.
-const TOLERATED_ONE_IN: usize = 8;
+const TOLERATED_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Spread {
@@ -37,8 +37,8 @@ pub(crate) struct Spread {
 }
 
 impl Spread {
-    pub(crate) fn on_slow_peer(&mut self, peer: NodeId, turn: &Turn<'_>) {
-        let until = turn.now() + round(turn) * SLOW_ROUNDS;
+    pub(crate) fn on_slow_peer(&mut self, peer: NodeId, context: &Context<'_>) {
+        let until = context.now() + round(context) * SLOW_ROUNDS;
         self.slow_until.insert(peer, until);
     }
 
@@ -46,35 +46,40 @@ impl Spread {
         self.is_gateway_slow = true;
     }
 
-    pub(crate) fn review(&mut self, is_serving: bool, delivery: &Delivery, turn: &mut Turn<'_>) {
-        let (now, round) = (turn.now(), round(turn));
+    pub(crate) fn review(
+        &mut self,
+        is_serving: bool,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        let (now, round) = (context.now(), round(context));
         self.slow_until.retain(|_, until| now < *until);
         let is_slow = std::mem::take(&mut self.is_gateway_slow)
-            || (delivery.behind_since()).is_some_and(|since| turn.has_come(since + round));
+            || (delivery.behind_since()).is_some_and(|since| context.has_come(since + round));
         self.prompt_since = (is_serving && !is_slow).then(|| self.prompt_since.unwrap_or(now));
 
-        let own = players_at(turn.config().node, delivery, turn);
-        if is_slow && own > 0 && self.begin_round(turn) {
+        let own = players_at(context.config().node, delivery, context);
+        if is_slow && own > 0 && self.begin_round(context) {
             reached("node: a copy says that it is slow");
-            for peer in turn.holders() {
-                turn.send(peer, Message::Slow);
+            for peer in context.holders() {
+                context.send(peer, Message::Slow);
             }
         }
         if let Some(since) = self.prompt_since
-            && let Some((peer, invitation)) = self.plan(own, delivery, turn)
-            && turn.has_come(since + round * PROMPT_ROUNDS)
-            && self.begin_round(turn)
+            && let Some((peer, invitation)) = self.plan(own, delivery, context)
+            && context.has_come(since + round * PROMPT_ROUNDS)
+            && self.begin_round(context)
             && !planted("invite-no-one")
         {
             reached("node: a copy invites a peer's players");
-            turn.send(peer, Message::Invite(invitation));
+            context.send(peer, Message::Invite(invitation));
         }
     }
 
-    fn begin_round(&mut self, turn: &mut Turn<'_>) -> bool {
-        let is_due = turn.has_come(self.next_round);
+    fn begin_round(&mut self, context: &mut Context<'_>) -> bool {
+        let is_due = context.has_come(self.next_round);
         if is_due {
-            self.next_round = turn.wake_after(round(turn));
+            self.next_round = context.wake_after(round(context));
         }
         is_due
     }
@@ -84,9 +89,9 @@ impl Spread {
         &self,
         own: usize,
         delivery: &Delivery,
-        turn: &Turn<'_>,
+        context: &Context<'_>,
     ) -> Option<(NodeId, Invitation)> {
-        let tolerated = own + own / TOLERATED_ONE_IN + turn.tuning().spare_players;
+        let tolerated = own + own / TOLERATED_DIVISOR + context.tuning().spare_players;
         let processes = &delivery.progress().processes;
         let spare = |&(peer, boot, players): &_| {
             let spare = match self.slow_until.contains_key(&peer) {
@@ -94,24 +99,24 @@ impl Spread {
                 false if players > tolerated => (players - own) / 2,
                 false => return None,
             };
-            let peers = &turn.host.peers;
+            let peers = &context.host.peers;
             (peers.is_up(peer) && peers.boot(peer) == Some(boot)).then_some((spare, peer, players))
         };
         let (spare, peer, out_of) = processes.iter().filter_map(spare).max()?;
 
         let total: usize = processes.iter().map(|&(.., players)| players).sum();
-        let players = spare.min(total.div_ceil(INVITED_ONE_IN));
+        let players = spare.min(total.div_ceil(INVITED_DIVISOR));
         Some((peer, Invitation { players, out_of }))
     }
 }
 
 /// Long enough for the players who were last invited to have arrived.
-fn round(turn: &Turn<'_>) -> Duration {
-    turn.tuning().peer_timeout
+fn round(context: &Context<'_>) -> Duration {
+    context.tuning().peer_timeout
 }
 
-fn players_at(node: NodeId, delivery: &Delivery, turn: &Turn<'_>) -> usize {
+fn players_at(node: NodeId, delivery: &Delivery, context: &Context<'_>) -> usize {
     let mut processes = delivery.progress().processes.iter();
-    let current = processes.find(|it| it.0 == node && Some(it.1) == turn.host.peers.boot(node));
+    let current = processes.find(|it| it.0 == node && Some(it.1) == context.host.peers.boot(node));
     current.map_or(0, |&(.., players)| players)
 }

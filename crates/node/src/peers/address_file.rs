@@ -1,7 +1,7 @@
 //! Where the directory's other voters are, in a file of its own.
 //!
 //! Addresses come from the directory. But if damage leaves every copy of that without a state, its voters
-//! must find each other before they can mend it. The file is only a hint, and any listing overrides it.
+//! must find each other before they can mend it. The file is only a hint, and any directory snapshot overrides it.
 
 use std::io;
 use std::sync::Arc;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use reprise_actor::{Effect, Now, Proposal};
 use reprise_directory::{self as directory, Duty, calls};
 use reprise_types::input::{Action, Check, Input};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
 use super::message::{Body, Envelope, Message, SnapshotMessage};
@@ -18,7 +18,7 @@ use crate::replicator::Replicator;
 /// The worlds that one reader may take part in.
 #[derive(Default)]
 pub(crate) struct Reach {
-    /// The stamp of the listing that `listed` is from.
+    /// The stamp of the directory snapshot that `listed` is from.
     as_of: (u64, Position),
     listed: BTreeSet<WorldId>,
     heard_at: Moment,
@@ -35,7 +35,7 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         // A cluster that is founded again with the same secrets may give its id to a voter.
-        let row = directory::node(self.host.listing.tables(), reader);
+        let row = directory::node(self.host.directory.tables(), reader);
         let envelope = wire::decode::<Envelope>(bytes).ok();
         let Some(mut envelope) = envelope.filter(|it| it.from == reader) else {
             return;
@@ -55,7 +55,7 @@ impl Replicator {
             return;
         }
         self.review_reach(reader, now, effects);
-        let as_learner = |message| self.directory().screen(reader, message);
+        let as_learner = |message| self.directory_copy().screen(reader, message);
         if let Some(body) = self.readers[&reader].screen(reader, envelope.body, as_learner) {
             envelope.body = body;
             self.on_envelope(envelope, now, effects);
@@ -63,16 +63,19 @@ impl Replicator {
     }
 
     /// `node lost` would shut out whichever disk the reader had last claimed.
-    fn is_anothers_disk(&self, claim: Life) -> bool {
+    fn is_anothers_disk(&self, claim: VoterId) -> bool {
         self.host.peers.life(claim.node) != Some(claim)
             && (self.known_lives()).any(|it| it.disk == claim.disk && it.node != claim.node)
     }
 
     fn review_reach(&mut self, reader: NodeId, now: Now, effects: &mut Vec<Effect>) {
-        let (reach, listing) = (self.readers.entry(reader).or_default(), &self.host.listing);
-        let is_news = std::mem::replace(&mut reach.as_of, listing.stamp()) != listing.stamp();
+        let (reach, directory) = (
+            self.readers.entry(reader).or_default(),
+            &self.host.directory,
+        );
+        let is_news = std::mem::replace(&mut reach.as_of, directory.stamp()) != directory.stamp();
         let listed = is_news.then(|| {
-            let copies = directory::copies_on(listing.tables(), reader).into_iter();
+            let copies = directory::copies_on(directory.tables(), reader).into_iter();
             copies.map(|it| it.world).collect()
         });
         let grace = self.host.process.config.tuning.request_timeout;
@@ -80,9 +83,9 @@ impl Replicator {
 
         // A primary goes on sending its log to a copy that it remembers, even one that says nothing.
         for world in left {
-            self.with_copy(world, now, effects, |copy, turn| {
+            self.with_copy(world, now, effects, |copy, context| {
                 copy.forget_peer(reader);
-                turn.send(reader, Message::ShutOut);
+                context.send(reader, Message::ShutOut);
             });
         }
     }
@@ -121,7 +124,7 @@ impl Reach {
                 (ping.health.growth, ping.health.has_rival) = (None, false);
                 Some(Body::Ping(ping))
             }
-            Body::Census(census) => Some(Body::Census(census.without_reigns())),
+            Body::NodeReport(node_report) => Some(Body::NodeReport(node_report.without_reigns())),
             Body::World(_, Message::NoCopy { .. }) => Some(body),
             Body::World(WorldId::DIRECTORY, message) => {
                 let message = match message {
@@ -134,7 +137,7 @@ impl Reach {
                         checks.retain(|it| matches!(it, Check::Attest(it) if it.node == reader));
                         Message::Forward { inputs, checks }
                     }
-                    Message::Recall { .. }
+                    Message::FetchEntries { .. }
                     | Message::Snapshot(
                         SnapshotMessage::Want { .. } | SnapshotMessage::WantPiece { .. },
                     ) => message,
@@ -166,7 +169,7 @@ impl Reach {
 mod tests {
     use reprise_snapshot::Proof;
     use reprise_types::input::{Invocation, Keyed, Origin};
-    use reprise_types::membership::{EntryId, Growth, Life};
+    use reprise_types::membership::{EntryId, Growth, VoterId};
     use reprise_types::{BootId, Identity, LogIndex};
 
     use super::*;
@@ -207,11 +210,11 @@ mod tests {
             let (first, proof) = (LogIndex(0), Proof::Proven);
             Message::Snapshot(SnapshotMessage::Want { first, proof })
         };
-        let recall = || Message::Recall {
+        let fetch_entries = || Message::FetchEntries {
             base: EntryId::default(),
         };
 
-        assert_eq!([want, recall].map(heeded), [[true, true, false]; 2]);
+        assert_eq!([want, fetch_entries].map(heeded), [[true, true, false]; 2]);
         assert_eq!(
             heeded(|| Message::End { is_order: true }),
             [true, false, false]
@@ -237,7 +240,7 @@ mod tests {
             health,
             crowding: Vec::new(),
             is_wanted: true,
-            life: Life::unknown(READER),
+            life: VoterId::unknown(READER),
             lost_digest: 0,
             received: 0,
             lost: Vec::new(),

@@ -33,8 +33,8 @@ impl Peers {
     pub(crate) fn lag(&self, peer: NodeId, world: WorldId, now: Moment) -> Duration {
         let link = self.links.get(&peer).filter(|it| it.down_since.is_none());
         let ping = link.and_then(|link| link.lag.0.front()).map(|it| it.1);
-        let parcel = link.and_then(|link| link.parcels.waiting_since(world));
-        let oldest = ping.into_iter().chain(parcel).min();
+        let chunked = link.and_then(|link| link.chunked_messages.waiting_since(world));
+        let oldest = ping.into_iter().chain(chunked).min();
         // A ping waits for the peer's next, and that may be late.
         let usual = self.process.config.tuning.ping_interval * 2;
         oldest.map_or(Duration::ZERO, |at| now.since(at + usual) * 2)

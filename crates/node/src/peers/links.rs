@@ -9,7 +9,7 @@ use reprise_types::{Moment, NodeId, WorldId, wire};
 use super::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::limits::LEAST_TURNS_PER_CALL;
 use crate::replicator::Replicator;
-use crate::replicator::turn::Host;
+use crate::replicator::context::Host;
 
 /// The calls to retired nodes.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(crate) struct Calls {
 
 impl Replicator {
     /// A node keeps links to the voters of its worlds. The directory's voters keep one to every
-    /// node, since any of them may have to be the steward.
+    /// node, since any of them may have to be the fleet controller.
     pub(crate) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if let Some(kept) = self.address_file.poll() {
             for (node, address) in kept.iter().cloned() {
@@ -34,10 +34,10 @@ impl Replicator {
         if !std::mem::take(&mut self.host.are_links_stale) {
             return;
         }
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let (directory, config) = (&self.host.directory, &self.host.process.config);
         let mut wanted: BTreeSet<_> = config.fellow_founders().collect();
         let contacts = config.contacts.iter().map(|it| it.id);
-        wanted.extend(contacts.filter(|&it| directory::node(listing.tables(), it).is_none()));
+        wanted.extend(contacts.filter(|&it| directory::node(directory.tables(), it).is_none()));
         for (&world, copy) in self.copies.iter().filter(|(_, copy)| copy.is_held()) {
             wanted.extend(copy.configuration().nodes());
             wanted.extend(self.host.likely_voters(world));
@@ -48,11 +48,11 @@ impl Replicator {
         for world in self.host.abandonments.worlds() {
             wanted.extend(self.host.possible_voters(world));
         }
-        let voters = *self.directory().configuration();
+        let voters = *self.directory_copy().configuration();
         if voters.names(config.node) {
-            wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
+            wanted.extend(directory::nodes(directory.tables()).map(|node| node.id));
         }
-        wanted.retain(|&it| it != config.node && !directory::is_retired(listing.tables(), it));
+        wanted.retain(|&it| it != config.node && !directory::is_retired(directory.tables(), it));
         wanted.extend(self.calls.retiree);
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
 
@@ -65,10 +65,10 @@ impl Replicator {
         let linked = self.host.peers.linked().filter(|&node| !is_left(node));
         self.told_addresses.retain(|node, _| wanted.contains(node));
         let address = |node| {
-            let listed = listing.member(node, config).map(|member| member.peer);
+            let listed = directory.member(node, config).map(|member| member.peer);
             let told = || self.told_addresses.get(&node).cloned();
             let contact = || config.contacts.iter().find(|it| it.id == node);
-            let retiree = || directory::retirees(listing.tables()).find(|it| it.node == node);
+            let retiree = || directory::retirees(directory.tables()).find(|it| it.node == node);
             let peer = (listed.or_else(told))
                 .or_else(|| Some(contact()?.peer.clone()))
                 .or_else(|| Some(retiree()?.peer));
@@ -98,8 +98,8 @@ impl Replicator {
             return;
         }
         let config = &self.host.process.config;
-        let votes = self.directory().configuration().names(config.node);
-        let retirees = directory::retirees(self.host.listing.tables()).map(|it| it.node);
+        let votes = self.directory_copy().configuration().names(config.node);
+        let retirees = directory::retirees(self.host.directory.tables()).map(|it| it.node);
         let retirees = Vec::from_iter(retirees.filter(|&it| votes && it != config.node));
         let place = self.calls.turns % retirees.len().max(LEAST_TURNS_PER_CALL);
         let retiree = retirees.get(place).copied();
@@ -149,11 +149,11 @@ impl Replicator {
         }
         if arrival.is_news {
             self.review_links(now, effects);
-            self.stir_all();
+            self.wake_all();
         }
         if arrival.follows_gap {
             for (&world, copy) in &mut self.copies {
-                self.stirred
+                self.woken
                     .extend(copy.on_messages_lost(from, now.steady).then_some(world));
             }
         }
@@ -163,8 +163,9 @@ impl Replicator {
                 self.host.peers.send(from, Body::Started(world), effects);
             }
             Some(Body::Started(world)) => self.on_started(world, effects),
-            Some(Body::Census(census)) => {
-                self.steward.on_census(from, census, &self.host, now.steady)
+            Some(Body::NodeReport(node_report)) => {
+                self.controller
+                    .on_node_report(from, node_report, &self.host, now.steady)
             }
             Some(Body::Addresses(addresses)) => {
                 self.told_addresses.extend(addresses);
@@ -178,9 +179,9 @@ impl Replicator {
     }
 
     fn tell_addresses(&mut self, peer: NodeId, effects: &mut Vec<Effect>) {
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
-        let voters = self.directory().configuration().nodes();
-        let members = voters.filter_map(|node| listing.member(node, config));
+        let (directory, config) = (&self.host.directory, &self.host.process.config);
+        let voters = self.directory_copy().configuration().nodes();
+        let members = voters.filter_map(|node| directory.member(node, config));
         let addresses = Body::Addresses(members.map(|it| (it.id, it.peer)).collect());
         self.host.peers.send(peer, addresses, effects);
     }
@@ -194,7 +195,7 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         if let Message::Replication(it) = &mut message
-            && crate::fleet::rivals::was_never_alone(self.directory().configuration())
+            && crate::fleet::rivals::was_never_alone(self.directory_copy().configuration())
         {
             it.disown_growth();
         }
@@ -203,8 +204,8 @@ impl Replicator {
         } else if let Message::Abandoning(answer) = message {
             self.host.abandonments.hear(world, from, answer);
         } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
-            self.with_copy(world, now, effects, |copy, turn| {
-                copy.on_message(from, message, turn);
+            self.with_copy(world, now, effects, |copy, context| {
+                copy.on_message(from, message, context);
             });
         } else if let Message::Snapshot(SnapshotMessage::Remind { index, .. }) = message {
             let answer = Message::Snapshot(SnapshotMessage::Withdrawn { index });
@@ -215,23 +216,23 @@ impl Replicator {
             let has_left = self.is_unwanted(world);
             let answer = Body::World(world, Message::NoCopy { has_left });
             self.host.peers.send(from, answer, effects);
-            self.seek_fresh_listing(now, effects);
+            self.seek_fresh_directory(now, effects);
         }
     }
 
     pub(crate) fn forget_peer(&mut self, peer: NodeId) {
         (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
-        self.stir_all();
+        self.wake_all();
     }
 
     pub(crate) fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
             if up || self.host.peers.is_wanted(peer) {
-                let peer = self.host.listing.name(peer, &self.host.process.config);
+                let peer = self.host.directory.name(peer, &self.host.process.config);
                 effects.push(Effect::Report(Report::Link { peer, up }));
             }
-            self.steward.on_link_changed(now.steady);
-            self.stir_all();
+            self.controller.on_link_changed(now.steady);
+            self.wake_all();
         }
     }
 }

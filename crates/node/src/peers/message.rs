@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_snapshot::Proof;
 use reprise_types::input::Check;
-use reprise_types::membership::{EntryId, Growth, Life};
+use reprise_types::membership::{EntryId, Growth, VoterId};
 use reprise_types::{
     BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Position, Revision, Timestamp,
     WorldId, wire,
@@ -12,8 +12,8 @@ use reprise_types::{
 use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
 
+use crate::fleet::controller::NodeReport;
 use crate::fleet::fullness::Memory;
-use crate::fleet::steward::Census;
 
 /// Every message, with what the receiver needs to tell whether it is current.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ pub fn leadership_claimed(message: &[u8]) -> Option<(WorldId, Epoch)> {
 pub(crate) enum Body {
     Ping(Ping),
     World(WorldId, Message),
-    Census(Census),
+    NodeReport(NodeReport),
     /// Where the directory's voters are, for a node that [lacks an address](Health::lacks_addresses).
     Addresses(Vec<(NodeId, String)>),
     /// The sender, which may have no copy, has been asked to create this world.
@@ -66,7 +66,7 @@ pub(crate) struct Ping {
     pub health: Health,
     /// Whether the sender needs this link. One that neither end needs is dropped.
     pub is_wanted: bool,
-    pub life: Life,
+    pub life: VoterId,
     /// A digest of the disks that the sender knows to be lost.
     pub lost_digest: u64,
     /// Those disks, if the receiver's last digest was another.
@@ -98,7 +98,7 @@ pub(crate) struct Health {
     /// Whether the cluster must not be founded, even if every founder is empty.
     pub objects_to_founding: bool,
     /// The era and the position that it knows the directory up to.
-    pub listing: (u64, Position),
+    pub directory: (u64, Position),
     /// That of its directory.
     pub growth: Option<Growth>,
     /// Whether it has stopped, because the cluster has two histories.
@@ -125,7 +125,7 @@ pub(crate) enum Message {
         /// Whether that is from a great deal of new work.
         is_swamped: bool,
     },
-    /// The steward would like the receiver to be the primary.
+    /// The fleet controller would like the receiver to be the primary.
     Nominate,
     /// The sender has seen this order give it a seat, and is fit to take it.
     Volunteer {
@@ -134,11 +134,11 @@ pub(crate) enum Message {
         serves: bool,
     },
     /// A copy with no snapshot that its log goes on from asks for the entries that end at its base.
-    Recall {
+    FetchEntries {
         base: EntryId,
     },
     /// As many of them as fit, which follow `after`.
-    Recalled {
+    FetchedEntries {
         after: EntryId,
         entries: Vec<Entry>,
     },
@@ -165,7 +165,7 @@ pub(crate) enum Message {
     /// Asks the primary what has come of the inputs that were forwarded before. Questions are numbered.
     Trace(u64),
     /// The answer to that.
-    Traced(crate::commit::under_way::Trace),
+    Traced(crate::commit::in_flight_inputs::Trace),
     /// An order to end, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Position),
 }

@@ -9,14 +9,14 @@
 
 pub(crate) mod address_file;
 mod assembly;
-mod cargo;
+mod chunking;
 pub(crate) mod confinement;
 mod connection;
+mod in_flight;
 mod lag;
 mod link;
 pub(crate) mod links;
 pub(crate) mod message;
-mod parcels;
 mod sending;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{
     BootId, DiskId, FoundingId, Identity, Moment, NodeId, Position, Revision, Timestamp, wire,
@@ -33,10 +33,10 @@ use reprise_types::{
 
 use self::assembly::Assembly;
 pub(crate) use self::assembly::Part;
-pub(crate) use self::cargo::Cargo;
-use self::cargo::Cargoes;
+use self::chunking::ChunkedMessages;
+pub(crate) use self::in_flight::InFlightKey;
+use self::in_flight::InFlightMessages;
 use self::lag::Lag;
-use self::parcels::Parcels;
 use crate::fleet::fullness::Memory;
 use crate::peers::message::{Body, Envelope, Health, Ping};
 
@@ -61,13 +61,13 @@ struct Link {
     founding: Option<FoundingId>,
     /// Whether it has been reported to be of another founding.
     is_stranger: bool,
-    life: Option<Life>,
+    life: Option<VoterId>,
     lost_digest: u64,
     sent: u64,
     received: u64,
-    cargoes: Cargoes,
+    in_flight: InFlightMessages,
     lag: Lag,
-    parcels: Parcels,
+    chunked_messages: ChunkedMessages,
     assembly: Assembly,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,
@@ -202,9 +202,9 @@ impl Peers {
                 link.health = ping.health;
                 link.crowding.clone_from(&ping.crowding);
                 let grace = self.process.config.tuning.input_retry;
-                link.cargoes.on_received(ping.received, grace, now);
+                link.in_flight.on_received(ping.received, grace, now);
                 link.lag.on_received(ping.received);
-                link.parcels.on_received(ping.received, now);
+                link.chunked_messages.on_received(ping.received, now);
                 link.failing_since =
                     (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
                 Some(envelope.body)
@@ -266,8 +266,8 @@ impl Peers {
     }
 
     /// How far a peer last said that it knows the directory.
-    pub(crate) fn listing_of(&self, peer: NodeId) -> (u64, Position) {
-        (self.links.get(&peer)).map_or_else(Default::default, |link| link.health.listing)
+    pub(crate) fn directory_of(&self, peer: NodeId) -> (u64, Position) {
+        (self.links.get(&peer)).map_or_else(Default::default, |link| link.health.directory)
     }
 
     pub(crate) fn lost(&self) -> &[DiskId] {
@@ -369,7 +369,7 @@ impl Peers {
     }
 
     /// The last that a node was seen to have.
-    pub(crate) fn life(&self, node: NodeId) -> Option<Life> {
+    pub(crate) fn life(&self, node: NodeId) -> Option<VoterId> {
         match node == self.process.config.node {
             true => Some(self.process.life),
             false => self.links.get(&node)?.life,

@@ -1,24 +1,24 @@
-//! Sending a message: at once, as a parcel, or not at all.
+//! Sending a message: at once, as a chunked message, or not at all.
 
 use reprise_actor::Effect;
 use reprise_types::{Moment, NodeId};
 
-use super::parcels::Parcel;
-use super::{Cargo, Peers};
+use super::chunking::ChunkedMessage;
+use super::{InFlightKey, Peers};
 use crate::limits::LARGE_MESSAGE_BYTES;
 use crate::peers::message::{Body, Message};
 
 impl Peers {
     /// Sends a message, or drops it if the peer is out of reach.
     pub(crate) fn send(&mut self, peer: NodeId, body: Body, effects: &mut Vec<Effect>) {
-        self.send_cargo(peer, (None, body), self.last_awake, effects);
+        self.send_keyed(peer, (None, body), self.last_awake, effects);
     }
 
     /// The same, and remembers that it carries this, if it is large.
-    pub(crate) fn send_cargo(
+    pub(crate) fn send_keyed(
         &mut self,
         peer: NodeId,
-        (cargo, body): (Option<Cargo>, Body),
+        (key, body): (Option<InFlightKey>, Body),
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
@@ -32,50 +32,53 @@ impl Peers {
         };
         if link.down_since.is_some() {
             link.sent = self.sent;
-            return world.into_iter().for_each(|it| link.parcels.on_dropped(it));
+            return world
+                .into_iter()
+                .for_each(|it| link.chunked_messages.on_dropped(it));
         }
         // A transfer paces itself, and a confined reader's messages are screened whole.
         let may_be_cut = !matches!(body, Body::World(_, Message::Snapshot(_)))
             && !self.process.config.auth.is_confined();
         let previous = link.sent;
         let bytes = link.seal(&self.process, self.founding, self.sent, body);
-        let cargo = cargo.filter(|_| bytes.len() > LARGE_MESSAGE_BYTES);
+        let key = key.filter(|_| bytes.len() > LARGE_MESSAGE_BYTES);
 
-        let is_parcel = |&world: &_| {
-            link.parcels.waiting_since(world).is_some()
-                || (may_be_cut && !link.parcels.admit_whole(self.sent, bytes.len()))
+        let is_chunked = |&world: &_| {
+            link.chunked_messages.waiting_since(world).is_some()
+                || (may_be_cut && !link.chunked_messages.admit_whole(self.sent, bytes.len()))
         };
-        let Some(world) = world.filter(is_parcel) else {
-            if let Some(cargo) = world.zip(cargo) {
-                link.cargoes.on_sent(cargo, self.sent, now);
+        let Some(world) = world.filter(is_chunked) else {
+            if let Some(key) = world.zip(key) {
+                link.in_flight.on_sent(key, self.sent, now);
             }
             return effects.push(Effect::SendPeer(peer, bytes));
         };
-        let parcel = Parcel {
+        let chunked = ChunkedMessage {
             number: self.sent,
             bytes: bytes.into(),
-            cargo,
+            key,
             since: now,
         };
-        match link.parcels.add(world, parcel) {
+        match link.chunked_messages.add(world, chunked) {
             true => link.sent = previous,
-            false => link.parcels.on_dropped(world),
+            false => link.chunked_messages.on_dropped(world),
         }
     }
 
     /// Sends the parts that it is time for. They outlast a brief silence, as a connection's queue does.
     pub(crate) fn send_parts(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        let patience = self.process.config.tuning.request_timeout;
+        let timeout = self.process.config.tuning.request_timeout;
         for (&peer, link) in &mut self.links {
             if let Some(since) = link.down_since {
-                if (!link.is_connection_known || now >= since + patience) && link.parcels.abandon()
+                if (!link.is_connection_known || now >= since + timeout)
+                    && link.chunked_messages.abandon()
                 {
                     self.sent += 1;
                     link.sent = self.sent;
                 }
                 continue;
             }
-            while let Some(next) = link.parcels.next(self.sent + 1, now) {
+            while let Some(next) = link.chunked_messages.next(self.sent + 1, now) {
                 self.sent += 1;
                 let bytes = link.seal(
                     &self.process,
@@ -84,8 +87,8 @@ impl Peers {
                     Body::Part(next.part),
                 );
                 effects.push(Effect::SendPeer(peer, bytes));
-                if let Some(cargo) = next.cargo {
-                    link.cargoes.on_sent(cargo, self.sent, now);
+                if let Some(key) = next.key {
+                    link.in_flight.on_sent(key, self.sent, now);
                 }
                 self.sent += u64::from(next.precedes_gap);
                 link.sent = self.sent;

@@ -5,30 +5,30 @@
 //! an idle world costs no time and no messages.
 
 pub(crate) mod alarms;
-mod stirring;
-pub(crate) mod turn;
+pub(crate) mod context;
+mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Actor, Done, Effect, Listing, Now, Process, ReplicatorEvent, Report, ToReplicator,
+    Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
-use self::turn::{Host, Turn};
+use self::context::{Context, Host};
 use crate::commit::writes::Writes;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
 use crate::fleet::abandoning::Abandonments;
+use crate::fleet::controller::FleetController;
 use crate::fleet::ending::Deletions;
-use crate::fleet::founding::Founding;
+use crate::fleet::founding::Bootstrap;
 use crate::fleet::placement::Placement;
 use crate::fleet::starting::Creations;
-use crate::fleet::steward::Steward;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 use crate::peers::confinement::Reach;
@@ -42,7 +42,7 @@ pub struct Replicator {
     pub(crate) host: Host,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
-    pub(crate) founding: Founding,
+    pub(crate) founding: Bootstrap,
     pub(crate) copies: BTreeMap<WorldId, WorldCopy>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     pub(crate) dropped: BTreeMap<WorldId, WorldLog>,
@@ -50,10 +50,10 @@ pub struct Replicator {
     pub(crate) deleted: Deleted,
     pub(crate) placement: Placement,
     pub(crate) creations: Creations,
-    pub(crate) steward: Steward,
+    pub(crate) controller: FleetController,
     /// What the shell was last told to dial.
     pub(crate) dialled: Vec<(NodeId, String)>,
-    /// Addresses from peers or from the file, for as long as the listing may not have them.
+    /// Addresses from peers or from the file, for as long as the directory snapshot may not have them.
     pub(crate) told_addresses: BTreeMap<NodeId, String>,
     pub(crate) address_file: AddressFile,
     pub(crate) lacks_addresses: bool,
@@ -61,7 +61,7 @@ pub struct Replicator {
     /// The confined readers that it has heard from.
     pub(crate) readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
-    pub(crate) stirred: BTreeSet<WorldId>,
+    pub(crate) woken: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
     pub(crate) writing: BTreeSet<WorldId>,
     pub(crate) alarms: Alarms<WorldId>,
@@ -83,30 +83,30 @@ impl Actor for Replicator {
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
             ReplicatorEvent::Flushed { write } => {
                 if self.host.writes.is_full() {
-                    self.stir_all();
+                    self.wake_all();
                 }
                 self.host.writes.on_flushed(write, now.steady);
-                self.stirred.append(&mut self.writing);
+                self.woken.append(&mut self.writing);
             }
             ReplicatorEvent::DiskFull => {
                 self.host.writes.on_full();
-                self.stir_all();
+                self.wake_all();
             }
             ReplicatorEvent::HandOver => {
                 self.host.is_leaving = true;
-                self.stir_all();
+                self.wake_all();
             }
             ReplicatorEvent::Panicked {
                 world,
                 reason,
                 place,
             } => {
-                self.with_copy(world, now, effects, |copy, turn| {
-                    copy.on_panic(reason, place, turn)
+                self.with_copy(world, now, effects, |copy, context| {
+                    copy.on_panic(reason, place, context)
                 });
             }
-            ReplicatorEvent::Local(_, ToReplicator::Listed(listing)) => {
-                self.on_listed(listing, now, effects);
+            ReplicatorEvent::Local(_, ToReplicator::Listed(directory)) => {
+                self.on_listed(directory, now, effects);
             }
             ReplicatorEvent::Local(world, ToReplicator::Loss(ticket, loss)) => {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
@@ -136,10 +136,10 @@ impl Actor for Replicator {
                 effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
             }
             ReplicatorEvent::Local(_, ToReplicator::Propose(_))
-                if planted("wait-for-directory") && self.directory().primary().is_none() => {}
+                if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {
-                self.with_copy(world, now, effects, |copy, turn| {
-                    copy.on_local(message, turn)
+                self.with_copy(world, now, effects, |copy, context| {
+                    copy.on_local(message, context)
                 });
             }
         }
@@ -156,7 +156,7 @@ impl Actor for Replicator {
         }
 
         while let Some(world) = self.alarms.take_due(now.steady) {
-            self.stirred.insert(world);
+            self.woken.insert(world);
         }
         self.announce_rival(effects);
         self.take_turns(now, effects);
@@ -178,13 +178,13 @@ impl Actor for Replicator {
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
-            votes_in_directory: self.directory().configuration().names(config.node),
+            votes_in_directory: self.directory_copy().configuration().names(config.node),
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
             objects_to_founding: config.objection_to_founding.is_some() || !self.readers.is_empty(),
             archives: config.archiving.is_some(),
-            listing: self.host.listing.stamp(),
-            growth: self.directory().growth(),
+            directory: self.host.directory.stamp(),
+            growth: self.directory_copy().growth(),
             has_rival: self.host.has_rival,
         };
         let peers = &self.host.peers;
@@ -205,7 +205,7 @@ impl Actor for Replicator {
         [
             self.alarms.next(),
             self.host.peers.deadline(),
-            self.steward.deadline().filter(|_| !self.host.has_rival),
+            self.controller.deadline().filter(|_| !self.host.has_rival),
             // A node that has peers is woken to ping them.
             (self.founding.deadline()).filter(|_| self.host.process.config.is_lone_founder()),
         ]
@@ -231,7 +231,7 @@ impl Replicator {
         Self {
             placement: Placement::default(),
             creations: Creations::default(),
-            steward: Steward::default(),
+            controller: FleetController::default(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),
             address_file: AddressFile::default(),
@@ -239,8 +239,8 @@ impl Replicator {
             calls: Calls::default(),
             readers: BTreeMap::new(),
             host: Host {
-                listing: process.empty_listing(),
-                agreed_listing: process.empty_listing(),
+                directory: process.empty_directory(),
+                agreed_directory: process.empty_directory(),
                 process,
                 peers,
                 writes: Writes::default(),
@@ -261,10 +261,10 @@ impl Replicator {
             },
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
-            founding: Founding::Unknown(None),
+            founding: Bootstrap::Unknown(None),
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
-            stirred: BTreeSet::new(),
+            woken: BTreeSet::new(),
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
             is_drained: false,
@@ -277,9 +277,9 @@ impl Replicator {
         self.copies.get_mut(&world)?.recent_entry_mut(back)
     }
 
-    /// The same, for the last listing that a majority has borne out.
-    pub fn agreed_listing_mut(&mut self) -> &mut Listing {
-        &mut self.host.agreed_listing
+    /// The same, for the last directory snapshot that a majority has confirmed.
+    pub fn agreed_directory_mut(&mut self) -> &mut DirectorySnapshot {
+        &mut self.host.agreed_directory
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
@@ -287,8 +287,8 @@ impl Replicator {
             return;
         };
         self.recover_founding(&recovered, effects);
-        if let Some(doubt) = recovered.doubt {
-            effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
+        if let Some(recovery_reason) = recovered.recovery_reason {
+            effects.push(Effect::Report(Report::Doubt(recovery_reason.to_string())));
         }
         self.exit_if_lost(effects);
 
@@ -319,7 +319,7 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        let mut turn = Turn {
+        let mut context = Context {
             world,
             configuration: log.configuration,
             host: &mut self.host,
@@ -328,12 +328,12 @@ impl Replicator {
             alarm: None,
         };
         self.copies
-            .insert(world, WorldCopy::new(log, lifecycle, &mut turn));
-        self.stirred.insert(world);
+            .insert(world, WorldCopy::new(log, lifecycle, &mut context));
+        self.woken.insert(world);
         self.host.are_links_stale = true;
     }
 
-    pub(crate) fn directory(&self) -> &WorldCopy {
+    pub(crate) fn directory_copy(&self) -> &WorldCopy {
         &self.copies[&WorldId::DIRECTORY]
     }
 
@@ -356,7 +356,7 @@ impl Replicator {
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
         writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
         if writes.is_stalled() != was_stalled {
-            self.stir_all();
+            self.wake_all();
         }
     }
 

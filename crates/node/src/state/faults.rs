@@ -5,22 +5,27 @@ use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Position, Revision};
 
-use super::Keeper;
+use super::StateManager;
 use super::giving_way::GivingWay;
 use super::need::Need;
 use super::restore::Restore;
 use crate::commit::delivery::Delivery;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
-impl Keeper {
+impl StateManager {
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
     /// leads to the same place, only a peer's snapshot from beyond it can help.
-    pub(crate) fn on_fault(&mut self, fault: Fault, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+    pub(crate) fn on_fault(
+        &mut self,
+        fault: Fault,
+        delivery: &mut Delivery,
+        context: &mut Context<'_>,
+    ) {
         if let Some(revision) = fault.unknown_revision {
-            return self.refuse(revision, delivery, turn);
+            return self.refuse(revision, delivery, context);
         }
-        self.retraction.begin(&fault, delivery, turn);
+        self.retraction.begin(&fault, delivery, context);
         let Fault {
             reason,
             through,
@@ -30,7 +35,7 @@ impl Keeper {
         } = fault;
         let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
         self.rebuilds += 1;
-        self.keep_evidence(&reason, divergence.as_deref(), turn);
+        self.keep_evidence(&reason, divergence.as_deref(), context);
 
         let agreed = (divergence.as_ref()).map(|it| it.agreed.unwrap_or(Position(0)));
         let mut need = agreed.map_or(Need::ANY, Need::astray_after);
@@ -42,17 +47,17 @@ impl Keeper {
                 LogIndex(u64::MAX)
             };
             need = need.stopped_at(first);
-            self.stop(reason, place, turn);
+            self.stop(reason, place, context);
         } else {
-            turn.report(Report::Rebuilding {
-                world: turn.world,
+            context.report(Report::Rebuilding {
+                world: context.world,
                 reason,
             });
         }
 
         self.strike = Some(through);
         self.suspicion = divergence.map(|it| *it);
-        self.rebuild(need, delivery, turn);
+        self.rebuild(need, delivery, context);
     }
 
     /// An audit has found this wrong with the state.
@@ -60,7 +65,7 @@ impl Keeper {
         &mut self,
         problem: &str,
         delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         reached("node: an audit finds corruption");
         let fault = Fault {
@@ -70,7 +75,7 @@ impl Keeper {
             divergence: None,
             unknown_revision: None,
         };
-        self.on_fault(fault, delivery, turn);
+        self.on_fault(fault, delivery, context);
     }
 
     /// The state has come up to an input that would take the process down.
@@ -78,11 +83,11 @@ impl Keeper {
         &mut self,
         place: Place,
         delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let reason = quarantine_reason(place);
-        self.stop(reason, Some(place), turn);
-        self.rebuild(Need::ANY.stopped_at(place.entry), delivery, turn);
+        self.stop(reason, Some(place), context);
+        self.rebuild(Need::ANY.stopped_at(place.entry), delivery, context);
     }
 
     /// No snapshot can help with a revision that this node cannot run.
@@ -90,44 +95,55 @@ impl Keeper {
         &mut self,
         needed: Revision,
         delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
-        let newest = turn.config().machine.revision;
+        let newest = context.config().machine.revision;
         let shortfall = Shortfall { needed, newest };
         (self.stopped, self.stopped_at) = (Some(shortfall.to_string()), None);
         self.is_outdated = true;
-        let world = turn.world;
-        turn.report(Report::Outdated { world, shortfall });
-        self.rebuild(Need::ANY, delivery, turn);
+        let world = context.world;
+        context.report(Report::Outdated { world, shortfall });
+        self.rebuild(Need::ANY, delivery, context);
     }
 
-    fn stop(&mut self, reason: String, place: Option<Place>, turn: &mut Turn<'_>) {
+    fn stop(&mut self, reason: String, place: Option<Place>, context: &mut Context<'_>) {
         self.stopped = Some(reason.clone());
         self.stopped_at = place.filter(|it| it.position.is_some());
-        let world = turn.world;
-        turn.report(Report::Stopped { world, reason });
+        let world = context.world;
+        context.report(Report::Stopped { world, reason });
     }
 
-    pub(super) fn rebuild(&mut self, need: Need, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+    pub(super) fn rebuild(
+        &mut self,
+        need: Need,
+        delivery: &mut Delivery,
+        context: &mut Context<'_>,
+    ) {
         self.giving_way = GivingWay::No;
-        delivery.retire(turn);
+        delivery.retire(context);
         self.saver.cancel();
-        self.shelf.distrust();
-        turn.discard((
+        self.snapshot_store.distrust();
+        context.discard((
             std::mem::take(&mut self.auditor),
             self.restore.replace(Restore::new(need)),
         ));
-        turn.again();
+        context.again();
     }
 
-    fn keep_evidence(&self, reason: &str, divergence: Option<&Divergence>, turn: &mut Turn<'_>) {
+    fn keep_evidence(
+        &self,
+        reason: &str,
+        divergence: Option<&Divergence>,
+        context: &mut Context<'_>,
+    ) {
         let name = format!(
             "evidence-{}-{}.txt",
-            turn.world,
+            context.world,
             self.rebuilds % EVIDENCE_FILES
         );
-        let (folder, reason, divergence) = (turn.folder(), reason.to_owned(), divergence.cloned());
-        turn.spawn("keep evidence", move || {
+        let (folder, reason, divergence) =
+            (context.folder(), reason.to_owned(), divergence.cloned());
+        context.spawn("keep evidence", move || {
             let trail = divergence
                 .into_iter()
                 .flat_map(|divergence| divergence.trail);

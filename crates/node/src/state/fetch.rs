@@ -16,12 +16,12 @@ use reprise_types::{LogIndex, Moment, NodeId};
 use super::transfer::{Piece, Transfer};
 use crate::limits::{PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// How many rounds of asking leave out the primary, to spare it, or a source that let us down.
 const ROUNDS_WITHOUT_PRIMARY: u32 = 3;
 /// A source whose disk has stalled still makes offers. It is left after so many rounds that bring no piece.
-const ROUNDS_OF_PATIENCE: u32 = 4;
+const MAX_IDLE_ROUNDS: u32 = 4;
 /// A source may be out of reach for so many of `Tuning::peer_timeout`, as when a packet is lost, and its pieces still come.
 const TIMEOUTS_OF_OUTAGE: u32 = 5;
 
@@ -51,7 +51,7 @@ pub(super) struct Terms {
     /// One that is not proven must lie within the log, since it may not take the log's place.
     pub commit: LogIndex,
     /// Where the log begins, if an earlier snapshot would do once the entries from there have come.
-    pub recall: Option<EntryId>,
+    pub fetch_entries: Option<EntryId>,
     /// The era whose history it must be part of.
     pub era: u64,
     /// The peer to spare.
@@ -73,12 +73,12 @@ impl Terms {
 }
 
 impl Fetch {
-    pub(super) fn new(terms: Terms, turn: &Turn<'_>) -> Self {
+    pub(super) fn new(terms: Terms, context: &Context<'_>) -> Self {
         Self {
             terms,
             transfer: None,
             storing: None,
-            ask_at: turn.now(),
+            ask_at: context.now(),
             silences: 0,
             shunned: None,
             offered_era: 0,
@@ -112,15 +112,15 @@ impl Fetch {
     }
 
     /// The terms have changed for the better, so it is worth asking again.
-    pub(super) fn take_heart(&mut self, turn: &mut Turn<'_>) {
-        (self.silences, self.ask_at) = (0, turn.wake_after(turn.tuning().peer_retry));
+    pub(super) fn take_heart(&mut self, context: &mut Context<'_>) {
+        (self.silences, self.ask_at) = (0, context.wake_after(context.tuning().peer_retry));
     }
 
     pub(super) fn on_message(
         &mut self,
         from: NodeId,
         message: SnapshotMessage,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let is_ours = |it: &Transfer, index| (it.source, it.index) == (from, index);
         match (message, &mut self.transfer) {
@@ -135,14 +135,14 @@ impl Fetch {
                 None,
             ) if self.terms.admit(index, proof, era) && self.storing.is_none() => {
                 self.offered_era = era;
-                let folder = turn.folder();
+                let folder = context.folder();
                 let begin = move || {
                     store(
                         Box::new(Receiver::new(folder, manifest, proof)?),
                         Vec::new(),
                     )
                 };
-                self.storing = Some(turn.spawn("receive a snapshot", begin));
+                self.storing = Some(context.spawn("receive a snapshot", begin));
                 self.transfer = Some(Transfer::new(from, index));
             }
             (
@@ -153,7 +153,7 @@ impl Fetch {
                 },
                 Some(transfer),
             ) if is_ours(transfer, index) => {
-                if !transfer.on_piece((number, bytes), turn) {
+                if !transfer.on_piece((number, bytes), context) {
                     return;
                 }
             }
@@ -165,7 +165,7 @@ impl Fetch {
                 },
                 Some(transfer),
             ) if is_ours(transfer, index) => {
-                self.silences += u32::from(transfer.on_reminded(round, &reading, turn));
+                self.silences += u32::from(transfer.on_reminded(round, &reading, context));
                 return;
             }
             (SnapshotMessage::Withdrawn { index }, Some(transfer)) if is_ours(transfer, index) => {
@@ -175,10 +175,10 @@ impl Fetch {
             _ => return,
         }
         self.silences = 0;
-        self.ask_at = turn.now() + self.patience(turn);
+        self.ask_at = context.now() + self.timeout(context);
     }
 
-    pub(super) fn advance(&mut self, terms: Terms, turn: &mut Turn<'_>) -> Option<Snapshot> {
+    pub(super) fn advance(&mut self, terms: Terms, context: &mut Context<'_>) -> Option<Snapshot> {
         self.terms = terms;
         if let Some(stored) = self.storing.as_ref().and_then(Pending::take) {
             self.storing = None;
@@ -188,43 +188,44 @@ impl Fetch {
                 (Ok(Stored::More(receiver)), Some(transfer)) => {
                     // After a failure, each new transfer would count its first job again.
                     self.stored += usize::from(!self.has_failed || transfer.has_begun);
-                    transfer.take_back(receiver, turn);
+                    transfer.take_back(receiver, context);
                 }
                 (Ok(Stored::More(_)), None) => {}
                 (Err(error), _) => {
                     self.has_failed = true;
-                    turn.report(Report::SnapshotFailed {
-                        world: turn.world,
+                    context.report(Report::SnapshotFailed {
+                        world: context.world,
                         problem: error.to_string(),
                     });
-                    (self.transfer, self.ask_at) = (None, turn.now() + MAX_RETRY_WAIT);
+                    (self.transfer, self.ask_at) = (None, context.now() + MAX_RETRY_WAIT);
                 }
             }
         }
 
-        let outage = turn.tuning().peer_timeout * TIMEOUTS_OF_OUTAGE;
+        let outage = context.tuning().peer_timeout * TIMEOUTS_OF_OUTAGE;
         self.transfer.take_if(|transfer| {
-            let down_since = turn.host.peers.down_since(transfer.source);
-            down_since.is_some_and(|since| turn.has_come(since + outage))
+            let down_since = context.host.peers.down_since(transfer.source);
+            down_since.is_some_and(|since| context.has_come(since + outage))
         });
         if let Some((receiver, arrived)) = self.transfer.as_mut().and_then(Transfer::take_work) {
-            self.storing = Some(turn.spawn("receive a snapshot", move || store(receiver, arrived)));
+            self.storing =
+                Some(context.spawn("receive a snapshot", move || store(receiver, arrived)));
         }
 
-        if turn.has_come(self.ask_at) {
-            self.ask_again(turn);
+        if context.has_come(self.ask_at) {
+            self.ask_again(context);
         }
         None
     }
 
-    fn ask_again(&mut self, turn: &mut Turn<'_>) {
+    fn ask_again(&mut self, context: &mut Context<'_>) {
         // A source that owns up to its stall gets no benefit of the doubt.
-        let is_ailing = |source| !turn.host.peers.is_willing_to_lead(source);
+        let is_ailing = |source| !context.host.peers.is_willing_to_lead(source);
         let rounds = |source| {
             if is_ailing(source) {
                 1
             } else {
-                ROUNDS_OF_PATIENCE
+                MAX_IDLE_ROUNDS
             }
         };
         let has_stalled = |it: &Transfer| it.is_waiting() && self.silences >= rounds(it.source);
@@ -236,57 +237,57 @@ impl Fetch {
             (self.shunned, self.silences) = (Some(stalled.source), 0);
         }
 
-        let is_congested = |&peer: &NodeId| turn.host.peers.is_congested(peer, turn.now());
+        let is_congested = |&peer: &NodeId| context.host.peers.is_congested(peer, context.now());
         if let Some(transfer) = &mut self.transfer {
-            transfer.remind(turn);
-        } else if self.silences == 0 || !self.peers_to_ask(turn).iter().any(is_congested) {
-            self.ask_for_offers(turn);
+            transfer.remind(context);
+        } else if self.silences == 0 || !self.peers_to_ask(context).iter().any(is_congested) {
+            self.ask_for_offers(context);
             self.silences += 1;
         }
-        self.ask_at = turn.wake_after(self.patience(turn));
+        self.ask_at = context.wake_after(self.timeout(context));
     }
 
-    fn ask_for_offers(&self, turn: &mut Turn<'_>) {
+    fn ask_for_offers(&self, context: &mut Context<'_>) {
         let Terms {
             first,
             proof,
-            recall,
+            fetch_entries,
             ..
         } = self.terms;
-        for peer in self.peers_to_ask(turn) {
-            turn.send(
+        for peer in self.peers_to_ask(context) {
+            context.send(
                 peer,
                 Message::Snapshot(SnapshotMessage::Want { first, proof }),
             );
-            if let Some(base) = recall {
-                turn.send(peer, Message::Recall { base });
+            if let Some(base) = fetch_entries {
+                context.send(peer, Message::FetchEntries { base });
             }
         }
     }
 
     /// The other voters, and any that may have become one since our log ended. One is spared at first, if
     /// another is within reach.
-    fn peers_to_ask(&self, turn: &Turn<'_>) -> Vec<NodeId> {
+    fn peers_to_ask(&self, context: &Context<'_>) -> Vec<NodeId> {
         let primary = self.terms.primary;
-        let likely = turn
+        let likely = context
             .host
-            .likely_voters(turn.world)
+            .likely_voters(context.world)
             .into_iter()
             .chain(primary);
-        let peers = BTreeSet::from_iter(turn.other_voters().chain(likely));
-        let mut peers = Vec::from_iter(peers.into_iter().filter(|&it| it != turn.config().node));
+        let peers = BTreeSet::from_iter(context.other_voters().chain(likely));
+        let mut peers = Vec::from_iter(peers.into_iter().filter(|&it| it != context.config().node));
 
         let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
-        let can_stand_in = |&peer: &NodeId| Some(peer) != spared && turn.host.peers.is_up(peer);
+        let can_stand_in = |&peer: &NodeId| Some(peer) != spared && context.host.peers.is_up(peer);
         if peers.iter().any(can_stand_in) {
             peers.retain(|&peer| Some(peer) != spared);
         }
         peers
     }
 
-    fn patience(&self, turn: &Turn<'_>) -> Duration {
+    fn timeout(&self, context: &Context<'_>) -> Duration {
         let unanswered = self.transfer.as_ref().map_or(0, Transfer::unanswered);
-        MAX_RETRY_WAIT.min(turn.tuning().peer_timeout * self.silences.max(unanswered).max(1))
+        MAX_RETRY_WAIT.min(context.tuning().peer_timeout * self.silences.max(unanswered).max(1))
     }
 }
 

@@ -4,30 +4,30 @@
 //! ([`save`]) and audits ([`audit`]). Anything that throws doubt on the state leads back to the
 //! first. All the slow work is in jobs, and none of it touches the copy's part in Raft.
 //!
-//! **A copy takes from a peer only a snapshot that a majority has borne out, and runs the rest of the
+//! **A copy takes from a peer only a snapshot that a majority has confirmed, and runs the rest of the
 //! log itself.** So two copies that agree have not caught the same fault from each other. The one
 //! exception is a copy that has stopped at an entry, which takes any snapshot from beyond that entry.
-//! If no peer has one, the archive's are proven too ([`borrowing`]).
+//! If no peer has one, the archive's are proven too ([`archive_fetch`]).
 //!
 //! **After an accepted loss, a snapshot from before it is used only if a log vouches for it,** since it may be
 //! of the history that was given up. That is this copy's log, or the log of a lender that follows the new era.
 
+mod archive_fetch;
+mod archive_replay;
 mod audit;
-mod borrowing;
 mod faults;
 pub(crate) mod fence;
 mod fetch;
 mod giving_way;
-mod loans;
+mod leases;
 mod need;
 pub(crate) mod poison;
-mod remaking;
 mod restore;
 mod retraction;
 mod save;
 mod scrub;
 mod shards;
-mod shelf;
+mod snapshot_store;
 mod storing;
 mod transfer;
 
@@ -41,29 +41,29 @@ use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Moment, NodeId};
 
+use self::archive_fetch::ArchiveFetch;
 use self::audit::Auditor;
-use self::borrowing::Borrowing;
 use self::giving_way::GivingWay;
 use self::need::Need;
 pub(crate) use self::restore::Rebuild;
 use self::restore::{Restore, Restored};
 use self::retraction::Retraction;
 use self::save::Saver;
-use self::shelf::Shelf;
+use self::snapshot_store::SnapshotStore;
 use self::storing::Storing;
 use crate::commit::delivery::Delivery;
 use crate::limits::MAX_REBUILDS;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
-pub(crate) struct Keeper {
+pub(crate) struct StateManager {
     /// `None` while the executor has a state.
     restore: Option<Restore>,
     saver: Saver,
     auditor: Auditor,
-    shelf: Shelf,
+    snapshot_store: SnapshotStore,
     storing: Storing,
-    borrowing: Borrowing,
+    archive_fetch: ArchiveFetch,
     giving_way: GivingWay,
     pub retraction: Retraction,
     /// The entry that a rebuilt state must get past to have outlived the last fault.
@@ -77,8 +77,8 @@ pub(crate) struct Keeper {
     is_outdated: bool,
     suspicion: Option<Divergence>,
     /// The write of the latest entries to be put back in the log, until it is durable.
-    recalled: Option<u64>,
-    recall_at: Moment,
+    fetched_entries: Option<u64>,
+    fetch_entries_at: Moment,
 }
 
 /// What a copy that needs a state has to go by.
@@ -128,15 +128,15 @@ impl<'a> Sources<'a> {
     }
 }
 
-impl Keeper {
+impl StateManager {
     pub(crate) fn new() -> Self {
         Self {
             restore: Some(Restore::new(Need::ANY)),
             saver: Saver::default(),
             auditor: Auditor::default(),
-            shelf: Shelf::default(),
+            snapshot_store: SnapshotStore::default(),
             storing: Storing::default(),
-            borrowing: Borrowing::default(),
+            archive_fetch: ArchiveFetch::default(),
             giving_way: GivingWay::No,
             retraction: Retraction::default(),
             strike: None,
@@ -145,8 +145,8 @@ impl Keeper {
             stopped_at: None,
             is_outdated: false,
             suspicion: None,
-            recalled: None,
-            recall_at: Moment::default(),
+            fetched_entries: None,
+            fetch_entries_at: Moment::default(),
         }
     }
 
@@ -167,14 +167,14 @@ impl Keeper {
         self.is_outdated || self.restore.as_ref().is_some_and(Restore::has_given_up)
     }
 
-    /// The newest snapshot that a majority has borne out.
+    /// The newest snapshot that a majority has confirmed.
     pub(crate) fn proven(&self) -> Option<&Snapshot> {
-        self.shelf.all_proven().next()
+        self.snapshot_store.all_proven().next()
     }
 
     /// Keeps the files of the snapshot that is on its way to the archive, though not the log after it.
-    pub(crate) fn hold(&mut self, snapshot: Option<&Snapshot>, turn: &mut Turn<'_>) {
-        self.shelf.hold(snapshot, turn);
+    pub(crate) fn hold(&mut self, snapshot: Option<&Snapshot>, context: &mut Context<'_>) {
+        self.snapshot_store.hold(snapshot, context);
     }
 
     /// Someone could not read the snapshot at this entry, so another is made.
@@ -182,21 +182,23 @@ impl Keeper {
         &mut self,
         index: LogIndex,
         error: &SnapshotError,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
-        let (world, problem) = (turn.world, error.to_string());
-        turn.report(Report::SnapshotFailed { world, problem });
-        self.shelf.on_failed_read(index, error);
-        turn.again();
+        let (world, problem) = (context.world, error.to_string());
+        context.report(Report::SnapshotFailed { world, problem });
+        self.snapshot_store.on_failed_read(index, error);
+        context.again();
     }
 
     /// What it is doing to get a state, if it has none.
     pub(crate) fn explain(&self) -> Option<&'static str> {
         let restore = self.restore.as_ref()?;
-        Some(match self.has_given_way() || self.borrowing.is_remaking() {
-            true => "this copy is making its snapshot again from the archive",
-            false => restore.explain(),
-        })
+        Some(
+            match self.has_given_way() || self.archive_fetch.is_replaying_archive() {
+                true => "this copy is making its snapshot again from the archive",
+                false => restore.explain(),
+            },
+        )
     }
 
     pub(crate) fn rebuild_so_far(&self) -> Rebuild {
@@ -228,48 +230,53 @@ impl Keeper {
         &mut self,
         base: LogIndex,
         delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         if self.has_given_up() {
-            self.storing.on_behind(base, turn);
+            self.storing.on_behind(base, context);
         } else if !self.restore.as_mut().is_some_and(|it| it.aim_at(base)) {
             reached("node: a copy is too far behind for the log");
-            self.rebuild(Need::behind(base), delivery, turn);
+            self.rebuild(Need::behind(base), delivery, context);
         }
     }
 
     /// Whether it wants the entries from before its log's first, for want of a snapshot.
-    pub(crate) fn is_recalling(&self) -> bool {
-        (self.restore.as_ref()).map_or(self.shelf.has_lost_anchor(), Restore::is_recalling)
+    pub(crate) fn is_fetching_entries(&self) -> bool {
+        (self.restore.as_ref()).map_or(
+            self.snapshot_store.has_lost_anchor(),
+            Restore::is_fetching_entries,
+        )
     }
 
     /// A primary that has a state may still have no proven snapshot that its log goes on from. Proving one takes
     /// a commit, and that may take a peer who is behind the log. So it asks for the entries before its first.
-    pub(crate) fn recall_for_peers(&mut self, base: EntryId, turn: &mut Turn<'_>) {
-        let is_needed = self.restore.is_none() && self.is_recalling() && base.index > LogIndex(0);
-        if is_needed && turn.has_come(self.recall_at) {
+    pub(crate) fn fetch_entries_for_peers(&mut self, base: EntryId, context: &mut Context<'_>) {
+        let is_needed =
+            self.restore.is_none() && self.is_fetching_entries() && base.index > LogIndex(0);
+        if is_needed && context.has_come(self.fetch_entries_at) {
             reached("node: a primary recalls entries for a peer's sake");
-            (turn.other_voters()).for_each(|voter| turn.send(voter, Message::Recall { base }));
-            self.recall_at = turn.wake_after(turn.tuning().peer_retry);
+            (context.other_voters())
+                .for_each(|voter| context.send(voter, Message::FetchEntries { base }));
+            self.fetch_entries_at = context.wake_after(context.tuning().peer_retry);
         }
     }
 
     /// Some have been put back, from a peer or from before a hole, and the log now begins after `base`.
-    pub(crate) fn on_recalled(
+    pub(crate) fn on_fetched_entries(
         &mut self,
         peer: Option<NodeId>,
         base: EntryId,
         write: u64,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
-        self.recalled = Some(write);
+        self.fetched_entries = Some(write);
         if let Some(restore) = &mut self.restore {
-            restore.on_recalled(peer, base, turn);
+            restore.on_fetched_entries(peer, base, context);
         }
     }
 
     pub(crate) fn awaits_flush(&self) -> bool {
-        self.recalled.is_some()
+        self.fetched_entries.is_some()
     }
 
     pub(crate) fn on_message(
@@ -277,27 +284,33 @@ impl Keeper {
         from: NodeId,
         message: SnapshotMessage,
         sources: Sources<'_>,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         let has_given_up = self.has_given_up();
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
-                match (self.shelf.offer(from, first, proof, sources, turn), proof) {
+                match (
+                    self.snapshot_store
+                        .offer(from, first, proof, sources, context),
+                    proof,
+                ) {
                     (true, _) => {}
                     (false, Proof::Proven) => self.saver.want(first),
                     (false, Proof::Unproven) => self.saver.want_unproven(first),
                 }
             }
-            (SnapshotMessage::WantPiece { index, number }, _) => {
-                self.shelf.loans.lend(from, index, number, turn)
-            }
-            (SnapshotMessage::Remind { index, round }, _) => {
-                self.shelf.loans.on_reminder(from, index, round, turn)
-            }
+            (SnapshotMessage::WantPiece { index, number }, _) => self
+                .snapshot_store
+                .leases
+                .lend(from, index, number, context),
+            (SnapshotMessage::Remind { index, round }, _) => self
+                .snapshot_store
+                .leases
+                .on_reminder(from, index, round, context),
             // Two jobs must not write at once. The peer will be asked again.
-            (SnapshotMessage::Offer { .. }, _) if self.borrowing.is_writing() => {}
-            (message, _) if has_given_up => self.storing.on_message(from, message, turn),
-            (message, Some(restore)) => restore.on_message(from, message, turn),
+            (SnapshotMessage::Offer { .. }, _) if self.archive_fetch.is_writing() => {}
+            (message, _) if has_given_up => self.storing.on_message(from, message, context),
+            (message, Some(restore)) => restore.on_message(from, message, context),
             (_, None) => {}
         }
     }
@@ -307,42 +320,46 @@ impl Keeper {
         &mut self,
         sources: Sources<'_>,
         delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<Label> {
-        self.recalled.take_if(|write| turn.is_flushed(*write));
-        self.lend(sources, delivery, turn);
+        self.fetched_entries
+            .take_if(|write| context.is_flushed(*write));
+        self.lend(sources, delivery, context);
         if self.restore.is_none() {
-            self.shelf.scrub(turn);
+            self.snapshot_store.scrub(context);
         }
-        (self.saver).advance(&mut self.shelf, delivery, turn);
+        (self.saver).advance(&mut self.snapshot_store, delivery, context);
 
         let has_given_up = self.has_given_up();
         let Some(restore) = &mut self.restore else {
-            if let Some(problem) = self.auditor.advance(self.saver.take_doubt(), turn) {
-                self.on_corrupted(&problem, delivery, turn);
+            if let Some(problem) = self.auditor.advance(self.saver.take_doubt(), context) {
+                self.on_corrupted(&problem, delivery, context);
             }
             return None;
         };
         // The saver's last job may still be writing or removing files. And a copy that has a state
         // counts as repaired, so the log that leads to it must outlive a power cut.
-        if self.saver.is_busy() || self.borrowing.is_writing() || self.recalled.is_some() {
+        if self.saver.is_busy() || self.archive_fetch.is_writing() || self.fetched_entries.is_some()
+        {
             return None;
         }
         if has_given_up {
-            let is_too_long = self.is_too_long(sources.log, turn);
-            return (self.storing).advance(is_too_long, sources, &mut self.shelf, turn);
+            let is_too_long = self.is_too_long(sources.log, context);
+            return (self.storing).advance(is_too_long, sources, &mut self.snapshot_store, context);
         }
 
         // Another try at a damaged snapshot would take the memory of a second state.
-        match restore.advance(sources, !self.borrowing.is_remaking(), turn)? {
-            Restored::Listed(proven) => self.shelf.take_stock(proven, sources.log.base().index),
+        match restore.advance(sources, !self.archive_fetch.is_replaying_archive(), context)? {
+            Restored::Listed(proven) => self
+                .snapshot_store
+                .take_stock(proven, sources.log.base().index),
             Restored::Fetched(snapshot) => return Some(snapshot),
-            Restored::Outdated(revision) => self.refuse(revision, delivery, turn),
+            Restored::Outdated(revision) => self.refuse(revision, delivery, context),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
-                delivery.restore(world, snapshot.as_ref(), self.suspicion.take(), turn);
+                delivery.restore(world, snapshot.as_ref(), self.suspicion.take(), context);
                 self.saver = Saver::from(snapshot.clone());
-                self.shelf.start_from(snapshot);
+                self.snapshot_store.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
                 return at;
             }
@@ -351,9 +368,14 @@ impl Keeper {
     }
 
     /// Only looks after the snapshots that it has, and the peers who are fetching them.
-    pub(crate) fn lend(&mut self, sources: Sources<'_>, delivery: &Delivery, turn: &mut Turn<'_>) {
-        self.shelf
-            .advance(delivery.progress(), sources.is_forced, turn);
+    pub(crate) fn lend(
+        &mut self,
+        sources: Sources<'_>,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        self.snapshot_store
+            .advance(delivery.progress(), sources.is_forced, context);
     }
 
     /// The last entry that the log can do without.
@@ -362,19 +384,22 @@ impl Keeper {
         log: &Log,
         held_by_all: LogIndex,
         delivery: &Delivery,
-        turn: &Turn<'_>,
+        context: &Context<'_>,
     ) -> LogIndex {
-        let is_too_long = self.is_too_long(log, turn);
+        let is_too_long = self.is_too_long(log, context);
         let needed = match self.restore {
-            None => (self.shelf.dispensable()).map(|it| it.min(delivery.delivered())),
-            Some(_) => self.shelf.dispensable().filter(|_| self.has_given_up()),
+            None => (self.snapshot_store.dispensable()).map(|it| it.min(delivery.delivered())),
+            Some(_) => self
+                .snapshot_store
+                .dispensable()
+                .filter(|_| self.has_given_up()),
         };
         // A peer that is a little behind would rather have entries than a whole snapshot.
         let is_unwanted = |index: &_| is_too_long || *index <= held_by_all;
         needed.filter(is_unwanted).unwrap_or_default()
     }
 
-    fn is_too_long(&self, log: &Log, turn: &Turn<'_>) -> bool {
-        log.bytes() > self.saver.longest_log(turn.tuning())
+    fn is_too_long(&self, log: &Log, context: &Context<'_>) -> bool {
+        log.bytes() > self.saver.longest_log(context.tuning())
     }
 }

@@ -7,18 +7,19 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::{Place, Stop};
 use reprise_types::{LogIndex, WorldId};
 
-use super::Keeper;
+use super::StateManager;
 use super::fence::Fence;
 use crate::commit::delivery::Delivery;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 pub(crate) struct Poison {
     quarantines: Vec<Place>,
 }
 
 impl Poison {
-    pub(crate) fn new(turn: &Turn<'_>) -> Self {
-        let mut quarantines = quarantines(turn.host.process.breadcrumbs.aborts(), turn.world);
+    pub(crate) fn new(context: &Context<'_>) -> Self {
+        let mut quarantines =
+            quarantines(context.host.process.crash_record.aborts(), context.world);
         quarantines.retain(|_| !planted("skip-quarantine"));
         Self { quarantines }
     }
@@ -27,9 +28,9 @@ impl Poison {
     pub(crate) fn advance(
         &self,
         commit: LogIndex,
-        keeper: &mut Keeper,
+        state_manager: &mut StateManager,
         delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> LogIndex {
         let ahead = (self.quarantines.iter()).filter(|it| it.entry > delivery.delivered());
         let Some(&place) = ahead.min_by_key(|it| it.entry) else {
@@ -38,24 +39,29 @@ impl Poison {
         let before = LogIndex(place.entry.0 - 1);
         if delivery.is_running() && delivery.progress().index == before {
             reached("node: a copy is quarantined");
-            keeper.quarantine(place, delivery, turn);
+            state_manager.quarantine(place, delivery, context);
         }
         commit.min(before)
     }
 }
 
 /// The input that the copy has stopped at, if it has, in the terms that `reprise rewind` goes by.
-pub(crate) fn stop(keeper: &Keeper, fence: &Fence, group: &Group, turn: &Turn<'_>) -> Option<Stop> {
-    let (Place { entry, position }, world) = (keeper.stopped_at()?, turn.world);
+pub(crate) fn stop(
+    state_manager: &StateManager,
+    fence: &Fence,
+    group: &Group,
+    context: &Context<'_>,
+) -> Option<Stop> {
+    let (Place { entry, position }, world) = (state_manager.stopped_at()?, context.world);
     Some(Stop {
         world,
         entry,
         epoch: group.log().at(entry)?.epoch,
         position: position?,
-        may_have_run: turn
+        may_have_run: context
             .host
             .process
-            .breadcrumbs
+            .crash_record
             .reach(world)
             .may_have_run(world, entry),
         is_fenced: fence.holds(group),
@@ -63,11 +69,11 @@ pub(crate) fn stop(keeper: &Keeper, fence: &Fence, group: &Group, turn: &Turn<'_
 }
 
 /// What follows the reason in a stopped copy's refusals. The directory cannot be rewound.
-pub(crate) fn advice(stop: Option<Stop>, turn: &Turn<'_>) -> String {
+pub(crate) fn advice(stop: Option<Stop>, context: &Context<'_>) -> String {
     let Some(stop) = stop.filter(|it| it.world != WorldId::DIRECTORY) else {
         return String::new();
     };
-    let listed = turn.host.listing.name_and_life(stop.world);
+    let listed = context.host.directory.name_and_life(stop.world);
     let name = listed.as_ref().map_or("NAME", |(name, _)| name);
     format!(
         "; if every copy has, install a fixed binary, or run `reprise rewind --world {name} \

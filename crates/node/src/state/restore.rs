@@ -1,6 +1,6 @@
 //! Getting a state: from this node's newest snapshot that will do, or else from a peer's.
 //!
-//! A peer's proven snapshot may be older than this copy's log. The entries between are then recalled
+//! A peer's proven snapshot may be older than this copy's log. The entries between are then fetched
 //! from that peer and put back in the log, so one sound copy is always enough to rebuild another.
 //! A log that begins after a hole, where damage took some entries, is mended in the same way.
 
@@ -25,7 +25,7 @@ use super::need::{Goal, Need};
 use super::shards::Shards;
 use crate::limits::{HOPELESS_LOADS, MAX_UNFLUSHED_BYTES};
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 pub(super) struct Restore {
     need: Need,
@@ -42,7 +42,7 @@ pub(super) struct Restore {
 
 enum Step {
     Waiting(Moment),
-    Listing(Pending<Result<Stock, SnapshotError>>),
+    DirectorySnapshot(Pending<Result<Stock, SnapshotError>>),
     /// One of them is of a history that was given up. Its files will have this prefix.
     SettingAside(String, Pending<io::Result<()>>),
     /// Among these, the newest first.
@@ -153,13 +153,13 @@ impl Restore {
 
     pub(super) fn gap(&self, through: EntryId) -> Option<Gap> {
         let is_lasting = self.is_retry;
-        self.is_recalling().then_some(Gap {
+        self.is_fetching_entries().then_some(Gap {
             through,
             is_lasting,
         })
     }
 
-    pub(super) fn is_recalling(&self) -> bool {
+    pub(super) fn is_fetching_entries(&self) -> bool {
         self.need.goal == Goal::Resume
             && matches!(&self.step, Step::Fetching(fetch) if fetch.is_idle())
     }
@@ -171,23 +171,28 @@ impl Restore {
     }
 
     /// The folder has a new snapshot, which may have the name of one that failed.
-    pub(super) fn look_again(&mut self, turn: &mut Turn<'_>) {
+    pub(super) fn look_again(&mut self, context: &mut Context<'_>) {
         self.failed.clear();
-        self.start_again(turn);
+        self.start_again(context);
     }
 
     /// The log now begins after `base`. The peer may have more.
-    pub(super) fn on_recalled(&mut self, peer: Option<NodeId>, base: EntryId, turn: &mut Turn<'_>) {
+    pub(super) fn on_fetched_entries(
+        &mut self,
+        peer: Option<NodeId>,
+        base: EntryId,
+        context: &mut Context<'_>,
+    ) {
         match &mut self.step {
             Step::Fetching(fetch) if base.index > LogIndex(0) => {
-                fetch.take_heart(turn);
+                fetch.take_heart(context);
                 if let Some(peer) = peer
-                    && turn.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+                    && context.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
                 {
-                    turn.send(peer, Message::Recall { base });
+                    context.send(peer, Message::FetchEntries { base });
                 }
             }
-            step => *step = Step::Waiting(turn.now()),
+            step => *step = Step::Waiting(context.now()),
         }
     }
 
@@ -195,10 +200,10 @@ impl Restore {
         &mut self,
         from: NodeId,
         message: SnapshotMessage,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         if let Step::Fetching(fetch) = &mut self.step {
-            fetch.on_message(from, message, turn);
+            fetch.on_message(from, message, context);
         }
     }
 
@@ -206,58 +211,58 @@ impl Restore {
         &mut self,
         sources: Sources<'_>,
         may_think_again: bool,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<Restored> {
         let terms = self.terms(sources);
         match &mut self.step {
-            Step::Waiting(until) if turn.has_come(*until) => {
-                let (folder, world) = (turn.folder(), turn.world);
+            Step::Waiting(until) if context.has_come(*until) => {
+                let (folder, world) = (context.folder(), context.world);
                 let list = move || Stock::of(&*folder, world);
-                self.step = Step::Listing(turn.spawn("find a snapshot", list));
+                self.step = Step::DirectorySnapshot(context.spawn("find a snapshot", list));
             }
             Step::Waiting(_) => {}
-            Step::Listing(stock) => match stock.take()? {
-                Ok(stock) => return Some(self.on_listed(stock, sources, turn)),
-                Err(error) => self.fail(None, error.to_string(), turn),
+            Step::DirectorySnapshot(stock) => match stock.take()? {
+                Ok(stock) => return Some(self.on_listed(stock, sources, context)),
+                Err(error) => self.fail(None, error.to_string(), context),
             },
             Step::SettingAside(prefix, kept) => match kept.take()? {
                 Ok(()) => {
-                    let (world, prefix) = (turn.world, std::mem::take(prefix));
-                    turn.report(Report::SetAside { world, prefix });
-                    self.start_again(turn);
+                    let (world, prefix) = (context.world, std::mem::take(prefix));
+                    context.report(Report::SetAside { world, prefix });
+                    self.start_again(context);
                 }
-                Err(error) => self.fail(None, error.to_string(), turn),
+                Err(error) => self.fail(None, error.to_string(), context),
             },
             Step::Choosing(own) => {
                 let is_fit = |it: &&Snapshot| {
                     self.need.is_met_by(it, sources.log) && sources.admits(it.label())
                 };
                 let chosen = own.iter().find(is_fit).cloned();
-                return self.begin(chosen, terms, turn);
+                return self.begin(chosen, terms, context);
             }
-            Step::Fetching(fetch) => match fetch.advance(terms, turn) {
-                Some(snapshot) => return Some(Restored::Fetched(self.load(snapshot, turn))),
-                None if fetch.is_in_vain() && may_think_again => self.think_again(turn),
+            Step::Fetching(fetch) => match fetch.advance(terms, context) {
+                Some(snapshot) => return Some(Restored::Fetched(self.load(snapshot, context))),
+                None if fetch.is_in_vain() && may_think_again => self.think_again(context),
                 None => {}
             },
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             Step::Reading(index, load, shards) => {
                 let index = *index;
-                match shards.advance(turn.tuning().load_jobs, turn)? {
+                match shards.advance(context.tuning().load_jobs, context)? {
                     Ok(reads) => {
-                        self.step = Step::Assembling(index, assemble(*load.take()?, reads, turn))
+                        self.step = Step::Assembling(index, assemble(*load.take()?, reads, context))
                     }
-                    Err(error) => self.fail(Some(index), error.to_string(), turn),
+                    Err(error) => self.fail(Some(index), error.to_string(), context),
                 }
             }
             Step::Assembling(index, assembled) => match (*index, assembled.take()?) {
                 // A loss may have been accepted while it was being read.
                 (_, Ok((world, snapshot))) if !sources.admits(snapshot.label()) => {
-                    turn.discard(world);
-                    self.start_again(turn);
+                    context.discard(world);
+                    self.start_again(context);
                 }
                 (_, Ok((world, snapshot))) => return Some(Restored::Loaded(world, Some(snapshot))),
-                (index, Err(problem)) => self.fail(Some(index), problem, turn),
+                (index, Err(problem)) => self.fail(Some(index), problem, context),
             },
         }
         None
@@ -273,12 +278,12 @@ impl Restore {
             ..
         }: Sources<'_>,
     ) -> Terms {
-        let recalls = self.need.goal == Goal::Resume && !planted("never-recall-entries");
+        let may_fetch_entries = self.need.goal == Goal::Resume && !planted("never-recall-entries");
         Terms {
             first: self.need.first(log),
             proof: self.need.proof(),
             commit,
-            recall: recalls.then(|| log.base()),
+            fetch_entries: may_fetch_entries.then(|| log.base()),
             era,
             primary,
         }
@@ -289,11 +294,11 @@ impl Restore {
         &mut self,
         mut stock: Stock,
         sources: Sources<'_>,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Restored {
         for damage in stock.damaged {
-            let (world, problem) = (turn.world, damage.to_string());
-            turn.report(Report::SnapshotFailed { world, problem });
+            let (world, problem) = (context.world, damage.to_string());
+            context.report(Report::SnapshotFailed { world, problem });
         }
         (stock.snapshots).retain(|it| !self.failed.contains(&it.label().index));
         let (admitted, others): (Vec<_>, _) = stock
@@ -310,10 +315,10 @@ impl Restore {
             .into_iter()
             .find(|it| !sources.log.reaches(it.label().into()))
         {
-            Some(given_up) => set_aside(given_up, turn),
+            Some(given_up) => set_aside(given_up, context),
             None => Step::Choosing(admitted),
         };
-        turn.again();
+        context.again();
         Restored::Listed(proven)
     }
 
@@ -321,20 +326,21 @@ impl Restore {
         &mut self,
         own: Option<Snapshot>,
         terms: Terms,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<Restored> {
         match own {
             Some(snapshot) => {
-                self.load(snapshot, turn);
+                self.load(snapshot, context);
                 None
             }
             None if terms.first == LogIndex(0) => {
-                let world = reprise_actor::empty_world(turn.world, &turn.host.process.runtime);
+                let world =
+                    reprise_actor::empty_world(context.world, &context.host.process.runtime);
                 Some(Restored::Loaded(Box::new(world), None))
             }
             None => {
-                self.step = Step::Fetching(Box::new(Fetch::new(terms, turn)));
-                turn.again();
+                self.step = Step::Fetching(Box::new(Fetch::new(terms, context)));
+                context.again();
                 None
             }
         }
@@ -342,7 +348,7 @@ impl Restore {
 
     /// No peer has what is needed, so this node's own snapshots are worth another try: the disk may
     /// have failed only once, and the other peer's log may well lead on from them.
-    fn think_again(&mut self, turn: &mut Turn<'_>) {
+    fn think_again(&mut self, context: &mut Context<'_>) {
         match self.need.goal {
             Goal::Pass(_) => return,
             Goal::CatchUp(_) => reached("node: a copy that is behind goes back to its own state"),
@@ -353,41 +359,41 @@ impl Restore {
             is_retry,
             ..Self::new(self.need)
         };
-        turn.again();
+        context.again();
     }
 
-    fn start_again(&mut self, turn: &mut Turn<'_>) {
-        self.step = Step::Waiting(turn.now());
-        turn.again();
+    fn start_again(&mut self, context: &mut Context<'_>) {
+        self.step = Step::Waiting(context.now());
+        context.again();
     }
 
-    fn load(&mut self, snapshot: Snapshot, turn: &mut Turn<'_>) -> Label {
+    fn load(&mut self, snapshot: Snapshot, context: &mut Context<'_>) -> Label {
         reached("node: a snapshot is loaded");
         let (label, revision) = (snapshot.label(), snapshot.revision());
-        self.step = if turn.config().can_run(revision) || planted("load-newer-snapshot") {
-            let (load, jobs) = Load::new(turn.folder(), snapshot);
+        self.step = if context.config().can_run(revision) || planted("load-newer-snapshot") {
+            let (load, jobs) = Load::new(context.folder(), snapshot);
             Step::Reading(label.index, Some(Box::new(load)), Shards::new(jobs))
         } else {
             reached("node: a snapshot is of too new a revision");
             Step::Outdated(revision)
         };
-        turn.again();
+        context.again();
         label
     }
 
-    fn fail(&mut self, index: Option<LogIndex>, problem: String, turn: &mut Turn<'_>) {
+    fn fail(&mut self, index: Option<LogIndex>, problem: String, context: &mut Context<'_>) {
         reached("node: a snapshot cannot be loaded");
-        let world = turn.world;
-        turn.report(Report::SnapshotFailed { world, problem });
+        let world = context.world;
+        context.report(Report::SnapshotFailed { world, problem });
 
         let is_first = index.is_some_and(|index| self.failed.insert(index));
         self.relapses = self.relapses.saturating_add(u32::from(!is_first));
         let wait = match is_first {
-            true => turn.tuning().peer_retry,
+            true => context.tuning().peer_retry,
             false => MAX_RETRY_WAIT,
         };
-        let abandoned = std::mem::replace(&mut self.step, Step::Waiting(turn.wake_after(wait)));
-        turn.discard(abandoned);
+        let abandoned = std::mem::replace(&mut self.step, Step::Waiting(context.wake_after(wait)));
+        context.discard(abandoned);
     }
 }
 
@@ -406,13 +412,13 @@ impl Stock {
     }
 }
 
-fn set_aside(snapshot: Snapshot, turn: &mut Turn<'_>) -> Step {
+fn set_aside(snapshot: Snapshot, context: &mut Context<'_>) -> Step {
     reached("node: a snapshot is of a history that was given up");
-    let place = turn.aside(snapshot.label().into());
+    let place = context.aside(snapshot.label().into());
     let prefix = aside::prefix(place.world, place.last);
     Step::SettingAside(
         prefix,
-        turn.spawn("set a snapshot aside", move || {
+        context.spawn("set a snapshot aside", move || {
             place.take_snapshot(&snapshot)
         }),
     )
@@ -421,10 +427,10 @@ fn set_aside(snapshot: Snapshot, turn: &mut Turn<'_>) -> Step {
 fn assemble(
     load: Load,
     reads: Vec<ShardRead>,
-    turn: &mut Turn<'_>,
+    context: &mut Context<'_>,
 ) -> Pending<Result<(Box<World>, Snapshot), String>> {
-    let runtime = turn.host.process.runtime.clone();
-    turn.spawn("assemble a world", move || {
+    let runtime = context.host.process.runtime.clone();
+    context.spawn("assemble a world", move || {
         let (frozen, snapshot) = load.finish(reads).map_err(|it| it.to_string())?;
         let world = World::restore(runtime, frozen).map_err(|it| it.to_string())?;
         Ok((Box::new(world), snapshot))

@@ -12,7 +12,7 @@ use reprise_types::{Epoch, LogIndex, Moment, Position, WorldId};
 use reprise_wal::Folder;
 
 use crate::commit::delivery::Delivery;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Retraction {
@@ -28,36 +28,41 @@ pub(crate) struct Retraction {
 }
 
 impl Retraction {
-    pub(super) fn begin(&mut self, fault: &Fault, delivery: &Delivery, turn: &mut Turn<'_>) {
-        if turn.world != WorldId::DIRECTORY {
+    pub(super) fn begin(&mut self, fault: &Fault, delivery: &Delivery, context: &mut Context<'_>) {
+        if context.world != WorldId::DIRECTORY {
             self.owed_after = self.owed_after.max(Some(delivery.delivered()));
             // Every copy may have stopped at the same input, and then none could run a doubt.
             self.is_urgent |= fault.place.is_none();
             self.asked_in = Epoch(0);
-            turn.again();
+            context.again();
             return;
         }
-        let host = &mut *turn.host;
-        let is_corrupted = !host.agreed_listing.is_intact() || !host.listing.is_intact();
-        if !host.agreed_listing.is_intact() {
-            host.agreed_listing = host.process.empty_listing();
+        let host = &mut *context.host;
+        let is_corrupted = !host.agreed_directory.is_intact() || !host.directory.is_intact();
+        if !host.agreed_directory.is_intact() {
+            host.agreed_directory = host.process.empty_directory();
         }
         if is_corrupted {
-            host.listing = host.agreed_listing.clone();
+            host.directory = host.agreed_directory.clone();
         }
-        // A listing that nothing speaks against is better than none at all.
+        // A directory snapshot that nothing speaks against is better than none at all.
         let is_suspect = is_corrupted || fault.divergence.is_some();
-        if (is_suspect || host.agreed_listing.position() > Position(0))
+        if (is_suspect || host.agreed_directory.position() > Position(0))
             && !planted("keep-wrong-listing")
         {
-            let state = delivery.progress().incarnation;
-            let news = || ToGateway::Withdrawn(state, host.agreed_listing.clone());
-            (host.process).tell_gateways(turn.world, turn.effects, news);
+            let state = delivery.progress().generation;
+            let news = || ToGateway::Withdrawn(state, host.agreed_directory.clone());
+            (host.process).tell_gateways(context.world, context.effects, news);
         }
     }
 
     /// Settles what is owed, and keeps the file in step with that. The log ends at `last`.
-    pub(crate) fn review(&mut self, last: LogIndex, delivery: &Delivery, turn: &mut Turn<'_>) {
+    pub(crate) fn review(
+        &mut self,
+        last: LogIndex,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
         if let Some(is_there) = self.noting.as_ref().and_then(Pending::take) {
             self.noting = None;
             if self.is_noted.replace(is_there).is_none() && is_there {
@@ -71,13 +76,14 @@ impl Retraction {
         let is_owed = self.owed_after.is_some();
         self.is_urgent &= is_owed;
 
-        if turn.world != WorldId::DIRECTORY
+        if context.world != WorldId::DIRECTORY
             && self.noting.is_none()
             && self.is_noted != Some(is_owed)
         {
-            let (folder, name) = (turn.folder(), format!("doubt-{}", turn.world));
+            let (folder, name) = (context.folder(), format!("doubt-{}", context.world));
             let wanted = self.is_noted.map(|_| is_owed);
-            self.noting = Some(turn.spawn("note a doubt", move || note(&*folder, &name, wanted)));
+            self.noting =
+                Some(context.spawn("note a doubt", move || note(&*folder, &name, wanted)));
         }
     }
 
@@ -86,16 +92,16 @@ impl Retraction {
         &mut self,
         is_serving: bool,
         epoch: Epoch,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<Input> {
         self.owed_after?;
-        let is_due =
-            self.is_urgent && self.asked_in < epoch || is_serving && turn.has_come(self.retry_at);
+        let is_due = self.is_urgent && self.asked_in < epoch
+            || is_serving && context.has_come(self.retry_at);
         is_due.then(|| {
             reached("node: a copy that was wrong has a doubt logged");
             self.asked_in = epoch;
-            self.retry_at = turn.wake_after(turn.tuning().input_retry);
-            Input::Doubt
+            self.retry_at = context.wake_after(context.tuning().input_retry);
+            Input::InvalidateViews
         })
     }
 }

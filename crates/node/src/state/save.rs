@@ -11,10 +11,10 @@ use reprise_types::{LogIndex, Moment};
 use reprise_world::Frozen;
 
 use super::shards::Shards;
-use super::shelf::Shelf;
+use super::snapshot_store::SnapshotStore;
 use crate::commit::delivery::Delivery;
 use crate::limits::MAX_SNAPSHOT_LOG_BYTES;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Saver {
@@ -27,11 +27,11 @@ pub(super) struct Saver {
     wanted: Option<LogIndex>,
     /// The same, for someone who cannot wait for a majority.
     wanted_unproven: Option<LogIndex>,
-    /// Whether a majority has borne out the state that is being frozen or written.
-    is_borne_out: bool,
+    /// Whether a majority has confirmed the state that is being frozen or written.
+    is_confirmed: bool,
     /// The state has been given up, so the present job is the last.
     is_cancelled: bool,
-    /// A snapshot did not bear out the state's hashes, and the fault may be the state's.
+    /// A snapshot did not confirm the state's hashes, and the fault may be the state's.
     has_doubt: bool,
     rest_until: Option<Moment>,
 }
@@ -71,8 +71,8 @@ impl Saver {
     }
 
     /// A copy with nothing to restart from does not wait: its own word is better than none.
-    fn can_await_majority(&self, shelf: &Shelf, delivery: &Delivery) -> bool {
-        !self.is_urgent(delivery) && !shelf.is_bare()
+    fn can_await_majority(&self, snapshot_store: &SnapshotStore, delivery: &Delivery) -> bool {
+        !self.is_urgent(delivery) && !snapshot_store.is_bare()
     }
 
     pub(super) fn cancel(&mut self) {
@@ -103,36 +103,44 @@ impl Saver {
             .max(tuning.snapshot_log_bytes)
     }
 
-    pub(super) fn advance(&mut self, shelf: &mut Shelf, delivery: &Delivery, turn: &mut Turn<'_>) {
+    pub(super) fn advance(
+        &mut self,
+        snapshot_store: &mut SnapshotStore,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
         let step = std::mem::take(&mut self.step);
         if self.is_cancelled {
             match step {
                 Step::Idle => {}
                 Step::Writing(ref job, _) if !job.has_ended() => self.step = step,
                 Step::Tidying(ref job) if !job.has_ended() => self.step = step,
-                step => turn.discard(step),
+                step => context.discard(step),
             }
             return;
         }
-        if self.rest_until.is_some_and(|until| !turn.has_come(until)) {
+        if self
+            .rest_until
+            .is_some_and(|until| !context.has_come(until))
+        {
             self.step = step;
             return;
         }
 
         self.step = self
-            .next(step, shelf, delivery, turn)
+            .next(step, snapshot_store, delivery, context)
             .unwrap_or_else(|error| {
                 reached("node: a snapshot fails");
-                turn.report(Report::SnapshotFailed {
-                    world: turn.world,
+                context.report(Report::SnapshotFailed {
+                    world: context.world,
                     problem: error.to_string(),
                 });
                 if error.is_damage() {
                     (self.previous, self.has_doubt) = (None, true);
                 }
-                shelf.clutter();
+                snapshot_store.clutter();
                 self.want(LogIndex(1));
-                self.rest_until = Some(turn.wake_after(MAX_RETRY_WAIT));
+                self.rest_until = Some(context.wake_after(MAX_RETRY_WAIT));
                 Step::Idle
             });
     }
@@ -140,47 +148,52 @@ impl Saver {
     fn next(
         &mut self,
         step: Step,
-        shelf: &mut Shelf,
+        snapshot_store: &mut SnapshotStore,
         delivery: &Delivery,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Result<Step, SnapshotError> {
         Ok(match step {
-            Step::Idle => self.begin(shelf, delivery, turn),
+            Step::Idle => self.begin(snapshot_store, delivery, context),
             // It may share the damaged block, and would then fail its check only when all the work is done.
             Step::Resting(_) | Step::Reading(..)
-                if self.previous.is_some() && shelf.has_damage() && !planted("build-on-damage") =>
+                if self.previous.is_some()
+                    && snapshot_store.has_damage()
+                    && !planted("build-on-damage") =>
             {
                 reached("node: a snapshot that builds on a damaged one is given up");
-                turn.discard(step);
-                shelf.clutter();
-                self.begin(shelf, delivery, turn)
+                context.discard(step);
+                snapshot_store.clutter();
+                self.begin(snapshot_store, delivery, context)
             }
-            Step::Freezing(_) if self.is_borne_out && !self.can_await_majority(shelf, delivery) => {
-                turn.discard(step);
-                self.begin(shelf, delivery, turn)
+            Step::Freezing(_)
+                if self.is_confirmed && !self.can_await_majority(snapshot_store, delivery) =>
+            {
+                context.discard(step);
+                self.begin(snapshot_store, delivery, context)
             }
-            Step::Freezing(ref frozen) => frozen.take().map_or(step, |it| self.write(it, turn)),
-            Step::Resting(writer) => {
-                Step::Writing(turn.spawn("write a snapshot", || writer.step()), turn.now())
-            }
+            Step::Freezing(ref frozen) => frozen.take().map_or(step, |it| self.write(it, context)),
+            Step::Resting(writer) => Step::Writing(
+                context.spawn("write a snapshot", || writer.step()),
+                context.now(),
+            ),
             Step::Writing(ref written, since) => match written.take().transpose()? {
                 None => step,
                 Some(Written::More(writer)) => {
-                    self.rest_until = Some(turn.rest_after(since));
+                    self.rest_until = Some(context.rest_after(since));
                     Step::Resting(writer)
                 }
                 Some(Written::Done(snapshot)) => {
-                    let (check, jobs) = Check::new(turn.folder(), snapshot.clone());
-                    turn.again();
+                    let (check, jobs) = Check::new(context.folder(), snapshot.clone());
+                    context.again();
                     Step::Reading(snapshot, Box::new(check), Shards::new(jobs))
                 }
             },
             Step::Reading(snapshot, check, mut shards) => {
-                match shards.advance(1, turn).transpose()? {
+                match shards.advance(1, context).transpose()? {
                     None => Step::Reading(snapshot, check, shards),
                     Some(reads) => {
                         let checked =
-                            turn.spawn("check a snapshot", || check.finish(reads).map(drop));
+                            context.spawn("check a snapshot", || check.finish(reads).map(drop));
                         Step::Checking(snapshot, checked)
                     }
                 }
@@ -192,34 +205,39 @@ impl Saver {
                     self.wanted.take_if(is_met);
                     self.wanted_unproven.take_if(is_met);
                     self.previous = Some(snapshot.clone());
-                    shelf.add(snapshot.clone(), self.is_borne_out);
-                    turn.again();
+                    snapshot_store.add(snapshot.clone(), self.is_confirmed);
+                    context.again();
                     Step::Idle
                 }
             },
             Step::Tidying(ref tidied) => match tidied.take().transpose()? {
                 None => step,
                 Some(()) => {
-                    turn.again();
+                    context.again();
                     Step::Idle
                 }
             },
         })
     }
 
-    fn begin(&mut self, shelf: &mut Shelf, delivery: &Delivery, turn: &mut Turn<'_>) -> Step {
+    fn begin(
+        &mut self,
+        snapshot_store: &mut SnapshotStore,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> Step {
         if !delivery.is_running() {
             return Step::Idle;
         }
-        if shelf.take_damage() {
+        if snapshot_store.take_damage() {
             self.previous = None;
             self.want(LogIndex(1));
         }
-        if let Some(mut kept) = shelf.take_clutter() {
+        if let Some(mut kept) = snapshot_store.take_clutter() {
             kept.extend(self.previous.clone());
-            let (folder, world) = (turn.folder(), turn.world);
+            let (folder, world) = (context.folder(), context.world);
             let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
-            return Step::Tidying(turn.spawn("remove old snapshots", tidy));
+            return Step::Tidying(context.spawn("remove old snapshots", tidy));
         }
 
         let progress = delivery.progress();
@@ -229,25 +247,25 @@ impl Saver {
             .previous
             .as_ref()
             .is_none_or(|it| it.label().index < progress.index);
-        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, turn));
+        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, context));
         // One that is not proven never will be, so another must follow it.
-        if !is_owed && shelf.unproven().is_none() {
+        if !is_owed && snapshot_store.unproven().is_none() {
             return Step::Idle;
         }
         self.saved = Some(progress.effort);
-        let (frozen, promise) = Pending::new(turn.world);
-        self.is_borne_out = self.can_await_majority(shelf, delivery);
-        let proof = match self.is_borne_out {
+        let (frozen, promise) = Pending::new(context.world);
+        self.is_confirmed = self.can_await_majority(snapshot_store, delivery);
+        let proof = match self.is_confirmed {
             true => Proof::Proven,
             false => Proof::Unproven,
         };
-        turn.tell_executor(ToExecutor::Freeze(proof, promise));
+        context.tell_executor(ToExecutor::Freeze(proof, promise));
         Step::Freezing(frozen)
     }
 
     /// Whether the log has grown too long to replay, or too large to keep.
-    fn is_due(&self, effort: Effort, turn: &Turn<'_>) -> bool {
-        let config = turn.config();
+    fn is_due(&self, effort: Effort, context: &Context<'_>) -> bool {
+        let config = context.config();
         // Each node takes its first at a different point, which keeps the later ones apart too.
         let place = config.node.0 - 1;
         let thirds = if self.saved.is_none() {
@@ -263,11 +281,11 @@ impl Saver {
                 >= self.log_bytes_between(&config.tuning) * thirds
     }
 
-    fn write(&self, (label, frozen): (Label, Frozen), turn: &mut Turn<'_>) -> Step {
-        let (folder, previous) = (turn.folder(), self.previous.clone());
-        let (nonce, options) = (turn.host.random.random(), turn.tuning().snapshots);
+    fn write(&self, (label, frozen): (Label, Frozen), context: &mut Context<'_>) -> Step {
+        let (folder, previous) = (context.folder(), self.previous.clone());
+        let (nonce, options) = (context.host.random.random(), context.tuning().snapshots);
         let write =
             move || Writer::new(folder, label, frozen, previous.as_ref(), nonce, options).step();
-        Step::Writing(turn.spawn("write a snapshot", write), turn.now())
+        Step::Writing(context.spawn("write a snapshot", write), context.now())
     }
 }

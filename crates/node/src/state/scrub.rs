@@ -8,7 +8,7 @@ use reprise_snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -28,31 +28,31 @@ impl Scrubber {
     pub(super) fn advance(
         &mut self,
         snapshot: Option<&Snapshot>,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<(LogIndex, SnapshotError)> {
         // The files of one that has been replaced may be gone, so a read of those is abandoned.
         (self.pass).take_if(|pass| !snapshot.is_some_and(|it| it.is_same_as(&pass.snapshot)));
         let snapshot = snapshot.filter(|_| !planted("never-scrub-snapshots"))?;
-        let rest = turn.tuning().snapshot_scrub / snapshot.part_count();
+        let rest = context.tuning().snapshot_scrub / snapshot.part_count();
         let pass = self.pass.get_or_insert_with(|| Pass {
             snapshot: snapshot.clone(),
             part: 0,
             // Worlds that were loaded together are not read together.
-            due: turn.now() + turn.jitter(rest),
+            due: context.now() + context.jitter(rest),
             reading: None,
         });
 
         if let Some(reading) = &pass.reading {
             let error = reading.take()?.err();
-            (pass.reading, pass.due) = (None, turn.wake_after(rest));
+            (pass.reading, pass.due) = (None, context.wake_after(rest));
             pass.part = (pass.part + 1) % snapshot.part_count();
             let error = error.inspect(|_| reached("node: a scrub cannot read a snapshot"))?;
             return Some((snapshot.label().index, error));
         }
-        if turn.has_come(pass.due) {
-            let (snapshot, part, folder) = (snapshot.clone(), pass.part, turn.folder());
+        if context.has_come(pass.due) {
+            let (snapshot, part, folder) = (snapshot.clone(), pass.part, context.folder());
             let read = move || snapshot.scrub(&*folder, part);
-            pass.reading = Some(turn.spawn("scrub a snapshot", read));
+            pass.reading = Some(context.spawn("scrub a snapshot", read));
         }
         None
     }

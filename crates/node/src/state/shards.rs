@@ -3,7 +3,7 @@
 use reprise_actor::Pending;
 use reprise_snapshot::{ShardJob, ShardRead, SnapshotError};
 
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 pub(super) struct Shards {
     waiting: Vec<ShardJob>,
@@ -30,7 +30,7 @@ impl Shards {
     pub(super) fn advance(
         &mut self,
         at_once: usize,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) -> Option<Result<Vec<ShardRead>, SnapshotError>> {
         self.running.retain(|job| match job.take() {
             Some(Ok(read)) => {
@@ -48,7 +48,7 @@ impl Shards {
             && let Some(job) = self.waiting.pop()
         {
             self.running
-                .push(turn.spawn("read a shard", move || job.run()));
+                .push(context.spawn("read a shard", move || job.run()));
         }
 
         let finish = || {

@@ -11,9 +11,9 @@ use reprise_types::{LogIndex, NodeId};
 
 use super::Sources;
 use super::fetch::{Fetch, Terms};
-use super::shelf::Shelf;
+use super::snapshot_store::SnapshotStore;
 use crate::peers::message::SnapshotMessage;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Storing {
@@ -32,19 +32,19 @@ enum Step {
 }
 
 impl Storing {
-    pub(super) fn on_behind(&mut self, base: LogIndex, turn: &mut Turn<'_>) {
+    pub(super) fn on_behind(&mut self, base: LogIndex, context: &mut Context<'_>) {
         self.behind = Some(base);
-        turn.again();
+        context.again();
     }
 
     pub(super) fn on_message(
         &mut self,
         from: NodeId,
         message: SnapshotMessage,
-        turn: &mut Turn<'_>,
+        context: &mut Context<'_>,
     ) {
         if let Step::Fetching(fetch) = &mut self.step {
-            fetch.on_message(from, message, turn);
+            fetch.on_message(from, message, context);
         }
     }
 
@@ -53,53 +53,54 @@ impl Storing {
         &mut self,
         is_too_long: bool,
         sources: Sources<'_>,
-        shelf: &mut Shelf,
-        turn: &mut Turn<'_>,
+        snapshot_store: &mut SnapshotStore,
+        context: &mut Context<'_>,
     ) -> Option<Label> {
-        let terms = terms(sources, shelf, self.behind);
+        let terms = terms(sources, snapshot_store, self.behind);
         match &mut self.step {
             Step::Idle => {
                 let base = sources.log.base().index;
-                if let Some(kept) = shelf.take_clutter() {
-                    let (folder, world) = (turn.folder(), turn.world);
+                if let Some(kept) = snapshot_store.take_clutter() {
+                    let (folder, world) = (context.folder(), context.world);
                     let tidy = move || snapshot::remove_unused(&*folder, world, &kept);
-                    self.step = Step::Tidying(turn.spawn("remove old snapshots", tidy));
-                } else if self.behind.is_some() || is_too_long && shelf.dispensable() <= Some(base)
+                    self.step = Step::Tidying(context.spawn("remove old snapshots", tidy));
+                } else if self.behind.is_some()
+                    || is_too_long && snapshot_store.dispensable() <= Some(base)
                 {
-                    self.step = Step::Fetching(Box::new(Fetch::new(terms, turn)));
-                    turn.again();
+                    self.step = Step::Fetching(Box::new(Fetch::new(terms, context)));
+                    context.again();
                 }
             }
             Step::Fetching(fetch) => {
-                let snapshot = fetch.advance(terms, turn)?;
+                let snapshot = fetch.advance(terms, context)?;
                 reached("node: a stopped copy stores a snapshot that it cannot run");
                 let label = snapshot.label();
-                shelf.anchor_at(snapshot);
+                snapshot_store.anchor_at(snapshot);
                 *self = Self::default();
-                turn.again();
+                context.again();
                 return Some(label);
             }
             Step::Tidying(tidied) => {
                 if let Err(error) = tidied.take()? {
-                    let (world, problem) = (turn.world, error.to_string());
-                    turn.report(Report::SnapshotFailed { world, problem });
+                    let (world, problem) = (context.world, error.to_string());
+                    context.report(Report::SnapshotFailed { world, problem });
                 }
                 self.step = Step::Idle;
-                turn.again();
+                context.again();
             }
         }
         None
     }
 }
 
-fn terms(sources: Sources<'_>, shelf: &Shelf, behind: Option<LogIndex>) -> Terms {
-    let own = shelf.all_proven().map(|it| it.label().index);
+fn terms(sources: Sources<'_>, snapshot_store: &SnapshotStore, behind: Option<LogIndex>) -> Terms {
+    let own = snapshot_store.all_proven().map(|it| it.label().index);
     let own = own.fold(sources.log.base().index, Ord::max);
     Terms {
         first: LogIndex(own.0 + 1).max(behind.unwrap_or_default()),
         proof: Proof::Proven,
         commit: sources.commit,
-        recall: None,
+        fetch_entries: None,
         era: sources.era,
         primary: sources.primary,
     }

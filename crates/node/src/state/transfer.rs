@@ -11,7 +11,7 @@ use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 
 use crate::limits::PIECES_IN_FLIGHT;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// A piece's number, and its bytes.
 pub(super) type Piece = (u32, Bytes);
@@ -57,11 +57,11 @@ impl Transfer {
     }
 
     /// Returns whether it was awaited.
-    pub(super) fn on_piece(&mut self, piece: Piece, turn: &Turn<'_>) -> bool {
+    pub(super) fn on_piece(&mut self, piece: Piece, context: &Context<'_>) -> bool {
         let Some((asked_at, _)) = self.asked.remove(&piece.0) else {
             return false;
         };
-        self.window = match turn.now().since(asked_at) <= turn.tuning().peer_timeout {
+        self.window = match context.now().since(asked_at) <= context.tuning().peer_timeout {
             true => PIECES_IN_FLIGHT.min(self.window * 2),
             false => (self.window / 2).max(1),
         };
@@ -69,11 +69,11 @@ impl Transfer {
         true
     }
 
-    pub(super) fn remind(&mut self, turn: &mut Turn<'_>) {
+    pub(super) fn remind(&mut self, context: &mut Context<'_>) {
         if self.is_waiting() {
             self.round += 1;
             let (index, round) = (self.index, self.round);
-            turn.send(
+            context.send(
                 self.source,
                 Message::Snapshot(SnapshotMessage::Remind { index, round }),
             );
@@ -81,7 +81,12 @@ impl Transfer {
     }
 
     /// Asks again for what is lost. Returns whether any piece should have come before this answer.
-    pub(super) fn on_reminded(&mut self, round: u32, reading: &[u32], turn: &mut Turn<'_>) -> bool {
+    pub(super) fn on_reminded(
+        &mut self,
+        round: u32,
+        reading: &[u32],
+        context: &mut Context<'_>,
+    ) -> bool {
         self.answered = round;
         let mut missed = Vec::new();
         for (&number, (_, since)) in self.asked.iter_mut().filter(|(_, it)| it.1 < round) {
@@ -90,7 +95,7 @@ impl Transfer {
         }
         for &number in missed.iter().filter(|it| !reading.contains(it)) {
             reached("node: a piece that was lost is asked for again");
-            self.ask(number, turn);
+            self.ask(number, context);
         }
         !missed.is_empty()
     }
@@ -102,20 +107,20 @@ impl Transfer {
         Some((receiver, std::mem::take(&mut self.arrived)))
     }
 
-    pub(super) fn take_back(&mut self, receiver: Box<Receiver>, turn: &mut Turn<'_>) {
+    pub(super) fn take_back(&mut self, receiver: Box<Receiver>, context: &mut Context<'_>) {
         for number in receiver.outstanding() {
             let has_arrived = self.arrived.iter().any(|(arrived, _)| *arrived == number);
             if !has_arrived && self.asked.len() < self.window && !self.asked.contains_key(&number) {
-                self.asked.insert(number, (turn.now(), self.round));
-                self.ask(number, turn);
+                self.asked.insert(number, (context.now(), self.round));
+                self.ask(number, context);
             }
         }
         (self.receiver, self.has_begun) = (Some(receiver), true);
     }
 
-    fn ask(&self, number: u32, turn: &mut Turn<'_>) {
+    fn ask(&self, number: u32, context: &mut Context<'_>) {
         let index = self.index;
-        turn.send(
+        context.send(
             self.source,
             Message::Snapshot(SnapshotMessage::WantPiece { index, number }),
         );

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use reprise_actor::{Actor, Breadcrumbs, Config, Effect, Now, Process, Reach, Tuning};
+use reprise_actor::{Actor, Config, CrashRecord, Effect, Now, Process, Reach, Tuning};
 use reprise_auth::Authenticator;
 use reprise_node::Node;
 use reprise_sandbox::{Compilation, Runtime};
@@ -50,7 +50,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
 #[derive(Default)]
 struct Diskless(Reach);
 
-impl Breadcrumbs for Diskless {
+impl CrashRecord for Diskless {
     fn aborts(&self) -> &[(WorldId, Place)] {
         &[]
     }

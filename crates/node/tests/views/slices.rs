@@ -25,7 +25,7 @@ impl Rig {
     fn release_view(&mut self) {
         self.inbox.push_back(ViewEvent::Local(ToViews::Release {
             ticket: ticket(),
-            edition: self.catalog.as_ref().unwrap().0,
+            catalog_version: self.catalog.as_ref().unwrap().0,
             viewer: self.viewer,
             feeds: self.view.drain(..).map(|it| it.0).collect(),
         }));
@@ -202,7 +202,7 @@ fn one_that_is_too_costly_to_follow_while_it_is_opened_is_refused_with_the_penal
 fn an_upgrade_drops_one_that_is_half_open_for_its_gateway_to_ask_again() {
     let mut rig = Rig::with_mischief();
     rig.watch("SELECT * FROM note WHERE id = 0", None);
-    let edition = rig.catalog.as_ref().unwrap().0;
+    let catalog_version = rig.catalog.as_ref().unwrap().0;
     rig.ask_for_view(&long_lists(60), None);
     (0..3).for_each(|_| _ = rig.take_turn());
 
@@ -221,7 +221,7 @@ fn an_upgrade_drops_one_that_is_half_open_for_its_gateway_to_ask_again() {
     (0..5).for_each(|_| rig.log_inputs(vec![Input::Upgrade { upgrade, budget_us }]));
     let heard = rig.catch_up();
 
-    assert!(rig.catalog.as_ref().unwrap().0 > edition);
+    assert!(rig.catalog.as_ref().unwrap().0 > catalog_version);
     assert!(!heard.contains(&Heard::Watching));
     assert_eq!(rig.followed(), []);
 }

@@ -15,8 +15,8 @@ use reprise_world::World;
 
 use self::pairing::Pairing;
 pub use self::report::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
-use crate::playhead::Step;
-use crate::{Deed, Past, Point, Span, deed};
+use crate::replay_cursor::Step;
+use crate::{HistoryEvent, Past, Point, Span, history_event};
 
 /// The world that runs the candidate.
 struct Understudy {
@@ -30,19 +30,19 @@ impl Past {
     /// If it `isolates` them, the candidate goes back to the recorded state after each difference, so
     /// that none is merely the consequence of another.
     pub fn rehearse(&self, span: Span, module: &Bytes, isolates: bool) -> Result<Rehearsal> {
-        let mut playhead = self.play(&self.origins(span)?[0], span.to)?;
-        span.from.map_or(Ok(()), |from| playhead.skip(from))?;
+        let mut cursor = self.play(&self.origins(span)?[0], span.to)?;
+        span.from.map_or(Ok(()), |from| cursor.skip(from))?;
 
         let mut report = Rehearsal::default();
-        let mut understudy = self.cast(&mut playhead.world, module)?;
+        let mut understudy = self.cast(&mut cursor.world, module)?;
         report
             .starts
-            .extend(understudy.is_ok().then_some(playhead.world.position()));
-        let mut is_paused = playhead.world.is_paused();
-        while let Some(step) = playhead.step(span.to)? {
+            .extend(understudy.is_ok().then_some(cursor.world.position()));
+        let mut is_paused = cursor.world.is_paused();
+        while let Some(step) = cursor.step(span.to)? {
             // Taking the candidate ends a pause, so it sits that out, and begins again from what was imported.
-            let was_paused = std::mem::replace(&mut is_paused, playhead.world.is_paused());
-            let has_missed = was_paused && !(is_paused && step.deeds.is_empty());
+            let was_paused = std::mem::replace(&mut is_paused, cursor.world.is_paused());
+            let has_missed = was_paused && !(is_paused && step.history_events.is_empty());
             let has_strayed = match &mut understudy {
                 Ok(it) if !step.published && !was_paused => {
                     it.follow(&step, span.to, &mut report)?
@@ -52,21 +52,21 @@ impl Past {
             if step.published || has_missed || has_strayed && isolates {
                 let unpaired = understudy.iter().flat_map(|it| &it.pairing.unpaired);
                 report.uncompared.extend(unpaired.cloned());
-                understudy = self.cast(&mut playhead.world, module)?;
+                understudy = self.cast(&mut cursor.world, module)?;
                 let is_start = step.published && understudy.is_ok();
                 report
                     .starts
-                    .extend(is_start.then_some(playhead.world.position()));
+                    .extend(is_start.then_some(cursor.world.position()));
             }
         }
 
         let understudy = understudy.map_err(|problem| anyhow!(problem))?;
-        let tables = (playhead.world.tables(), understudy.world.tables());
+        let tables = (cursor.world.tables(), understudy.world.tables());
         (report.uncompared).extend(understudy.pairing.unpaired.iter().cloned());
         report.tables = understudy.pairing.compare_tables(tables);
-        report.through = playhead.world.position();
+        report.through = cursor.world.position();
         drop(understudy);
-        self.conclude(playhead, span.to)?;
+        self.conclude(cursor, span.to)?;
         Ok(report)
     }
 
@@ -102,27 +102,30 @@ impl Understudy {
         if let Point::Position(last) = to {
             self.world.halt_at(last);
         }
-        let (mut rehearsed, _) = deed::perform(&mut self.world, &step.batch)?;
+        let (mut rehearsed, _) = history_event::perform(&mut self.world, &step.batch)?;
 
         let mut has_strayed = false;
-        for deed in &step.deeds {
+        for history_event in &step.history_events {
             // A tick may fire other timers under the candidate, so the likest is taken.
-            let is_like = |it: &Deed| (it.name(), it.caller) == (deed.name(), deed.caller);
-            let is_same = |it: &Deed| is_like(it) && it.arguments == deed.arguments;
+            let is_like = |it: &HistoryEvent| {
+                (it.name(), it.caller) == (history_event.name(), history_event.caller)
+            };
+            let is_same =
+                |it: &HistoryEvent| is_like(it) && it.arguments == history_event.arguments;
             let place =
                 (rehearsed.iter().position(is_same)).or_else(|| rehearsed.iter().position(is_like));
             let twin = place.map(|place| rehearsed.remove(place));
             let verdict = twin
                 .as_ref()
-                .map_or(Verdict::NotRun, |twin| self.judge(deed, twin));
+                .map_or(Verdict::NotRun, |twin| self.judge(history_event, twin));
             has_strayed |= verdict != Verdict::Same;
-            report.note(verdict, Some(deed), twin.as_ref());
+            report.note(verdict, Some(history_event), twin.as_ref());
         }
         (rehearsed.iter()).for_each(|extra| report.note(Verdict::Extra, None, Some(extra)));
         Ok(has_strayed || !rehearsed.is_empty())
     }
 
-    fn judge(&self, recorded: &Deed, rehearsed: &Deed) -> Verdict {
+    fn judge(&self, recorded: &HistoryEvent, rehearsed: &HistoryEvent) -> Verdict {
         match (&recorded.finished.result, &rehearsed.finished.result) {
             (Ok(_), Err(_)) => Verdict::NowFails,
             (Err(_), Ok(_)) => Verdict::NowSucceeds,

@@ -7,8 +7,8 @@ use reprise_types::upgrade::{Plan, is_within};
 use reprise_types::{IndexId, Schema, TableId, row};
 
 use super::TableReport;
-use crate::Deed;
-use crate::deed::change_json;
+use crate::HistoryEvent;
+use crate::history_event::change_json;
 use crate::limits::EXAMPLE_ROWS;
 
 /// The recorded side comes first in every pair.
@@ -29,7 +29,7 @@ struct Pair {
 /// The shared columns of a row.
 type Shared<'a> = Vec<&'a [u8]>;
 
-/// Each row that a deed left changed, by its pair and key, and then its events.
+/// Each row that a history event left changed, by its pair and key, and then its events.
 type Effect<'a> = (
     BTreeMap<(usize, &'a [u8]), Option<Shared<'a>>>,
     Vec<(usize, Shared<'a>)>,
@@ -62,17 +62,21 @@ impl Pairing {
     }
 
     /// The order of the writes is no matter, nor is one that a later one took back.
-    pub(super) fn have_same_effect(&self, recorded: &Deed, candidate: &Deed) -> bool {
+    pub(super) fn have_same_effect(
+        &self,
+        recorded: &HistoryEvent,
+        candidate: &HistoryEvent,
+    ) -> bool {
         let is_alike = recorded.changes == candidate.changes && recorded.events == candidate.events;
         self.is_identical && is_alike || self.effect(recorded, 0) == self.effect(candidate, 1)
     }
 
-    fn effect<'a>(&self, deed: &'a Deed, side: usize) -> Effect<'a> {
+    fn effect<'a>(&self, history_event: &'a HistoryEvent, side: usize) -> Effect<'a> {
         let pair_of = |id| self.pairs.iter().position(|pair| pair.ids[side] == id);
-        let share = |pair: usize, row| self.pairs[pair].share(side, &deed.schema, row);
+        let share = |pair: usize, row| self.pairs[pair].share(side, &history_event.schema, row);
 
         let mut rows = BTreeMap::new();
-        for change in &deed.changes {
+        for change in &history_event.changes {
             if let Some(pair) = pair_of(change.table) {
                 let before = change.before.as_deref().map(|row| share(pair, row));
                 let ends = rows.entry((pair, &*change.key)).or_insert((before, None));
@@ -80,7 +84,7 @@ impl Pairing {
             }
         }
         let changed = rows.into_iter().filter(|(_, (first, last))| first != last);
-        let events = deed.events.iter().filter_map(|event| {
+        let events = history_event.events.iter().filter_map(|event| {
             let pair = pair_of(event.table)?;
             Some((pair, share(pair, &event.row)))
         });

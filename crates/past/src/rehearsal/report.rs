@@ -6,7 +6,7 @@ use reprise_types::Position;
 use serde::Serialize;
 use serde_json::Value as Json;
 
-use crate::Deed;
+use crate::HistoryEvent;
 
 /// How a candidate module's past differs from the recorded one.
 #[derive(Debug, Default, Serialize)]
@@ -73,7 +73,7 @@ pub struct Work {
 pub struct Difference {
     /// How.
     pub verdict: Verdict,
-    /// As in [`Deed::to_json`].
+    /// As in [`HistoryEvent::to_json`].
     pub recorded: Option<Json>,
     /// The same, under the candidate.
     pub candidate: Option<Json>,
@@ -108,21 +108,21 @@ impl Rehearsal {
     pub(super) fn note(
         &mut self,
         verdict: Verdict,
-        recorded: Option<&Deed>,
-        candidate: Option<&Deed>,
+        recorded: Option<&HistoryEvent>,
+        candidate: Option<&HistoryEvent>,
     ) {
         let name = recorded.or(candidate).expect("one of them ran").name();
         let reducer = self.reducers.entry(name.to_owned()).or_default();
-        recorded.inspect(|deed| reducer.recorded.add(deed));
-        candidate.inspect(|deed| reducer.candidate.add(deed));
+        recorded.inspect(|history_event| reducer.recorded.add(history_event));
+        candidate.inspect(|history_event| reducer.candidate.add(history_event));
 
         let count = reducer.verdicts.entry(verdict).or_default();
         *count += 1;
         if *count == 1 && verdict != Verdict::Same {
             self.differences.push(Difference {
                 verdict,
-                recorded: recorded.map(Deed::to_json),
-                candidate: candidate.map(Deed::to_json),
+                recorded: recorded.map(HistoryEvent::to_json),
+                candidate: candidate.map(HistoryEvent::to_json),
             });
         }
     }
@@ -134,9 +134,9 @@ impl Work {
         (self.runs > 0).then(|| self.total_us as f64 / self.runs as f64)
     }
 
-    fn add(&mut self, deed: &Deed) {
+    fn add(&mut self, history_event: &HistoryEvent) {
         self.runs += 1;
-        self.total_us += u64::from(deed.finished.work_us);
-        self.most_us = self.most_us.max(deed.finished.work_us);
+        self.total_us += u64::from(history_event.finished.work_us);
+        self.most_us = self.most_us.max(history_event.finished.work_us);
     }
 }

@@ -17,7 +17,7 @@ fn condition(sql: &str) -> Condition {
 
 fn culprit(bisection: &Bisection) -> Option<Position> {
     match &bisection.finding {
-        Finding::Culprit { deed, .. } => Some(deed.position),
+        Finding::Culprit { history_event, .. } => Some(history_event.position),
         Finding::Always | Finding::Never { .. } => None,
     }
 }

@@ -87,8 +87,8 @@ fn a_gap_matters_only_to_what_comes_after_it() {
 fn a_replay_is_refused_if_the_copies_agreed_on_other_hashes_but_not_for_one_that_strayed() {
     let mut studio = Studio::bank(2);
     attest(&mut studio, &[Some(1), None, None]);
-    let borne_out = studio.past().state_at(Point::End).unwrap().borne_out;
-    assert_eq!(borne_out, Some(studio.world.position()));
+    let confirmed_at = studio.past().state_at(Point::End).unwrap().confirmed_at;
+    assert_eq!(confirmed_at, Some(studio.world.position()));
 
     let position = studio.transfer(0, 1, 1);
     attest(&mut studio, &[Some(1), Some(1)]);
@@ -178,7 +178,7 @@ fn going_on_to_the_next_comparison_does_not_change_the_answer() {
     let state = studio.past().state_at(Point::Position(first)).unwrap();
 
     assert_eq!(
-        (state.world.position(), state.borne_out),
+        (state.world.position(), state.confirmed_at),
         (first, Some(first))
     );
     let balances = rows(
@@ -206,8 +206,9 @@ fn history_is_filtered_by_row_outcome_and_time_and_a_misspelling_is_an_error() {
     let (paid, failed) = (studio.transfer(0, 1, 10), studio.transfer(0, 1, 1000));
     let (other, last_time) = (studio.transfer(1, 2, 1), studio.now);
     let list = |span, filter: Filter| {
-        let deeds = studio.past().latest(span, &filter, 2);
-        deeds.map(|deeds| Vec::from_iter(deeds.iter().map(|it| it.position)))
+        let history_events = studio.past().latest(span, &filter, 2);
+        history_events
+            .map(|history_events| Vec::from_iter(history_events.iter().map(|it| it.position)))
     };
     let row = |pattern: &str| Filter {
         row: Some(pattern.parse().unwrap()),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use reprise_archive::{Archive, Life, MemoryBucket, Stretch};
+use reprise_archive::{Archive, MemoryBucket, Stretch, Timeline};
 use reprise_builder::bundled_module;
 use reprise_past::{Past, Point, Span};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
@@ -46,7 +46,7 @@ impl Studio {
     }
 
     pub(crate) fn archive(&self) -> Archive {
-        Archive::new(self.bucket.clone(), "world", Life::first(7))
+        Archive::new(self.bucket.clone(), "world", Timeline::first(7))
     }
 
     pub(crate) fn past(&self) -> Past {

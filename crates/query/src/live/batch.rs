@@ -1,6 +1,6 @@
 //! Following one batch of changes, within a bound.
 //!
-//! A ration may run out at any test. The feeds that are then given up on are *silenced* before the next
+//! A budget may run out at any test. The feeds that are then given up on are *silenced* before the next
 //! change: no row finds them again, and what had been found for them is thrown away.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use reprise_types::{Table, TableId, probe};
 
 use super::feeds::Watched;
 use super::finder::Finder;
-use super::join::{Join, SievedSteps};
+use super::join::{Join, PartialSteps};
 use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
 use super::step::{Event, NetSteps, Step};
@@ -39,7 +39,7 @@ impl Feeds {
         let steps: Vec<_> = (steps.filter(|it| self.tables.contains_key(&it.table))).collect();
         let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
         let events = || (steps.iter()).filter_map(|it| Some((it.table, it.as_event()?)));
-        (self.open.rations).begin_batch(net.len() + events().count());
+        (self.open.work_budget).begin_batch(net.len() + events().count());
         self.open.blame_the_greedy();
         self.charge_for_gates(&steps);
 
@@ -111,7 +111,7 @@ impl Feeds {
                 // Most updates, such as a move within a chunk, alter nothing that a filter reads.
                 if step.touches(table, watched.tested.columns()) {
                     watched.find(table, step.before, open, &mut had);
-                    open.rations.count_once(&had, &have);
+                    open.work_budget.count_once(&had, &have);
                     self.outbox.send_step(table, step, &had, &have);
                 } else {
                     self.outbox.send_step(table, step, &have, &have);
@@ -122,13 +122,13 @@ impl Feeds {
 
     /// A join keeps lists of feeds while it works, so one that is interrupted begins again.
     fn follow_joins(&mut self, tables: &Tables, net: &NetSteps<'_>) {
-        let mut sieved = SievedSteps::default();
+        let mut partial = PartialSteps::default();
         for link in Vec::from_iter(self.joins.keys().copied()) {
             loop {
                 self.silence();
                 let (sent, join) = (self.outbox.sent(), self.joins.get_mut(&link));
                 let follow = |join: &mut Join| {
-                    let steps = sieved.for_join(join, tables, net);
+                    let steps = partial.for_join(join, tables, net);
                     join.follow(tables, steps, &mut self.open, &mut self.outbox)
                 };
                 if join.is_none_or(follow) {
@@ -153,7 +153,7 @@ impl Feeds {
             }
         }
         // Feeds that fail one at a time are too many for each to have the outbox gone through.
-        if self.open.rations.take_purge() {
+        if self.open.work_budget.take_purge() {
             self.purge();
         }
     }
@@ -161,7 +161,7 @@ impl Feeds {
     fn purge(&mut self) {
         let open = &self.open;
         self.outbox.keep_only(|id| open.is_wanted(id));
-        self.open.rations.keep_updates(self.outbox.sent());
+        self.open.work_budget.keep_updates(self.outbox.sent());
     }
 
     /// Ends a batch. Whatever comes to a feed that was given up on has missed its changes too.

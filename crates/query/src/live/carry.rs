@@ -30,7 +30,7 @@ struct Heir {
     sources: Vec<Source>,
     /// The old columns that were unique, and no longer are.
     loosened: ColumnSet,
-    /// The new one. Under the same rule, the store's sieve still depends on the order of the columns.
+    /// The new one. Under the same rule, the store's index predicate still depends on the order of the columns.
     cover: Cover,
     keeps_cover: bool,
     /// Whether it has the same number and definition, and each column is the one that it was.
@@ -131,7 +131,7 @@ impl Passage {
             && ends.all(|it| self.end(it) == Some(*it))
     }
 
-    /// Whether it is a join under a rule, which may have relied on a sieve, or on a column's being unique.
+    /// Whether it is a join under a rule, which may have relied on an index predicate, or on a column's being unique.
     fn loosens(&self, query: &LiveQuery) -> bool {
         let is_loosened = |end: &LinkEnd| {
             (self.heir(end.table))

@@ -173,9 +173,9 @@ impl Feeds {
             held.push((old, id));
 
             let new = self.follow_kin(id, &fired, &mut leaders).or_else(|| {
-                let before = self.open.rations.idle_work(id);
+                let before = self.open.work_budget.idle_work(id);
                 let new = self.bind_as_of(id, Time::NOW, replay, tables)?;
-                let work = self.open.rations.idle_work(id).saturating_sub(before);
+                let work = self.open.work_budget.idle_work(id).saturating_sub(before);
                 self.lead(id, work, &mut leaders);
                 Some(new)
             });
@@ -204,7 +204,7 @@ impl Feeds {
         for (old, id) in held {
             // A feed cannot shed what it has cost by moving on.
             if self.open.get(old).holders == 1 {
-                self.open.rations.pass_charge(old, id);
+                self.open.work_budget.pass_charge(old, id);
             }
             self.close(old);
         }
@@ -328,7 +328,7 @@ impl Feeds {
             return None;
         }
         let has_read_too_much = self.derived.rows_read > MAX_DERIVED_BATCH_ROWS;
-        let own_rows = match has_read_too_much || self.open.rations.has_blamed() {
+        let own_rows = match has_read_too_much || self.open.work_budget.has_blamed() {
             true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
             false => OWN_BATCH_ROWS,
         };

@@ -267,12 +267,12 @@ impl Feeds {
     /// Forgets the work that feeds have caused for nothing. Called as time passes, it lets a quiet
     /// world bear what would be too much for each change of a busy one.
     pub fn forgive(&mut self) {
-        self.open.rations.forgive();
+        self.open.work_budget.forgive();
     }
 
-    /// Says whether changes are waiting too long to be followed. While they are, updates are rationed.
+    /// Says whether changes are waiting too long to be followed. While they are, updates are budgeted.
     pub fn set_behind(&mut self, is_behind: bool) {
-        self.open.rations.is_behind = is_behind;
+        self.open.work_budget.is_behind = is_behind;
     }
 
     pub(super) fn is_read_by_derived(&self, table: TableId) -> bool {

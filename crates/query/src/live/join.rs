@@ -11,8 +11,8 @@
 
 mod charging;
 mod excepted;
+mod partial;
 mod partners;
-mod sieved;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -24,7 +24,7 @@ use reprise_types::{Error, ErrorCode, IndexId, Table, Visibility, probe};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::excepted::{Excluders, is_excepted};
-pub(super) use self::sieved::SievedSteps;
+pub(super) use self::partial::PartialSteps;
 use super::anchor::Anchors;
 use super::finder::Finder;
 use super::open::OpenFeeds;
@@ -41,8 +41,8 @@ pub(super) struct Join {
     link: Link,
     /// That of its far side, if it has one.
     cover: Cover,
-    /// Those of its ends that are sieved.
-    sieves: [Option<Arc<Filter>>; 2],
+    /// Those of its ends that are partial.
+    index_predicates: [Option<Arc<Filter>>; 2],
     excluders: Excluders,
     /// By side, as are the matchers. Each feed is on one; those with no anchors on the partner's. One that
     /// may see private rows is on the far side too.
@@ -96,7 +96,7 @@ impl Join {
         Self {
             link,
             cover: query.far().map(|it| it.cover.clone()).unwrap_or_default(),
-            sieves: [OUTPUT, PARTNER].map(|side| query.sieve(side).cloned()),
+            index_predicates: [OUTPUT, PARTNER].map(|side| query.predicate(side).cloned()),
             excluders: Excluders::default(),
             feeds: Default::default(),
             matchers: [OUTPUT, PARTNER].map(|_| Finder::new(hasher)),
@@ -146,7 +146,7 @@ impl Join {
     pub(super) fn finds(&self, feed: FeedId, query: &LiveQuery, anchors: Option<&Anchors>) -> bool {
         query.link() == Some(&self.link)
             && query.far().is_none_or(|it| it.cover == self.cover)
-            && (0..2).all(|side| query.sieve(side) == self.sieves[side].as_ref())
+            && (0..2).all(|side| query.predicate(side) == self.index_predicates[side].as_ref())
             && self
                 .tested
                 .covers(query.side(PARTNER).filter.columns(PARTNER))
@@ -158,7 +158,7 @@ impl Join {
 
     #[cfg(test)]
     pub(super) fn copies_mut(&mut self) -> (&mut Cover, &mut [Option<Arc<Filter>>; 2]) {
-        (&mut self.cover, &mut self.sieves)
+        (&mut self.cover, &mut self.index_predicates)
     }
 
     /// Says whether it got to the end without being interrupted.
@@ -237,14 +237,14 @@ impl<'a> Pass<'a> {
     /// A partner that changed only where no filter looks can stand in for its earlier self.
     fn note_partners(&mut self, steps: &[Step<'a>]) {
         let (table, column) = (self.table(PARTNER), self.join.link[PARTNER].column);
-        let sieved = self
+        let partial = self
             .join
             .cover
-            .sieve
+            .predicate
             .iter()
             .filter(|_| self.join.link[PARTNER].is_far);
-        let sieved = sieved.flat_map(|it| it.columns(0).places());
-        let watched = sieved.fold(self.join.tested.columns().with(column), ColumnSet::with);
+        let partial = partial.flat_map(|it| it.columns(0).places());
+        let watched = partial.fold(self.join.tested.columns().with(column), ColumnSet::with);
         for step in steps.iter().filter(|step| step.touches(table, watched)) {
             if self.open.is_interrupted() {
                 return;
@@ -290,7 +290,7 @@ impl<'a> Pass<'a> {
                     self.find(row, &partners[moment], &mut members[moment])?;
                 }
             }
-            self.open.rations.count_once(&members[0], &members[1]);
+            self.open.work_budget.count_once(&members[0], &members[1]);
             outbox.send_step(table, step, &members[0], &members[1]);
             let unclaimed = self.charge_recipients(start, outbox);
             let side = match self.join.feeds[PARTNER].is_empty() {

@@ -75,7 +75,7 @@ impl Feeds {
     pub(super) fn share_out(&mut self, leaders: Leaders) {
         for (leader, (work, group)) in leaders.groups {
             if group.len() >= LEAST_KIN {
-                self.open.rations.refund(leader, work);
+                self.open.work_budget.refund(leader, work);
                 let share = work.div_ceil(group.len());
                 (group.into_iter()).for_each(|id| self.open.charge_updates(id, share));
             }

@@ -4,7 +4,9 @@ use reprise_store::Tables;
 use reprise_types::{Error, IndexId, TableKind};
 
 use super::query::{Link, LinkEnd, OUTPUT, PARTNER};
-use crate::plan::{Column, Datum, Filter, RowRef, Scope, Selection, Source, lookup, lookup_sieved};
+use crate::plan::{
+    Column, Datum, Filter, RowRef, Scope, Selection, Source, lookup, lookup_partial,
+};
 use crate::{Budget, bad_query};
 
 pub(super) fn plan_join(
@@ -49,7 +51,7 @@ impl LinkEnd {
             column: column.place,
             index: IndexId(index as u16),
             is_far: false,
-            is_sieved: false,
+            is_partial: false,
         })
     }
 
@@ -83,8 +85,8 @@ impl LinkEnd {
             &tables.schema().table(self.table).columns[usize::from(self.column)].ty,
             &mut key,
         );
-        match self.is_sieved {
-            true => lookup_sieved(tables, (self.table, self.index), &key, budget, visit),
+        match self.is_partial {
+            true => lookup_partial(tables, (self.table, self.index), &key, budget, visit),
             false => lookup(tables, (self.table, self.index), &key, budget, visit),
         }
     }

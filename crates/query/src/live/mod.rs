@@ -30,7 +30,6 @@ mod open;
 mod outbox;
 mod past;
 mod query;
-mod rations;
 mod replay;
 mod segment;
 mod semijoin;
@@ -38,6 +37,7 @@ mod step;
 mod triggers;
 mod watchers;
 mod ways;
+mod work_budget;
 
 pub use carry::Passage;
 pub use change_log::ChangeLog;

@@ -6,8 +6,8 @@ use super::LiveQuery;
 use super::anchor::Anchors;
 use super::audit::{check, seal_of};
 use super::query::PARTNER;
-use super::rations::Rations;
 use super::watchers::{Lease, Watchers};
+use super::work_budget::WorkBudget;
 use crate::limits::{
     COMPARISONS_PER_UPDATE, FEED_BYTES, LIGHT_VIEW_COMPARISONS, PATTERN_BYTES_PER_COMPARISON,
 };
@@ -63,7 +63,7 @@ pub(super) struct OpenFeeds {
     pub(super) feeds: Vec<Option<Feed>>,
     free: Vec<FeedId>,
     pub(super) watchers: Watchers,
-    pub(super) rations: Rations,
+    pub(super) work_budget: WorkBudget,
     /// Those that have been given up on, and have yet to be silenced.
     pub(super) unsilenced: Vec<FeedId>,
 }
@@ -162,7 +162,7 @@ impl OpenFeeds {
     pub(super) fn reserve(&mut self) -> FeedId {
         self.free.pop().unwrap_or_else(|| {
             self.feeds.push(None);
-            self.rations.add_id();
+            self.work_budget.add_id();
             FeedId(self.feeds.len() as u32 - 1)
         })
     }
@@ -211,7 +211,7 @@ impl OpenFeeds {
         slot.as_mut().expect("the feed is open").holders -= 1;
         let feed = slot.take_if(|feed| feed.holders == 0)?;
         check(feed.followers.is_empty(), "followers");
-        self.rations.forget(id);
+        self.work_budget.forget(id);
         self.free.push(id);
         Some(feed)
     }
@@ -251,13 +251,13 @@ impl OpenFeeds {
 
     /// Takes back the charge for a partner that passed, now that something has come of it.
     pub(super) fn refund_test(&mut self, id: FeedId) {
-        self.rations.refund(id, self.get(id).comparisons);
+        self.work_budget.refund(id, self.get(id).comparisons);
     }
 
     pub(super) fn give_up_on(&mut self, id: FeedId) {
         let feed = self.get_mut(id);
         if !feed.has_ended && !std::mem::replace(&mut feed.is_given_up, true) {
-            self.rations.forget(id);
+            self.work_budget.forget(id);
             self.unsilenced.push(id);
         }
     }

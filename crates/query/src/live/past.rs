@@ -261,11 +261,11 @@ impl Search<'_> {
             .map(|value| Anchor::exact(link[far].column, value))
             .collect();
         let Some(rows) = query.far() else {
-            let shown = query.sieve(far).map_or(ANY_ROW, |it| it);
+            let shown = query.predicate(far).map_or(ANY_ROW, |it| it);
             return self.search(link[far].table, (Some(&anchors), shown));
         };
         let exceptions = rows.exceptions().map(|it| it.unmarked().on_first_side());
-        let shown = rows.cover.sieve.as_deref().cloned().into_iter();
+        let shown = rows.cover.predicate.as_deref().cloned().into_iter();
         let shown = Filter::all(shown.chain(exceptions).collect());
         self.search(link[far].table, (Some(&anchors), &shown))?;
         let private = near_anchors.as_ref().and_then(|it| it.far.as_deref());

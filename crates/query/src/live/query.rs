@@ -58,8 +58,8 @@ pub(super) struct LinkEnd {
     pub(super) index: IndexId,
     /// Set if its table has a rule, and feeds are found by the other.
     pub(super) is_far: bool,
-    /// Set if its rule shows just the rows that pass the sieve, and the join is to come upon no others.
-    pub(super) is_sieved: bool,
+    /// Set if its rule shows just the rows that pass the index predicate, and the join is to come upon no others.
+    pub(super) is_partial: bool,
 }
 
 impl LiveQuery {
@@ -288,7 +288,7 @@ impl LiveQuery {
         let merit = |&Anchors {
                          side, narrowness, ..
                      }: &Anchors| {
-            match self.link().is_some_and(|link| link[side].is_sieved) {
+            match self.link().is_some_and(|link| link[side].is_partial) {
                 true => (false, own_narrowness(&self.schema, self.side(side), side)),
                 false => (self.side(side).has_rule(), narrowness),
             }
@@ -312,10 +312,14 @@ impl LiveQuery {
         [&self.definition.output].into_iter().chain(partner)
     }
 
-    /// That of an end of its join which is sieved.
-    pub(super) fn sieve(&self, side: usize) -> Option<&Arc<Filter>> {
-        let is_sieved = self.link()?[side].is_sieved;
-        self.side(side).cover.sieve.as_ref().filter(|_| is_sieved)
+    /// That of an end of its join which is partial.
+    pub(super) fn predicate(&self, side: usize) -> Option<&Arc<Filter>> {
+        let is_partial = self.link()?[side].is_partial;
+        self.side(side)
+            .cover
+            .predicate
+            .as_ref()
+            .filter(|_| is_partial)
     }
 
     pub(super) fn far_side(&self) -> Option<usize> {

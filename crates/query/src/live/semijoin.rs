@@ -11,55 +11,57 @@ use super::query::{Link, OUTPUT, PARTNER};
 use crate::limits::LEAST_NARROWNESS;
 use crate::plan::{Column, Filter, Region, Selection, Subquery};
 
-/// By side, whether a join reads only the rows that pass the sieve. To it that is a table with no rule.
-type Sieved = [bool; 2];
+/// By side, whether a join reads only the rows that pass the index predicate. To it that is a table with no rule.
+type PartialEnds = [bool; 2];
 
 /// Whether it may be followed as a join, whatever its subqueries find.
 pub(super) fn keeps_secrets(schema: &Schema, sides: [&Selection; 2], link: &Link) -> bool {
     // With more, the rule may come to something that neither example does.
-    let may_sieve = sides.map(|it| it.filter.rules().flat_map(Filter::subqueries).count() <= 1);
+    let may_be_partial =
+        sides.map(|it| it.filter.rules().flat_map(Filter::subqueries).count() <= 1);
     [false, true].into_iter().all(|does_caller_pass| {
         let examples = sides.map(|it| it.with_filter(it.filter.example(does_caller_pass)));
-        let (near, _) = find_means(schema, examples.each_ref(), link, may_sieve);
+        let (near, _) = find_means(schema, examples.each_ref(), link, may_be_partial);
         near.is_some() || !examples.iter().any(Selection::has_rule)
     })
 }
 
-/// The link of a plain join, with each end that has a rule marked as far or as sieved, if it is.
+/// The link of a plain join, with each end that has a rule marked as far or as partial, if it is.
 pub(super) fn marked(schema: &Schema, sides: [&Selection; 2], mut link: Link) -> Link {
     let is_plain = sides.iter().all(|it| it.is_resolved());
-    let (near, is_sieved) = match is_plain && sides.iter().any(|it| it.has_rule()) {
+    let (near, is_partial) = match is_plain && sides.iter().any(|it| it.has_rule()) {
         true => find_means(schema, sides, &link, [true; 2]),
         false => Default::default(),
     };
     for side in [OUTPUT, PARTNER] {
-        link[side].is_sieved = is_sieved[side];
-        link[side].is_far = near == Some(1 - side) && sides[side].has_rule() && !is_sieved[side];
+        link[side].is_partial = is_partial[side];
+        link[side].is_far = near == Some(1 - side) && sides[side].has_rule() && !is_partial[side];
     }
     link
 }
 
-/// Its near side, if it has one. The sieves are used unless it has one without them.
+/// Its near side, if it has one. The index predicates are used unless it has one without them.
 fn find_means(
     schema: &Schema,
     sides: [&Selection; 2],
     link: &Link,
-    may_sieve: [bool; 2],
-) -> (Option<usize>, Sieved) {
+    may_be_partial: [bool; 2],
+) -> (Option<usize>, PartialEnds) {
     if let Some(near) = near_side(schema, sides, link, [false; 2]) {
         return (Some(near), [false; 2]);
     }
-    let is_sieved = [OUTPUT, PARTNER].map(|it| may_sieve[it] && is_all_in_sieve(sides[it]));
-    (near_side(schema, sides, link, is_sieved), is_sieved)
+    let is_partial =
+        [OUTPUT, PARTNER].map(|it| may_be_partial[it] && is_all_in_partial_index(sides[it]));
+    (near_side(schema, sides, link, is_partial), is_partial)
 }
 
-/// Whether its rule shows the viewer the very rows that pass the sieve.
-fn is_all_in_sieve(rows: &Selection) -> bool {
+/// Whether its rule shows the viewer the very rows that pass the index predicate.
+fn is_all_in_partial_index(rows: &Selection) -> bool {
     let [rule, _] = rows.filter.split_rules();
     rows.has_rule()
         && rows.cover.exceptions.is_empty()
         && rows.cover.found.is_empty()
-        && (rows.cover.sieve.as_ref()).is_some_and(|it| it.keeps_all(&rule, &Region::default()))
+        && (rows.cover.predicate.as_ref()).is_some_and(|it| it.keeps_all(&rule, &Region::default()))
 }
 
 /// The side by which its feed is found, behind any gates. Each value must be in one row at most of a table
@@ -69,17 +71,17 @@ fn near_side(
     schema: &Schema,
     sides: [&Selection; 2],
     link: &Link,
-    is_sieved: Sieved,
+    is_partial: PartialEnds,
 ) -> Option<usize> {
     let is_unique = |side: usize| is_unique(schema.table(link[side].table), link[side].column);
-    let has_rule = |side: usize| sides[side].has_rule() && !is_sieved[side];
+    let has_rule = |side: usize| sides[side].has_rule() && !is_partial[side];
     if (0..2).any(|side| has_rule(side) && !is_unique(side)) {
         return None;
     }
     let suits = |&near: &usize| {
         let far = 1 - near;
         narrowness(schema, sides[near], near) >= LEAST_NARROWNESS
-            && (!is_sieved[near] || own_narrowness(schema, sides[near], near) >= LEAST_NARROWNESS)
+            && (!is_partial[near] || own_narrowness(schema, sides[near], near) >= LEAST_NARROWNESS)
             && (sides[far].exceptions().next().is_none() || is_unique(near))
             && (!has_rule(far) || private_rows(schema, sides[far], far).is_some())
     };
@@ -103,18 +105,18 @@ pub(super) fn is_unique(table: &Table, place: u16) -> bool {
     (table.indexes.iter()).any(|index| index.unique && index.columns == [place])
 }
 
-/// The anchors of the visible rows that fail the sieve, if each such row has few viewers, and each that
+/// The anchors of the visible rows that fail the index predicate, if each such row has few viewers, and each that
 /// passes it is hidden from few.
 pub(super) fn private_rows(schema: &Schema, rows: &Selection, side: usize) -> Option<Anchors> {
     let (table, rule) = (schema.table(rows.table), rows.filter.rule_of(side));
     if !rows.exceptions().all(|it| hides_few(it, table)) {
         return None;
     }
-    let private = match &rows.cover.sieve {
+    let private = match &rows.cover.predicate {
         None if rule.rules().all(|it| rows.cover.is_exception(it)) => Filter::NEVER,
         None => return None,
-        Some(sieve) if sieve.keeps_all(&rule, &Region::default()) => Filter::NEVER,
-        Some(sieve) => Filter::all(vec![rule, sieve.failing(table).on_side(side)]),
+        Some(predicate) if predicate.keeps_all(&rule, &Region::default()) => Filter::NEVER,
+        Some(predicate) => Filter::all(vec![rule, predicate.failing(table).on_side(side)]),
     };
     let is_personal = |region: &Region| {
         (region.columns()).any(|(place, values)| rows.guarded.contains(place) && values.is_list())

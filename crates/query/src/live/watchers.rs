@@ -4,7 +4,7 @@
 //! spreading work over many small queries, and a feed is kept as long as one modest player watches it.
 //!
 //! Guests are free, so a crowd of them can each be cheaper than an honest player. What they cannot have
-//! is that player's [`Standing`], so those of the best are spared, up to half of the cost.
+//! is that player's [`Priority`], so those of the best are spared, up to half of the cost.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::FeedId;
 use super::open::Feed;
-use crate::limits::{LIGHT_VIEW_COMPARISONS, MODEST_VIEW_BYTES, SPARED_ONE_IN};
+use crate::limits::{LIGHT_VIEW_COMPARISONS, MODEST_VIEW_BYTES, SPARED_DIVISOR};
 
 /// A connection that holds feeds.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +40,7 @@ pub type Lease = Box<dyn Send>;
 #[derive(Default)]
 pub(super) struct Watchers {
     /// By connection, each with how many holds it has.
-    all: BTreeMap<u64, (Watcher, usize, Standing)>,
+    all: BTreeMap<u64, (Watcher, usize, Priority)>,
     arrivals: u64,
     /// With none, there is no bound.
     pub(super) memory: Option<Box<dyn Memory>>,
@@ -48,7 +48,7 @@ pub(super) struct Watchers {
 
 /// The least is the best: anyone before a guest, then the oldest session, and then whoever has watched for longest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Standing {
+struct Priority {
     is_guest: bool,
     session: u64,
     arrival: u64,
@@ -58,7 +58,7 @@ struct Standing {
 #[derive(Clone, Copy)]
 struct Payer {
     accounts: [Account; 2],
-    standing: Standing,
+    priority: Priority,
 }
 
 /// What costs are added up by.
@@ -106,19 +106,19 @@ impl Watchers {
 
     pub(super) fn add(&mut self, watcher: Watcher, feed: &mut Feed) {
         self.arrivals += 1;
-        let standing = Standing {
+        let priority = Priority {
             is_guest: watcher.identity.is_guest(),
             session: 0,
             arrival: self.arrivals,
         };
         let entry = self.all.entry(watcher.connection);
-        entry.or_insert((watcher, 0, standing)).1 += 1;
+        entry.or_insert((watcher, 0, priority)).1 += 1;
         *feed.watchers.entry(watcher.connection).or_default() += 1;
     }
 
     pub(super) fn note_session(&mut self, connection: u64, session: SessionId) {
-        if let Some((.., standing)) = self.all.get_mut(&connection) {
-            standing.session = session.0;
+        if let Some((.., priority)) = self.all.get_mut(&connection) {
+            priority.session = session.0;
         }
     }
 
@@ -161,13 +161,13 @@ impl Watchers {
         let own_payers = move |id: FeedId| {
             let is_nobodys = feed(id).watchers.is_empty() && feed(id).followers.is_empty();
             let watchers = feed(id).watchers.keys().map(|it| {
-                let (watcher, _, standing) = self.all[it];
+                let (watcher, _, priority) = self.all[it];
                 let accounts = watcher.accounts();
-                Payer { accounts, standing }
+                Payer { accounts, priority }
             });
             watchers.chain(is_nobodys.then_some(Payer {
                 accounts: [Account::Feed(id); 2],
-                standing: Standing {
+                priority: Priority {
                     is_guest: true,
                     session: u64::MAX,
                     arrival: u64::MAX,
@@ -181,7 +181,7 @@ impl Watchers {
     pub(super) fn are_guests_to_blame(&self, feeds: &[Option<Feed>], costs: &[usize]) -> bool {
         let mut totals = [0, 0];
         for id in followed(feeds).filter(|id| costs[id.place()] > 0) {
-            let is_guests = self.payers(feeds, id).all(|it| it.standing.is_guest);
+            let is_guests = self.payers(feeds, id).all(|it| it.priority.is_guest);
             totals[usize::from(is_guests)] += costs[id.place()];
         }
         totals[1] > totals[0]
@@ -224,16 +224,16 @@ impl Watchers {
         suspects: &[FeedId],
         level: usize,
     ) -> FxHashSet<Account> {
-        let mut parties = FxHashMap::<Account, (Standing, Vec<FeedId>)>::default();
+        let mut parties = FxHashMap::<Account, (Priority, Vec<FeedId>)>::default();
         let mut total = 0;
         let is_at_level = |it: &Payer| level == 0 || it.accounts[0] != it.accounts[1];
         for &id in suspects.iter().filter(|id| costs[id.place()] > 0) {
             total += costs[id.place()];
-            for Payer { accounts, standing } in self.payers(feeds, id).filter(is_at_level) {
+            for Payer { accounts, priority } in self.payers(feeds, id).filter(is_at_level) {
                 let (best, ids) = parties
                     .entry(accounts[level])
-                    .or_insert((standing, Vec::new()));
-                *best = standing.min(*best);
+                    .or_insert((priority, Vec::new()));
+                *best = priority.min(*best);
                 if ids.last() != Some(&id) {
                     ids.push(id);
                 }
@@ -241,12 +241,12 @@ impl Watchers {
         }
         let mut parties = Vec::from_iter(parties);
         parties.retain(|(account, _)| !matches!(account, Account::Feed(_)));
-        parties.sort_unstable_by_key(|(_, (standing, _))| *standing);
+        parties.sort_unstable_by_key(|(_, (priority, _))| *priority);
 
         let (mut unspared, mut left) = (costs.to_vec(), total / 2);
-        let spare = |(account, (_, ids)): (Account, (Standing, Vec<FeedId>))| {
+        let spare = |(account, (_, ids)): (Account, (Priority, Vec<FeedId>))| {
             let cost: usize = ids.iter().map(|id| unspared[id.place()]).sum();
-            (cost <= left.min(total / SPARED_ONE_IN)).then(|| {
+            (cost <= left.min(total / SPARED_DIVISOR)).then(|| {
                 left -= cost;
                 ids.iter().for_each(|id| unspared[id.place()] = 0);
                 account
@@ -257,9 +257,9 @@ impl Watchers {
 
     /// The feeds that are watched only by the half of the connections with the worse standing.
     fn of_the_newer(&self, feeds: &[Option<Feed>], only_guests: bool) -> Vec<FeedId> {
-        let best = |id| Some((self.payers(feeds, id).map(|it| it.standing).min()?, id));
+        let best = |id| Some((self.payers(feeds, id).map(|it| it.priority).min()?, id));
         let mut ranked = Vec::from_iter(followed(feeds).filter_map(best));
-        ranked.retain(|(standing, _)| standing.is_guest || !only_guests);
+        ranked.retain(|(priority, _)| priority.is_guest || !only_guests);
         ranked.sort_unstable();
         let connections = Vec::from_iter(ranked.chunk_by(|a, b| a.0 == b.0));
         let newer = connections[connections.len() / 2..].iter().copied();
@@ -282,7 +282,7 @@ impl Watchers {
             Scope::Players => 0..2,
             Scope::Addresses => 0..1,
             Scope::Heavy { only_guests } => {
-                suspects.retain(|&id| !only_guests || payers(id).all(|it| it.standing.is_guest));
+                suspects.retain(|&id| !only_guests || payers(id).all(|it| it.priority.is_guest));
                 1..2
             }
             Scope::Newer { only_guests } => return self.of_the_newer(feeds, only_guests),

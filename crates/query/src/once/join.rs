@@ -11,7 +11,7 @@ use rustc_hash::FxHasher;
 use crate::limits::{BYTES_PER_ROW_CHARGE, MAX_JOINED_TABLES};
 use crate::plan::{
     Access, Column, Cut, Datum, Filter, Halt, Hidden, Merit, Region, RowRef, SortKey, Source, Toll,
-    ValueSet, lookup, lookup_sieved,
+    ValueSet, lookup, lookup_partial,
 };
 use crate::{Budget, bad_query};
 
@@ -52,7 +52,7 @@ enum Reach {
     Visible,
     /// One row at most, which may be hidden.
     One,
-    /// Any number of hidden rows. So those that pass the sieve are looked up in their own index, and any
+    /// Any number of hidden rows. So those that pass the index predicate are looked up in their own index, and any
     /// other visible ones are read once, this way, and looked up in memory.
     Hidden(Option<Arc<Filter>>, Option<Access>),
 }
@@ -60,17 +60,17 @@ enum Reach {
 impl Reach {
     fn around_hidden_rows(source: &Source<'_>, side: usize, filter: &Filter) -> Self {
         let rule = filter.rule_of(side);
-        let sieve = source.cover.sieve_for(&rule);
-        let rest = match sieve {
-            Some(sieve) if sieve.keeps_all(&rule, &Region::default()) => None,
-            Some(sieve) => {
-                let others = sieve.failing(source.table).on_side(side);
+        let predicate = source.cover.predicate_for(&rule);
+        let rest = match predicate {
+            Some(predicate) if predicate.keeps_all(&rule, &Region::default()) => None,
+            Some(predicate) => {
+                let others = predicate.failing(source.table).on_side(side);
                 Some(Filter::all(vec![filter.clone(), others]))
             }
             None => Some(filter.clone()),
         };
         let rest = rest.map(|it| Access::plan(source, side, &it, &[]));
-        Self::Hidden(sieve.cloned(), rest)
+        Self::Hidden(predicate.cloned(), rest)
     }
 }
 
@@ -353,18 +353,18 @@ impl<'a> Search<'_, 'a> {
             Reach::One => (self.tolls[*side])
                 .get_or_insert_with(|| Toll::new(filter, *table, tables))
                 .pay(budget)?,
-            Reach::Hidden(sieve, access) => {
-                if let Some(sieve) = sieve {
-                    let enter = |row, budget: &mut Budget| match sieve.accepts(row) {
+            Reach::Hidden(predicate, access) => {
+                if let Some(predicate) = predicate {
+                    let enter = |row, budget: &mut Budget| match predicate.accepts(row) {
                         true => self.enter(&probe.stage, row, rest, budget),
                         false => Ok(()),
                     };
-                    lookup_sieved(tables, (*table, probe.index), &prefix, budget, enter)?;
+                    lookup_partial(tables, (*table, probe.index), &prefix, budget, enter)?;
                 }
                 let Some(access) = access else {
                     return Ok(());
                 };
-                let gather = || probe.gather((access, sieve.as_deref()), tables, budget);
+                let gather = || probe.gather((access, predicate.as_deref()), tables, budget);
                 // No later probe is of the same side, so it is not missed meanwhile.
                 let gathered = self.gathered[*side].take();
                 let rows = gathered.map_or_else(gather, Ok)?;
@@ -394,7 +394,7 @@ impl Probe {
     /// Keys may share a hash, but the stage's filter tests all that is in them.
     fn gather<'a>(
         &self,
-        (access, sieve): (&Access, Option<&Filter>),
+        (access, predicate): (&Access, Option<&Filter>),
         tables: &'a Tables,
         budget: &mut Budget,
     ) -> Result<Gathered<'a>, Error> {
@@ -402,7 +402,7 @@ impl Probe {
         let rule = self.stage.filter.rule_of(self.stage.side);
         let (mut rows, mut key) = (Vec::new(), Vec::new());
         access.read(tables, budget, |row, budget| {
-            if rule.admits(row, budget)? && sieve.is_none_or(|it| !it.accepts(row)) {
+            if rule.admits(row, budget)? && predicate.is_none_or(|it| !it.accepts(row)) {
                 // The first row that a seek finds has not paid for its length.
                 budget.spend_rows(row.bytes.len() / BYTES_PER_ROW_CHARGE)?;
                 key.clear();

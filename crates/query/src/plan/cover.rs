@@ -9,7 +9,7 @@ use super::{Column, ColumnSet, Filter};
 pub(crate) struct Cover {
     /// A quick test, on the first side, that only visible rows pass, and those that an exception hides.
     /// The store keeps a copy of each index for them.
-    pub(crate) sieve: Option<Arc<Filter>>,
+    pub(crate) predicate: Option<Arc<Filter>>,
     /// The columns in which the rule hides a few values from each player, as `owner <> :caller` does.
     pub(crate) exceptions: ColumnSet,
     /// The others that it tests against what a subquery finds.
@@ -22,14 +22,14 @@ impl Cover {
         matches!(part.unmarked(), Filter::In(column, _) if self.exceptions.contains(column.place))
     }
 
-    /// The sieve, if all the rows that pass it pass this rule.
-    pub(crate) fn sieve_for(&self, rule: &Filter) -> Option<&Arc<Filter>> {
-        (self.sieve.as_ref()).filter(|_| !rule.rules().any(|it| self.is_exception(it)))
+    /// The index predicate, if all the rows that pass it pass this rule.
+    pub(crate) fn predicate_for(&self, rule: &Filter) -> Option<&Arc<Filter>> {
+        (self.predicate.as_ref()).filter(|_| !rule.rules().any(|it| self.is_exception(it)))
     }
 
     pub(crate) fn columns(&self) -> impl Iterator<Item = u16> {
-        let sieved = self.sieve.iter().flat_map(|it| it.columns(0).places());
-        (sieved.chain(self.exceptions.places())).chain(self.found.places())
+        let partial = self.predicate.iter().flat_map(|it| it.columns(0).places());
+        (partial.chain(self.exceptions.places())).chain(self.found.places())
     }
 
     /// The same once its columns have moved, unless one has gone.
@@ -39,9 +39,9 @@ impl Cover {
                 .map(|place| Column { place, ..it })
                 .ok_or(())
         };
-        let sieve = self.sieve.as_ref().map(|it| it.with_columns(column));
+        let predicate = self.predicate.as_ref().map(|it| it.with_columns(column));
         Some(Self {
-            sieve: sieve.transpose().ok()?.map(Arc::new),
+            predicate: predicate.transpose().ok()?.map(Arc::new),
             exceptions: self
                 .exceptions
                 .places()

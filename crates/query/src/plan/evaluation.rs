@@ -132,7 +132,7 @@ impl Filter {
         meter.settle(row).map(|_| is_accepted)
     }
 
-    /// The same for a change, whose cost is rationed in another way.
+    /// The same for a change, whose cost is budgeted in another way.
     #[inline]
     pub(crate) fn accepts(&self, row: RowRef<'_>) -> bool {
         let Ok(is_accepted) = self.evaluate(&|_| row, &mut Unmetered);

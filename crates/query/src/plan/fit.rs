@@ -30,7 +30,7 @@ pub(super) struct Fit<'a> {
     /// Whether every row in its ranges passes the visibility rule.
     pub(super) is_all_visible: bool,
     /// Whether that is because it reads the copy of the index that has only such rows.
-    pub(super) is_sieved: bool,
+    pub(super) is_partial: bool,
 }
 
 impl Merit {
@@ -46,7 +46,7 @@ impl<'a> Fit<'a> {
     pub(super) fn new(
         (source, rule): (&Source<'a>, &Filter),
         id: IndexId,
-        (region, may_sieve): (&'a Region, bool),
+        (region, may_be_partial): (&'a Region, bool),
         order: Option<&[SortKey]>,
         max_ranges: usize,
     ) -> Self {
@@ -93,8 +93,8 @@ impl<'a> Fit<'a> {
             cross,
             order,
             merit,
-            is_all_visible: keeps_to_rule || may_sieve,
-            is_sieved: !keeps_to_rule && may_sieve,
+            is_all_visible: keeps_to_rule || may_be_partial,
+            is_partial: !keeps_to_rule && may_be_partial,
         }
     }
 

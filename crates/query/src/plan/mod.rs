@@ -26,7 +26,7 @@ mod selection;
 mod subquery;
 mod values;
 
-pub(crate) use access::{Access, Halt, lookup, lookup_sieved};
+pub(crate) use access::{Access, Halt, lookup, lookup_partial};
 pub(crate) use columns::{Column, ColumnCounts, ColumnSet};
 pub(crate) use cover::Cover;
 pub(crate) use datum::{Datum, RowRef, is_comparable, without_option};

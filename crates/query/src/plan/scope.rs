@@ -43,7 +43,7 @@ pub(crate) struct Scope<'a> {
     ruled: Option<usize>,
     is_subquery: bool,
     /// Set if a test fails unless its row alone decides it.
-    is_sieve: bool,
+    is_predicate: bool,
     /// The type of the column that each parameter has met, by its place.
     pub(crate) parameters: Rc<RefCell<BTreeMap<usize, Type>>>,
     /// The memory of all that has been bound for the query, in this scope or another.
@@ -72,7 +72,7 @@ impl<'a> Scope<'a> {
             reader: viewer,
             ruled: None,
             is_subquery: false,
-            is_sieve: false,
+            is_predicate: false,
             parameters: Rc::default(),
             footprint: Rc::default(),
         }
@@ -185,7 +185,7 @@ impl<'a> Scope<'a> {
         (self.reader, self.ruled) = (Identity::OWNER, Some(0));
         let (table, mut cover, mut parts) = (self.sources[0].table, Cover::default(), Vec::new());
         for part in rule.conjuncts() {
-            self.is_sieve = false;
+            self.is_predicate = false;
             let bound = self.bind(part)?;
             match bound.example(true) {
                 Filter::In(column, values)
@@ -197,13 +197,13 @@ impl<'a> Scope<'a> {
                     let subjects = bound.subqueries().into_iter().map(|it| it.subject.column());
                     cover.found =
                         (subjects.flatten()).fold(cover.found, |all, it| all.with(it.place));
-                    self.is_sieve = true;
+                    self.is_predicate = true;
                     parts.push(self.bind(part)?);
                 }
             }
         }
-        let sieve = Filter::all(parts).with_variants_listed(table);
-        cover.sieve = sieve.quick_part(table).map(Arc::new);
+        let predicate = Filter::all(parts).with_variants_listed(table);
+        cover.predicate = predicate.quick_part(table).map(Arc::new);
         Ok(cover)
     }
 
@@ -261,7 +261,7 @@ impl<'a> Scope<'a> {
     fn bind_as(&self, condition: &Condition, wanted: bool) -> Result<Filter, Error> {
         self.spend(PLAN_BYTES_PER_PART)?;
         match condition {
-            _ if self.is_sieve && condition.is_personal_test() => Ok(Filter::NEVER),
+            _ if self.is_predicate && condition.is_personal_test() => Ok(Filter::NEVER),
             Condition::Not(inner) => self.bind_as(inner, !wanted),
             Condition::And(parts) | Condition::Or(parts) => {
                 let parts = parts.iter().map(|part| self.bind_as(part, wanted));

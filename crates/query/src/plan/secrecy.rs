@@ -14,7 +14,7 @@ use reprise_types::{Error, Table, TableId, Type};
 use super::{Column, Cut, Datum, Filter, Region, ValueSet, without_option};
 use crate::Budget;
 use crate::limits::{
-    LEAST_HIDDEN_CHARGE, MAX_SIEVE_COMPARISONS, PASSED_BYTES_PER_WORK, RULE_WORK,
+    LEAST_HIDDEN_CHARGE, MAX_PREDICATE_COMPARISONS, PASSED_BYTES_PER_WORK, RULE_WORK,
     WORK_PER_ROW_CHARGE,
 };
 
@@ -102,10 +102,10 @@ impl Filter {
             0 => Ok::<_, Infallible>(test.clone()),
             _ => Ok(Self::NEVER),
         });
-        Some(quick).filter(|it| (1..=MAX_SIEVE_COMPARISONS).contains(&it.comparisons()))
+        Some(quick).filter(|it| (1..=MAX_PREDICATE_COMPARISONS).contains(&it.comparisons()))
     }
 
-    /// For a sieve: whether it passes all the rows of a region that a rule shows.
+    /// For an index predicate: whether it passes all the rows of a region that a rule shows.
     pub(crate) fn keeps_all(&self, rule: &Self, region: &Region) -> bool {
         let sets = Vec::from_iter(region.columns());
         let asked = rule.on_first_side();

@@ -71,7 +71,8 @@ fn check_cost(dice: &mut Dice, world: &World) {
             (visible.upsert(id, &pack(world.schema.table(id), &row))).unwrap();
         }
     }
-    (world.catalog.sieves()).for_each(|(id, sieve)| visible.sieve(id, sieve));
+    (world.catalog.index_predicates())
+        .for_each(|(id, predicate)| visible.add_partial_index(id, predicate));
     let sql = format!("SELECT a.* {}", source.sql) + ["", " LIMIT 1"].choose(dice).unwrap();
     let query = world.catalog.query(&sql, source.viewer).unwrap();
     let live = world.catalog.live(&sql, source.viewer).ok();

@@ -66,7 +66,8 @@ impl World {
         };
         let count = dice.random_range(0..30);
         (0..count / 2).for_each(|_| world.transact(dice, &mut Vec::new()));
-        (world.catalog.sieves()).for_each(|(id, sieve)| world.store.sieve(id, sieve));
+        (world.catalog.index_predicates())
+            .for_each(|(id, predicate)| world.store.add_partial_index(id, predicate));
         (count / 2..count).for_each(|_| world.transact(dice, &mut Vec::new()));
         world
     }

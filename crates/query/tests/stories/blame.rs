@@ -58,7 +58,7 @@ fn idle_work_that_is_spread_over_queries_or_over_guests_is_still_blamed_on_them(
         assert_eq!(overrun.as_deref(), Some(&wasteful[spared..]));
         assert!(tick(&mut game, 1000).get(honest).is_some());
 
-        // What was spared is within the ration, over several of its windows.
+        // What was spared is within the budget, over several of its windows.
         for turn in 1001..1400 {
             let changes = tick(&mut game, turn);
             assert!(changes.overrun().is_empty() && changes.get(honest).is_some());
@@ -156,7 +156,7 @@ fn guests_who_keep_a_slow_view_actor_behind_are_given_up_on() {
         format!("SELECT * FROM monster WHERE id < {}", 20 + n)
     });
 
-    // For five seconds it is never on time, and manages half a ration in each.
+    // For five seconds it is never on time, and manages half a budget in each.
     let turns_a_second = (MAX_UPDATES_WHEN_BEHIND / 2 / greedy.len() / 20) as u32;
     let is_given_up = (0..5 * turns_a_second).any(|turn| {
         if turn % turns_a_second == 0 {

@@ -22,7 +22,8 @@ fn upgrade(game: &mut Game, change: impl FnOnce(&mut Schema)) {
     assert_eq!(game.feeds.carry_over(&Passage::new(&plan, |_| false)), []);
     game.store.migrate(new.clone()).unwrap();
     game.catalog = Catalog::new(new).unwrap();
-    (game.catalog.sieves()).for_each(|(id, sieve)| game.store.sieve(id, sieve));
+    (game.catalog.index_predicates())
+        .for_each(|(id, predicate)| game.store.add_partial_index(id, predicate));
     game.feeds.forgive();
 }
 

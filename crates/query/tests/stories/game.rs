@@ -119,7 +119,8 @@ impl Game {
     pub(crate) fn with_schema(schema: Schema) -> Self {
         let schema = Arc::new(schema);
         let (catalog, mut store) = (Catalog::new(schema.clone()).unwrap(), Store::new(schema));
-        (catalog.sieves()).for_each(|(id, sieve)| store.sieve(id, sieve));
+        (catalog.index_predicates())
+            .for_each(|(id, predicate)| store.add_partial_index(id, predicate));
         Self {
             catalog,
             store,

@@ -99,7 +99,8 @@ fn upgrade(dice: &mut Dice, game: &mut Game) -> Vec<FeedId> {
     // No feed hears of what the upgrade reducer writes.
     (0..3 * u8::from(kind == 4)).for_each(|_| write(dice, game, &new.tables[place].name));
     let written = game.commit();
-    (game.catalog.sieves()).for_each(|(id, sieve)| game.store.sieve(id, sieve));
+    (game.catalog.index_predicates())
+        .for_each(|(id, predicate)| game.store.add_partial_index(id, predicate));
     let passage = Passage::new(&plan, |id| written.iter().any(|it| it.table == id));
     game.feeds.carry_over(&passage)
 }

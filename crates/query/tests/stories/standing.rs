@@ -32,7 +32,7 @@ fn cheap_guests(game: &mut Game) {
     (1..=6000).for_each(|it| _ = watch(game, proxied(it), &idle(it)));
 }
 
-/// All that are given up on while the world is busy. A ration runs out at least once.
+/// All that are given up on while the world is busy. A budget runs out at least once.
 fn closed(game: &mut Game) -> Vec<FeedId> {
     let closed = Vec::from_iter((1..1000).flat_map(|turn| tick(game, turn).overrun().to_vec()));
     assert!(!closed.is_empty());

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use reprise_query::Catalog;
-use reprise_store::{Audit, Change, Direction, KeyRange, Migration, Sieve, Store};
+use reprise_store::{Audit, Change, Direction, IndexPredicate, KeyRange, Migration, Store};
 use reprise_types::upgrade::{Heritage, Plan};
 use reprise_types::{Data, Features, Field, IndexId, Revision, Schema, TableId, Type, Visibility};
 
@@ -80,7 +80,7 @@ fn write(store: &mut Store, count: usize, rng: &mut ChaCha8Rng) -> Vec<Change> {
 fn visible(store: &Store, table: TableId) -> Vec<(IndexId, Vec<u8>, Vec<u8>)> {
     let (tables, all, mut found) = (store.tables(), KeyRange::all(), Vec::new());
     for index in (0..tables.schema().table(table).indexes.len() as u16).map(IndexId) {
-        let mut entries = tables.sieved_entries(table, index, &all, Direction::Forward);
+        let mut entries = tables.partial_entries(table, index, &all, Direction::Forward);
         while let Some(entry) = entries.next() {
             found.push((index, entry.key.to_vec(), entries.row(entry).to_vec()));
         }
@@ -93,39 +93,41 @@ fn assert_as_if_built_from_scratch(store: &Store, catalog: &Catalog) {
     for id in [0, 1].map(TableId) {
         (store.tables().rows(id)).for_each(|row| _ = fresh.insert(id, row).unwrap());
     }
-    (catalog.sieves()).for_each(|(id, sieve)| fresh.sieve(id, sieve));
+    (catalog.index_predicates()).for_each(|(id, predicate)| fresh.add_partial_index(id, predicate));
     for id in [0, 1].map(TableId) {
         assert!(visible(store, id) == visible(&fresh, id));
     }
     Audit::new(store.freeze()).finish().unwrap();
 }
 
-/// Gives the store its sieves, as the executor does after a switch, and counts the rows that they are tried on.
+/// Gives the store its index predicates, as the executor does after a switch, and counts the rows that they are tried on.
 fn rows_tried(store: &mut Store, catalog: &Catalog) -> usize {
     let tried = Arc::new(AtomicUsize::new(0));
-    for (id, sieve) in catalog.sieves() {
+    for (id, predicate) in catalog.index_predicates() {
         let tried = tried.clone();
-        let counted: Sieve = Arc::new(move |row| {
+        let counted: IndexPredicate = Arc::new(move |row| {
             tried.fetch_add(1, Ordering::Relaxed);
-            sieve(row)
+            predicate(row)
         });
-        store.sieve(id, counted);
+        store.add_partial_index(id, counted);
     }
     tried.load(Ordering::Relaxed)
 }
 
-/// Converts beside writes. One twin is never given sieves, and the other at any step. Says whether it was.
+/// Converts beside writes. One twin is never given index predicates, and the other at any step. Says whether it was.
 fn upgrade(store: &mut Store, new: &Catalog, revision: Revision, rng: &mut ChaCha8Rng) -> bool {
     let plan = Plan::new(store.tables().schema().clone(), new.schema().clone(), &[]);
     let plan = Arc::new(plan.unwrap());
     let mut twins = [(); 2].map(|()| Migration::new(plan.clone(), revision));
     let none = &mut |_, _: &[u8]| Err("there are no functions".to_owned());
-    let (mut is_sieved, mut is_done) = (false, false);
+    let (mut is_partial, mut is_done) = (false, false);
     // The switch may have to wait after the last slice.
     while !is_done || rng.random() {
-        if !is_sieved && rng.random_ratio(1, 4) {
-            (new.sieves()).for_each(|(id, sieve)| twins[0].sieve(id, sieve, store.tables()));
-            is_sieved = true;
+        if !is_partial && rng.random_ratio(1, 4) {
+            (new.index_predicates()).for_each(|(id, predicate)| {
+                twins[0].add_partial_index(id, predicate, store.tables())
+            });
+            is_partial = true;
         }
         let (changes, budget_us) = (write(store, 6, rng), rng.random_range(1..60));
         let [one, other] = twins.each_mut().map(|it| {
@@ -139,7 +141,7 @@ fn upgrade(store: &mut Store, new: &Catalog, revision: Revision, rng: &mut ChaCh
     }
     let [migration, _] = twins;
     *store = Store::holding(migration.finish(store.tables()));
-    is_sieved
+    is_partial
 }
 
 #[test]
@@ -161,11 +163,11 @@ fn after_any_upgrades_and_writes_they_are_as_if_built_from_scratch_and_no_switch
 
             catalog = Catalog::new(revised(catalog.schema(), rng)).unwrap();
             let revision = Revision(rng.random_range(4..=5));
-            let is_sieved = upgrade(&mut store, &catalog, revision, rng);
+            let is_partial = upgrade(&mut store, &catalog, revision, rng);
             let tried = rows_tried(&mut store, &catalog);
 
             assert_as_if_built_from_scratch(&store, &catalog);
-            let is_owed = is_sieved && Features::at(revision).upgrades_build_index_copies;
+            let is_owed = is_partial && Features::at(revision).upgrades_build_index_copies;
             assert!(!is_owed || tried == 0, "seed {seed} read {tried} rows");
         }
     }
@@ -173,7 +175,7 @@ fn after_any_upgrades_and_writes_they_are_as_if_built_from_scratch_and_no_switch
 
 /// The rule and the rows are as they were, but the store can no longer test `b` on each write.
 #[test]
-fn they_are_not_kept_if_a_new_variant_changes_the_sieve() {
+fn they_are_not_kept_if_a_new_variant_changes_the_predicate() {
     let texts = Type::List(Type::String.into());
     let variants = [Field::new("Bare", Type::UNIT), Field::new("Tagged", texts)];
     let [old, new] = [1, 2].map(|count| {
@@ -224,7 +226,8 @@ fn cost_of(
 
     let plan = Plan::new(old.schema().clone(), new.schema().clone(), &heritage).unwrap();
     let (mut migration, tables) = (Migration::new(plan.into(), revision), store.tables());
-    (new.sieves()).for_each(|(id, sieve)| migration.sieve(id, sieve, tables));
+    (new.index_predicates())
+        .for_each(|(id, predicate)| migration.add_partial_index(id, predicate, tables));
     let none = &mut |_, _: &[u8]| Err(String::new());
     let steps = (1..).find(|_| migration.advance(20, tables, none).unwrap());
     store = Store::holding(migration.finish(tables));

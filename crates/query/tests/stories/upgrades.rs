@@ -145,7 +145,8 @@ fn a_feed_stays_right_if_an_upgrade_changes_which_rows_everyone_is_known_to_see(
     let ended = game.feeds.carry_over(&Passage::new(&plan, |_| false));
     game.store.migrate(new.clone()).unwrap();
     game.catalog = Catalog::new(new).unwrap();
-    (game.catalog.sieves()).for_each(|(id, sieve)| game.store.sieve(id, sieve));
+    (game.catalog.index_predicates())
+        .for_each(|(id, predicate)| game.store.add_partial_index(id, predicate));
     assert_eq!(ended, []);
 
     game.put("camera", json!([1, 7]));

@@ -27,7 +27,7 @@ fn a_rule_adds_no_more_memory_than_the_quota_counts() {
 
     let tables = game.store.tables();
     let counted = tables.table_bytes(TableId(0)) + tables.index_bytes();
-    assert!((1..=counted).contains(&tables.sieved_bytes()));
+    assert!((1..=counted).contains(&tables.partial_index_bytes()));
 }
 
 #[test]
@@ -37,11 +37,11 @@ fn a_write_tries_no_pattern_and_few_comparisons() {
         Vec::from_iter(pairs).join(" OR ")
     };
     let rules = [pairs(8), pairs(9), "text NOT LIKE '%a_b%'".to_owned()];
-    let sieves = rules.map(|it| notes(&it).catalog.sieves().count());
-    assert_eq!(sieves, [1, 0, 0]);
+    let index_predicates = rules.map(|it| notes(&it).catalog.index_predicates().count());
+    assert_eq!(index_predicates, [1, 0, 0]);
 }
 
-/// The executor gives the upgrade its sieves after its first step, and the store straight after the switch.
+/// The executor gives the upgrade its index predicates after its first step, and the store straight after the switch.
 #[test]
 fn the_switch_of_an_upgrade_does_not_read_a_whole_table() {
     let mut game = notes("e = 0");
@@ -54,15 +54,17 @@ fn the_switch_of_an_upgrade_does_not_read_a_whole_table() {
     let mut migration = Migration::new(plan.into(), Revision(5));
     let none = &mut |_, _: &[u8]| Err(String::new());
     assert_eq!(migration.advance(1000, tables, none), Ok(false));
-    (new.sieves()).for_each(|(id, sieve)| migration.sieve(id, sieve, tables));
+    (new.index_predicates())
+        .for_each(|(id, predicate)| migration.add_partial_index(id, predicate, tables));
     while !migration.advance(1000, tables, none).unwrap() {}
     game.store = Store::holding(migration.finish(tables));
 
     static TRIED: AtomicUsize = AtomicUsize::new(0);
-    let sieve = |_: &[u8]| {
+    let predicate = |_: &[u8]| {
         TRIED.fetch_add(1, Ordering::Relaxed);
         true
     };
-    game.store.sieve(TableId(0), Arc::new(sieve));
+    game.store
+        .add_partial_index(TableId(0), Arc::new(predicate));
     assert_eq!(TRIED.load(Ordering::Relaxed), 0);
 }

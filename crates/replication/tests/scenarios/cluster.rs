@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use reprise_replication::{Group, Message, Obstacle};
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, seal};
 use reprise_wal::{Entry, WorldLog};
 
@@ -31,7 +31,7 @@ pub(crate) struct Cluster {
     processes: BTreeMap<char, u64>,
     serial: u64,
     now: Moment,
-    primaries: BTreeMap<Epoch, Life>,
+    primaries: BTreeMap<Epoch, VoterId>,
     committed: Vec<Entry>,
     /// Copies in an earlier epoch may hold entries that have been given up.
     era: Epoch,
@@ -65,9 +65,9 @@ impl Cluster {
         cluster
     }
 
-    fn new_life(&mut self, name: char) -> Life {
+    fn new_life(&mut self, name: char) -> VoterId {
         self.serial += 100;
-        Life {
+        VoterId {
             node: node(name),
             disk: DiskId(self.serial),
             nonce: self.serial,
@@ -83,7 +83,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn start(&mut self, name: char, life: Life, disk: WorldLog) {
+    pub(crate) fn start(&mut self, name: char, life: VoterId, disk: WorldLog) {
         self.serial += 100;
         self.processes.insert(name, self.serial);
         self.machines.insert(name, Machine::start(life, disk));
@@ -106,7 +106,7 @@ impl Cluster {
     pub(crate) fn roll_back(&mut self, name: char, image: WorldLog) {
         let disk = self[name].node.life.disk;
         let life = self.new_life(name);
-        self.start(name, Life { disk, ..life }, image);
+        self.start(name, VoterId { disk, ..life }, image);
     }
 
     /// Starts a machine, new or not, on an empty disk.

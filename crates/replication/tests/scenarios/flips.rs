@@ -47,7 +47,7 @@ fn a_copy_does_not_vote_by_an_epoch_in_which_a_bit_has_flipped() {
     flip_and(|entry| entry.epoch.0 ^= 1, |log, _| _ = log.last());
 }
 
-/// The archivist would go on in a life of an era that never began.
+/// The archiver would go on in a life of an era that never began.
 #[test]
 #[should_panic = "memory is corrupted"]
 fn an_entry_is_not_taken_for_one_of_another_era() {

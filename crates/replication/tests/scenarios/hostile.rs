@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reprise_replication::Message;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{seal, wire};
 
 use crate::cluster::{Cluster, node};
@@ -149,11 +149,11 @@ fn what_it_acknowledged_under_an_id_is_forgotten_as_soon_as_it_shows_another() {
         });
     }
     let (own, taken) = (wire::encode(&own.unwrap()), cluster['d'].node.life);
-    let sent_by = |life: Life| {
+    let sent_by = |life: VoterId| {
         let rest = &own[wire::encode(&taken).len()..];
         wire::decode(&[&wire::encode(&life), rest].concat()).unwrap()
     };
-    let owner = Life {
+    let owner = VoterId {
         node: node('e'),
         ..taken
     };
@@ -163,7 +163,7 @@ fn what_it_acknowledged_under_an_id_is_forgotten_as_soon_as_it_shows_another() {
     cluster.lossy.extend([('e', 'a')]);
     cluster.step();
 
-    cluster['a'].receive(sent_by(Life {
+    cluster['a'].receive(sent_by(VoterId {
         nonce: 1 << 40,
         ..taken
     }));
@@ -186,7 +186,7 @@ fn what_it_acknowledged_under_an_id_is_forgotten_when_the_owner_is_seated() {
     let slag = cluster.propose('a', "slag");
     cluster.run_until(|it| it['e'].group.last_index() == slag);
 
-    let taken = Life {
+    let taken = VoterId {
         node: node('d'),
         ..cluster['e'].node.life
     };

@@ -1,7 +1,7 @@
 //! A founder's time alone is not taken for the present, nor for another life's time alone.
 
 use reprise_replication::{Need, Obstacle, rules};
-use reprise_types::membership::{Configuration, EntryId, Growth, Life};
+use reprise_types::membership::{Configuration, EntryId, Growth, VoterId};
 use reprise_types::{Epoch, LogIndex};
 use reprise_wal::{Entry, WorldLog};
 
@@ -152,9 +152,9 @@ fn a_lone_voter_names_no_epoch_that_it_may_yet_forget() {
 fn no_number_of_reboots_takes_a_lone_voter_into_the_next_era() {
     let mut epoch = Epoch(0);
     for nonce in 0..1_000_000 {
-        let life = Life {
+        let life = VoterId {
             nonce,
-            ..Life::default()
+            ..VoterId::default()
         };
         let next = rules::lone_epoch(epoch, life);
         assert!(next > epoch);

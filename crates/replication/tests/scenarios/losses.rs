@@ -1,7 +1,7 @@
 //! What needs an operator.
 
 use reprise_replication::{Need, Obstacle};
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::{Configuration, VoterId};
 use reprise_wal::WorldLog;
 
 use crate::cluster::{Cluster, node};
@@ -339,7 +339,7 @@ fn a_stand_in_that_has_only_gossip_of_a_lost_machine_does_not_lead() {
 fn an_empty_founder_of_the_directory_does_not_take_founders_that_it_never_met_to_have_left() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.commit("ore");
-    let configuration = Configuration::founding("abc".chars().map(node).map(Life::unknown));
+    let configuration = Configuration::founding("abc".chars().map(node).map(VoterId::unknown));
     for name in ['a', 'b'] {
         cluster.wipe(name);
         cluster.roll_back(
@@ -380,7 +380,7 @@ fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
 fn a_founder_that_no_one_ever_met_can_be_declared_lost() {
     let mut cluster = Cluster::founded_by("abc");
     let lives = [cluster['a'].node.life, cluster['b'].node.life];
-    let configuration = Configuration::founding([lives[0], lives[1], Life::unknown(node('c'))]);
+    let configuration = Configuration::founding([lives[0], lives[1], VoterId::unknown(node('c'))]);
     for name in ['a', 'b'] {
         let disk = WorldLog {
             configuration,

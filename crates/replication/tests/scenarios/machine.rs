@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_replication::{Group, Host, Message, Need, Settings};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, LogIndex, Moment, NodeId};
 use reprise_wal::{RecordBody, WorldLog};
 
@@ -28,7 +28,7 @@ pub(crate) struct Machine {
 /// The group's host.
 #[derive(Default)]
 pub(crate) struct Node {
-    pub life: Life,
+    pub life: VoterId,
     pub now: Moment,
     pub disk: WorldLog,
     pub is_stalled: bool,
@@ -52,7 +52,7 @@ pub(crate) struct Node {
 }
 
 impl Machine {
-    pub(crate) fn start(life: Life, disk: WorldLog) -> Self {
+    pub(crate) fn start(life: VoterId, disk: WorldLog) -> Self {
         Self {
             group: Group::new(life, disk.clone(), SETTINGS),
             node: Node {

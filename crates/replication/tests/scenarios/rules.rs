@@ -1,15 +1,15 @@
 //! The counting itself, one case to a line.
 
 use reprise_replication::rules::{commit_index, forced, is_quorum, is_unanimous, may_vote_for};
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex};
 
 use crate::cluster::node;
 
 /// `a` is a seated life, `a'` is the next after a reboot, and `a!` is on another disk.
-fn life(name: &str) -> Life {
+fn life(name: &str) -> VoterId {
     let node = node(name.chars().next().unwrap());
-    Life {
+    VoterId {
         node,
         disk: DiskId(node.0 + if name.ends_with('!') { 100 } else { 0 }),
         nonce: node.0 * 10 + name.len() as u64,
@@ -17,7 +17,7 @@ fn life(name: &str) -> Life {
     }
 }
 
-fn lives(names: &str) -> impl Iterator<Item = Life> {
+fn lives(names: &str) -> impl Iterator<Item = VoterId> {
     names.split_whitespace().map(life)
 }
 

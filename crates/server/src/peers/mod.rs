@@ -2,9 +2,9 @@
 
 mod contacts;
 mod handshake;
+mod handshake_limiter;
 mod link;
 mod network;
-mod strangers;
 #[cfg(test)]
 mod tests;
 mod window;

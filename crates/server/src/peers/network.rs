@@ -11,8 +11,8 @@ use reprise_types::{Moment, NodeId};
 
 use super::contacts::Contacts;
 use super::handshake::Credentials;
+use super::handshake_limiter::HandshakeLimiter;
 use super::link::Link;
-use super::strangers::Strangers;
 use crate::limits;
 use crate::runtime::clock;
 use crate::runtime::reactor::{Reactor, Ready};
@@ -25,7 +25,7 @@ pub(crate) struct Network {
     listener: TcpListener,
     /// Whether connections may be waiting there.
     may_accept: bool,
-    strangers: Strangers,
+    handshake_limiter: HandshakeLimiter,
     credentials: Credentials,
     contacts: Contacts,
     links: BTreeMap<u64, Link>,
@@ -53,7 +53,7 @@ impl Network {
             reactor,
             listener,
             may_accept: false,
-            strangers: Strangers::default(),
+            handshake_limiter: HandshakeLimiter::default(),
             credentials,
             contacts: Contacts::default(),
             links: BTreeMap::new(),
@@ -154,7 +154,8 @@ impl Network {
 
         let routes = &self.routes;
         for (&node, id) in routes {
-            self.strangers.on_proven(node, self.links[id].address);
+            self.handshake_limiter
+                .on_proven(node, self.links[id].address);
         }
         (self.links).retain(|id, link| link.peer().is_none_or(|node| routes[&node] == *id));
     }
@@ -184,12 +185,12 @@ impl Network {
             let Ok((stream, from)) = self.listener.accept() else {
                 return self.may_accept = false;
             };
-            if !self.strangers.admit(from.ip(), now) {
+            if !self.handshake_limiter.admit(from.ip(), now) {
                 continue;
             }
             let is_stranger = |link: &Link| link.peer().is_none() && link.dialled.is_none();
-            let mut strangers = self.links.iter().filter(|(_, link)| is_stranger(link));
-            if let Some((&oldest, _)) = strangers.nth_back(limits::MAX_STRANGERS - 1) {
+            let mut handshake_limiter = self.links.iter().filter(|(_, link)| is_stranger(link));
+            if let Some((&oldest, _)) = handshake_limiter.nth_back(limits::MAX_STRANGERS - 1) {
                 self.links.remove(&oldest);
             }
             _ = self.add(stream, from.ip(), None);

@@ -12,7 +12,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use reprise_node::Party;
+use reprise_node::Principal;
 use reprise_types::WorldId;
 use rustc_hash::FxHashMap;
 
@@ -33,11 +33,11 @@ pub(crate) struct Jobs<Key = Option<WorldId>> {
 pub(crate) struct Readers {
     /// How many of them may have a turn at once.
     width: usize,
-    lanes: Arc<Mutex<Lanes<Party>>>,
+    lanes: Arc<Mutex<Lanes<Principal>>>,
 }
 
 /// Passes to the party's next read when it is dropped.
-pub(crate) struct Turn(Arc<Mutex<Lanes<Party>>>, Party);
+pub(crate) struct Turn(Arc<Mutex<Lanes<Principal>>>, Principal);
 
 #[derive(Default)]
 struct Lane {
@@ -83,7 +83,7 @@ impl Readers {
     }
 
     /// Calls `begin` once the party has a turn, perhaps on another thread.
-    pub(crate) fn submit(&self, party: Party, begin: impl FnOnce(Turn) + Send + 'static) {
+    pub(crate) fn submit(&self, party: Principal, begin: impl FnOnce(Turn) + Send + 'static) {
         let lanes = self.lanes.clone();
         let begin = Box::new(move || begin(Turn(lanes, party)));
         let first = enter(&mut self.lanes.lock(), party, self.width, begin);
@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn a_party_has_only_so_many_turns_at_once_and_another_does_not_wait_for_them() {
         let (readers, (sender, begun)) = (Readers::new(2), mpsc::channel());
-        let [greedy, other] = [1, 2].map(|it| Party::One(reprise_types::Identity(it)));
+        let [greedy, other] = [1, 2].map(|it| Principal::One(reprise_types::Identity(it)));
         for party in [greedy, greedy, greedy, other] {
             let sender = sender.clone();
             readers.submit(party, move |turn| _ = sender.send(turn));

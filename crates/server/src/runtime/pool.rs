@@ -230,8 +230,8 @@ mod tests {
         }
 
         pool.submit(move || sender.send("brief").is_err());
-        let patience = std::time::Duration::from_secs(60);
-        assert_eq!(receiver.recv_timeout(patience), Ok("brief"));
+        let timeout = std::time::Duration::from_secs(60);
+        assert_eq!(receiver.recv_timeout(timeout), Ok("brief"));
         drop(shut);
         assert_eq!(receiver.iter().count(), 10);
         while pool.0.lock().workers.len() != 2 {

@@ -4,7 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use reprise_node::{
-    Effect, ExecutorEvent, Job, Party, ReplicatorEvent, Room, ViewActorId, ViewEvent, WaitingWrites,
+    Effect, ExecutorEvent, Job, MemoryPool, Principal, ReplicatorEvent, ViewActorId, ViewEvent,
+    WaitingWrites,
 };
 use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
@@ -23,7 +24,7 @@ pub(crate) struct Addresses {
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
     pub(crate) views: Views,
-    pub(crate) unsent: Room,
+    pub(crate) unsent: MemoryPool,
     pub(crate) jobs: Jobs,
     pub(crate) readers: Readers,
     /// On the threads of `jobs`.
@@ -137,7 +138,9 @@ impl Router {
                 false => &self.addresses.jobs,
             };
             let (world, addresses) = (job.vital_to.or(self.world), self.addresses.clone());
-            let reader = job.reader.filter(|it| *it != Party::One(Identity::OWNER));
+            let reader = job
+                .reader
+                .filter(|it| *it != Principal::One(Identity::OWNER));
             match (job.publisher, reader, move || run_job(job, addresses)) {
                 (Some(publisher), _, run) => self.addresses.compilations.submit(publisher, run),
                 (None, Some(party), run) => submit_read(&self.addresses, party, world, run),
@@ -155,7 +158,7 @@ impl Router {
 
 fn submit_read(
     addresses: &Arc<Addresses>,
-    party: Party,
+    party: Principal,
     world: Option<WorldId>,
     run: impl FnOnce() + Send + 'static,
 ) {

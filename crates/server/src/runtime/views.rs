@@ -14,7 +14,7 @@ use reprise_node::{Actor, Effect, ReplicatorEvent, ViewActor, ViewActorId, ViewA
 use reprise_types::{Moment, WorldId};
 use rustc_hash::FxHashMap;
 
-use crate::limits::{EXECUTOR_SLICE, LIGHT_WORLD_ONE_IN, WORLD_LOAD_PERIOD};
+use crate::limits::{EXECUTOR_SLICE, LIGHT_WORLD_DIVISOR, WORLD_LOAD_PERIOD};
 use crate::runtime::clock;
 use crate::runtime::pool::Pool;
 use crate::runtime::router::{Addresses, Router};
@@ -188,14 +188,14 @@ impl Running {
 
 impl Load {
     fn is_light(&self) -> bool {
-        !self.was_heavy && self.used * LIGHT_WORLD_ONE_IN < WORLD_LOAD_PERIOD
+        !self.was_heavy && self.used * LIGHT_WORLD_DIVISOR < WORLD_LOAD_PERIOD
     }
 
     fn add(&mut self, start: Moment, end: Moment) {
         self.used += end.since(start);
         let length = end.since(self.period_began_at);
         if length >= WORLD_LOAD_PERIOD {
-            self.was_heavy = mem::take(&mut self.used) * LIGHT_WORLD_ONE_IN >= length;
+            self.was_heavy = mem::take(&mut self.used) * LIGHT_WORLD_DIVISOR >= length;
             self.period_began_at = end;
         }
     }

@@ -11,7 +11,7 @@ use reprise_node::{Verified, Verifier};
 use reprise_past::{KeptLog, Recording};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, WorldId, WorldNonce, whereabouts};
-use reprise_wal::{Doubt, Log, Recovered, WorldLog};
+use reprise_wal::{Log, Recovered, RecoveryReason, WorldLog};
 use serde::Serialize;
 use std::io;
 
@@ -117,7 +117,11 @@ fn read_to_its_end(data: &Path) -> Result<(Recovered, Verified)> {
         reads += 1;
         if let Some(damage) = &recovered.damage {
             anyhow::ensure!(holder(data)?.is_some(), "{damage}");
-            if matches!(recovered.doubt, Some(Doubt::Damaged { .. })) || !damage.harmed.is_empty() {
+            if matches!(
+                recovered.recovery_reason,
+                Some(RecoveryReason::Damaged { .. })
+            ) || !damage.harmed.is_empty()
+            {
                 anyhow::ensure!(reads < RUNNING_LOG_READS, "{damage}");
                 continue;
             }

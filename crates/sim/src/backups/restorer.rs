@@ -24,7 +24,7 @@ const MOST_STEPS: u64 = 12;
 const MOST_TABLES: u64 = reprise_types::limits::MAX_TABLES as u64;
 const IDS_OF_A_TRY: u64 = 2 * MOST_TABLES;
 /// A step that has not been answered is sent again, to any node.
-const PATIENCE: Duration = Duration::from_millis(400);
+const TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(super) struct Restorer {
     source: Realm,
@@ -51,7 +51,7 @@ impl Simulation {
         if self.has_restorer_gone() {
             return;
         }
-        self.agenda.after(PATIENCE, Event::Restore);
+        self.agenda.after(TIMEOUT, Event::Restore);
         if self.backups().restorer.is_none() {
             self.backups().restorer = self.plan_restore();
         }
@@ -112,7 +112,7 @@ impl Simulation {
         let Some(kind) = restorer.steps.next() else {
             return;
         };
-        restorer.retry_at = now + PATIENCE;
+        restorer.retry_at = now + TIMEOUT;
 
         let id = restorer.request();
         let request = Box::new(Request {
@@ -137,7 +137,7 @@ impl Simulation {
         {
             restorer.steps = restorer.plan.clone();
             restorer.steps.is_second_try = true;
-            self.agenda.after(PATIENCE, Event::Restore);
+            self.agenda.after(TIMEOUT, Event::Restore);
             self.send_step();
             return Ok(());
         }

@@ -292,7 +292,7 @@ impl Asked {
         }
     }
 
-    /// Whether the model bears out a player's refusal for cost: three small tables can join into millions of
+    /// Whether the model confirms a player's refusal for cost: three small tables can join into millions of
     /// rows. Only the result counts, since a query with a `LIMIT` must hold few rows however many match.
     pub(crate) fn is_too_costly(&self, error: &Error, history: &History) -> bool {
         error.code == ErrorCode::QueryTooCostly

@@ -11,7 +11,7 @@ use reprise_directory as directory;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{
     Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
@@ -45,7 +45,7 @@ pub(crate) struct History {
     /// The directory's changes, until the checker has followed them.
     pub(super) unread: Vec<Change>,
     /// Each new revision, and the listed nodes as they were last seen, until those have been checked.
-    pub(crate) rises: Vec<(Revision, Vec<Life>)>,
+    pub(crate) rises: Vec<(Revision, Vec<VoterId>)>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
     /// Where some copy has reported a proven snapshot.
@@ -299,7 +299,7 @@ impl History {
         self.note_refusal_of_restore(&batch.inputs[0], &output);
         if self.revision() != revision {
             let listed = (self.name == DIRECTORY).then(|| directory::nodes(self.tables()));
-            let life = |row: directory::NodeRow| Life {
+            let life = |row: directory::NodeRow| VoterId {
                 node: row.id,
                 ..row.sighting.life.into()
             };

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use reprise_directory::{CopyRow, WorldRow};
 use reprise_sandbox::Runtime;
 use reprise_store::Change;
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{Data, Field, LogIndex, Malformed, NodeId, Position, Type, Value, WorldId};
 use reprise_wal::Entry;
 
@@ -62,7 +62,7 @@ impl Checker {
         let of_game = |(name, game)| History::of_game(name, runtime.clone(), game);
         histories.extend(games.into_iter().map(of_game));
         let mut ledger = Ledger::default();
-        let founding = Configuration::founding(FOUNDERS.map(Life::unknown));
+        let founding = Configuration::founding(FOUNDERS.map(VoterId::unknown));
         ledger.found(WorldId::DIRECTORY, founding);
         Self {
             ledger,

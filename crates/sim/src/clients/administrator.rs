@@ -194,7 +194,7 @@ impl Simulation {
         let token = &self.administrator.tokens[place];
         let process = self.machines[node.0 as usize - 1].process.iter();
         process.flat_map(|it| it.gateways()).all(|gateway| {
-            let listing = gateway.listing();
+            let listing = gateway.directory();
             Some(listing.position()) >= token.revoked_by
                 && directory::grantee(listing.tables(), &token.name).is_none()
         })

@@ -9,7 +9,7 @@ use reprise_node::{Request, Until};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
 use serde_json::Value as Json;
 
-use super::errands::Errand;
+use super::goals::Goal;
 use super::sequels::Repeat;
 use super::{choose_call, excuse, pack};
 use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, UnkeyedCalls, require};
@@ -20,7 +20,7 @@ use crate::simulation::{Event, Simulation};
 use crate::workloads::Move;
 
 /// The longest that a caller waits for an answer in the calm before trying another node.
-const CALM_PATIENCE: Duration = Duration::from_secs(1);
+const CALM_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) type Response = Result<Json, Error>;
 
@@ -40,13 +40,13 @@ pub(crate) struct Caller {
     keyed: KeyedCalls,
     unkeyed: UnkeyedCalls,
     /// Those that committed, with their answers.
-    pub(super) answered_calls: Vec<(Errand, Json)>,
+    pub(super) answered_calls: Vec<(Goal, Json)>,
     pub(super) repeat: Option<Repeat>,
     has_got_through: bool,
 }
 
 struct Task {
-    errand: Errand,
+    goal: Goal,
     began_in_calm: bool,
     /// The attempt whose answer is awaited.
     attempt: Option<RequestId>,
@@ -92,7 +92,7 @@ impl Caller {
     }
 
     pub(crate) fn is_publishing(&self) -> bool {
-        (self.task.as_ref()).is_some_and(|it| matches!(it.errand, Errand::Publish(..)))
+        (self.task.as_ref()).is_some_and(|it| matches!(it.goal, Goal::Publish(..)))
     }
 
     /// What the caller is still waiting for, now that the storm is over.
@@ -110,9 +110,9 @@ impl Caller {
         })
     }
 
-    fn choose(&mut self, is_calm: bool, history: &History, dice: &mut Dice) -> Option<Errand> {
+    fn choose(&mut self, is_calm: bool, history: &History, dice: &mut Dice) -> Option<Goal> {
         let Some((identity, _)) = self.credentials else {
-            return Some(Errand::SignUp);
+            return Some(Goal::SignUp);
         };
         let may_upgrade = self.opening.is_empty() && !is_calm && (self.is_hasty || dice.one_in(10));
         if (!self.has_published || may_upgrade)
@@ -124,15 +124,15 @@ impl Caller {
             } else {
                 Until::Live
             };
-            return Some(Errand::Publish(module, dice.number(), until));
+            return Some(Goal::Publish(module, dice.number(), until));
         }
         if !history.model().is_published() || self.has_got_through {
             return None;
         }
         Some(match self.opening.pop_front() {
-            Some(opening) => Errand::call(pack(&opening, history), history, dice),
-            None if is_calm => Errand::call(choose_call(identity, history, dice), history, dice),
-            None => Errand::choose(identity, history, dice),
+            Some(opening) => Goal::call(pack(&opening, history), history, dice),
+            None if is_calm => Goal::call(choose_call(identity, history, dice), history, dice),
+            None => Goal::choose(identity, history, dice),
         })
     }
 
@@ -149,7 +149,7 @@ impl Caller {
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
             Err(error)
                 if error.code == ErrorCode::Forbidden
-                    && matches!(&task.errand, Errand::Query(asked)
+                    && matches!(&task.goal, Goal::Query(asked)
                         if history.admissions.may_refuse(identity, asked.earliest())) =>
             {
                 probe::reached("sim: the game turns a reader away");
@@ -158,9 +158,9 @@ impl Caller {
             Err(error) => return self.refused(task, &error, history),
         };
 
-        match (&task.errand, &answer) {
+        match (&task.goal, &answer) {
             (
-                Errand::Call {
+                Goal::Call {
                     invocation,
                     arguments,
                     key,
@@ -174,17 +174,16 @@ impl Caller {
                     None => (self.unkeyed).ran(identity, call, answer, *seen_before, history),
                 }?;
                 let repeatable = answer.filter(|_| key.is_some());
-                (self.answered_calls)
-                    .extend(repeatable.map(|it| (task.errand.clone(), it.clone())));
+                (self.answered_calls).extend(repeatable.map(|it| (task.goal.clone(), it.clone())));
                 self.has_got_through |= task.began_in_calm;
             }
-            (Errand::SignUp, Some(answer)) => {
+            (Goal::SignUp, Some(answer)) => {
                 let identity = answer["identity"].as_str().and_then(Identity::parse);
                 self.credentials = identity.zip(answer["token"].as_str().map(str::to_owned));
                 identity.inspect(|&it| history.admissions.follow(it));
             }
-            (Errand::Publish(..), _) => self.has_published = true,
-            (Errand::Query(asked), Some(answer)) => {
+            (Goal::Publish(..), _) => self.has_published = true,
+            (Goal::Query(asked), Some(answer)) => {
                 require!(
                     Promise::SerialOrder,
                     history.admissions.may_admit(identity, asked.earliest()),
@@ -211,11 +210,11 @@ impl Caller {
         };
         task.is_in_doubt |= error.code == ErrorCode::Unknown;
         let is_owner = matches!(self.credentials, Some((Identity::OWNER, _)));
-        match &mut task.errand {
-            Errand::Query(asked) if !is_owner && asked.is_too_costly(error, history) => Ok(true),
-            Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
+        match &mut task.goal {
+            Goal::Query(asked) if !is_owner && asked.is_too_costly(error, history) => Ok(true),
+            Goal::Query(_) if !may_lag => excuse(error, history).map(|()| true),
             // After a mishap it is tried afresh. A world that is out of room stays as it is.
-            Errand::Publish(module, key, _)
+            Goal::Publish(module, key, _)
                 if matches!(error.code, ErrorCode::BadModule | ErrorCode::Superseded)
                     && let Some(blame) = history.model().modules.failure_of(module) =>
             {
@@ -223,7 +222,7 @@ impl Caller {
                 self.modules.retain(|_| blame != Blame::Quota);
                 Ok(blame != Blame::Mishap)
             }
-            Errand::Publish(..) | Errand::SignUp => {
+            Goal::Publish(..) | Goal::SignUp => {
                 require!(
                     Promise::NoBreakdown,
                     may_lag,
@@ -232,21 +231,21 @@ impl Caller {
                 );
                 Ok(false)
             }
-            Errand::Call { key: None, .. } => {
+            Goal::Call { key: None, .. } => {
                 self.unkeyed.refused(error.code);
                 Ok(true)
             }
-            Errand::Call { .. } if may_lag => {
+            Goal::Call { .. } if may_lag => {
                 Ok(!task.is_in_doubt && self.opening.is_empty() && error.code.is_transient())
             }
-            Errand::Call { key: Some(key), .. } => {
+            Goal::Call { key: Some(key), .. } => {
                 if let Some((caller, _)) = self.credentials.as_ref().filter(|_| task.is_in_doubt) {
                     (self.keyed).refused_in_doubt(*caller, key, error.code, history);
                 }
                 self.has_got_through |= task.began_in_calm;
                 Ok(true)
             }
-            errand => Ok(!errand.must_settle()),
+            goal => Ok(!goal.must_settle()),
         }
     }
 }
@@ -278,13 +277,13 @@ impl Simulation {
         let history = &self.checker.histories[caller.realm];
         if caller.task.is_none() {
             let may_omit_key = self.settings.has_unkeyed_calls && caller.opening.is_empty();
-            let mut errand = caller.choose(is_calm, history, dice);
-            if let Some(Errand::Call { key, .. }) = &mut errand {
+            let mut goal = caller.choose(is_calm, history, dice);
+            if let Some(Goal::Call { key, .. }) = &mut goal {
                 key.take_if(|_| may_omit_key && !is_calm && !dice.one_in(3));
             }
-            let errand = errand.filter(|it| has_quotas || !matches!(it, Errand::SetQuota(_)));
-            caller.task = errand.map(|errand| Task {
-                errand,
+            let goal = goal.filter(|it| has_quotas || !matches!(it, Goal::SetQuota(_)));
+            caller.task = goal.map(|goal| Task {
+                goal,
                 began_in_calm: is_calm,
                 attempt: None,
                 is_in_doubt: false,
@@ -300,14 +299,14 @@ impl Simulation {
             address: super::address_of(id),
             world: history.name.clone(),
             token: caller.credentials.as_ref().map(|(_, token)| token.clone()),
-            kind: task.errand.request(history),
+            kind: task.goal.request(history),
         });
         let (node, is_publish) = (
             (caller.sent_to.take()).unwrap_or_else(|| self.settings.any_node(dice)),
-            matches!(task.errand, Errand::Publish(..)),
+            matches!(task.goal, Goal::Publish(..)),
         );
-        let patience = match is_calm || is_publish {
-            true => CALM_PATIENCE,
+        let timeout = match is_calm || is_publish {
+            true => CALM_TIMEOUT,
             false => dice.millis(30..=3000),
         };
 
@@ -318,7 +317,7 @@ impl Simulation {
         );
         let timed_out = Err(ErrorCode::Unknown.because("the caller stopped waiting"));
         (self.agenda).after(
-            patience,
+            timeout,
             Event::Caller(id, CallerEvent::Answered(request, timed_out)),
         );
     }

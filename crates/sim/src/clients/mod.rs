@@ -3,7 +3,7 @@
 mod administrator;
 mod callers;
 mod client;
-mod errands;
+mod goals;
 mod holders;
 mod players;
 mod requests;

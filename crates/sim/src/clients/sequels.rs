@@ -75,12 +75,12 @@ impl Simulation {
             .and_then(|it| it.sequel.as_ref())
             .map_or(Position(0), |it| it.inherits);
         let mut calls = caller.answered_calls.iter().rev();
-        let Some((errand, first)) = calls.find(|(_, answer)| position(answer) <= Some(inherits))
+        let Some((goal, first)) = calls.find(|(_, answer)| position(answer) <= Some(inherits))
         else {
             return false;
         };
         let (kind, first) = (
-            errand.request(&self.checker.histories[caller.realm]),
+            goal.request(&self.checker.histories[caller.realm]),
             first.clone(),
         );
         let node = self.settings.any_node(&mut self.dice);

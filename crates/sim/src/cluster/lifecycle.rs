@@ -48,7 +48,7 @@ impl Simulation {
             Ok(opened) if !disk.has_blown() => opened,
             failure => return self.fail_to_start(node, &disk, failure.err()),
         };
-        let doubt = (recovered.doubt.as_ref()).map(|doubt| format!("; {doubt}"));
+        let doubt = (recovered.recovery_reason.as_ref()).map(|doubt| format!("; {doubt}"));
         let damage = (recovered.damage.as_ref()).map(|damage| format!("; {damage}"));
         let remarks: String = doubt.into_iter().chain(damage).collect();
         (self.trace).note(time, &[node], format!("node {node} starts{remarks}"));

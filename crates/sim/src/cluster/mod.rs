@@ -282,7 +282,7 @@ impl Simulation {
                 _ => false,
             };
         let state = |it: &mut Self| match address {
-            Address::Executor(world) => it.process(node).executor(world)?.incarnation(),
+            Address::Executor(world) => it.process(node).executor(world)?.generation(),
             _ => None,
         };
         let old_state = state(self);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use reprise_node::{
-    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
-    Replicator, ReplicatorEvent, Room, ViewActor, ViewActorId, ViewActors, ViewEvent,
+    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, MemoryPool, Node,
+    Now, Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::Log;
@@ -27,7 +27,7 @@ pub(crate) struct Process {
     /// The peers that it keeps connections to.
     pub(super) dialled: BTreeSet<NodeId>,
     /// For all that waits to be sent to clients.
-    pub(crate) unsent: Room,
+    pub(crate) unsent: MemoryPool,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
     pub(crate) has_flipped_entry: bool,

@@ -5,7 +5,7 @@
 
 use reprise_directory as directory;
 use reprise_node::Shortfall;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{NodeId, Revision, WorldId};
 
@@ -106,7 +106,7 @@ impl Simulation {
             );
             let was_able = |it| self.settings.has_machine(it) && self.binary(it).best >= revision;
             // A machine that replaces a lost one counts from when the directory has seen it.
-            let counts = |&it: &Life| !self.checker.ledger.is_declared_lost(it);
+            let counts = |&it: &VoterId| !self.checker.ledger.is_declared_lost(it);
             let nodes = lives.into_iter().filter(counts).map(|it| it.node);
             let unable = Vec::from_iter(nodes.filter(|&it| !was_able(it)));
             require!(

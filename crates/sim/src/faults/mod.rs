@@ -56,7 +56,7 @@ pub(crate) enum Cue {
     /// A step of writing, sending, receiving, loading or removing a snapshot.
     SnapshotWork,
     Trimmed,
-    /// The steward has planned a move.
+    /// The fleet controller has planned a move.
     Ordered,
 }
 

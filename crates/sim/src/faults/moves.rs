@@ -78,7 +78,7 @@ impl Simulation {
         );
     }
 
-    /// The move is held up for long enough that the steward orders another in its place.
+    /// The move is held up for long enough that the fleet controller orders another in its place.
     fn countermand(&mut self, joiner: NodeId, primary: NodeId, world: WorldId) {
         probe::reached("sim: a joiner is drained in the middle of its move");
         self.give_order(FleetRequest::Drain(joiner.to_string(), true), String::new());

@@ -64,9 +64,9 @@ impl Simulation {
     /// A node's gateways are held up, with a player's calls in an inbox. The player goes to another, and says
     /// goodbye there before they wake up and propose them.
     pub(super) fn strand_calls(&mut self) -> Option<Blow> {
-        let patience = self.dice.millis(50..=500);
-        let (player, node) = self.forsake_socket(patience)?;
-        let farewell = patience + self.dice.millis(200..=1500);
+        let timeout = self.dice.millis(50..=500);
+        let (player, node) = self.forsake_socket(timeout)?;
+        let farewell = timeout + self.dice.millis(200..=1500);
         self.hold_up(
             node,
             |it| matches!(it, Address::Gateway(_)),

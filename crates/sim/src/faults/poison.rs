@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use reprise_node::{Breadcrumbs, ExecutorEvent, Reach, Report};
+use reprise_node::{CrashRecord, ExecutorEvent, Reach, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe};
@@ -28,7 +28,7 @@ impl Crumbs {
     }
 }
 
-impl Breadcrumbs for Crumbs {
+impl CrashRecord for Crumbs {
     fn aborts(&self) -> &[(WorldId, Place)] {
         &self.aborts
     }

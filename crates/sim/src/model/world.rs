@@ -186,9 +186,9 @@ impl Model {
             Input::Throttled(ref throttled) => self.throttle(throttled),
             Input::Cap(bytes) => self.room.cap = bytes,
             Input::DefaultQuota(_)
-            | Input::ReceiptLoan(_)
+            | Input::ReceiptLimit(_)
             | Input::Compiled { .. }
-            | Input::Doubt
+            | Input::InvalidateViews
             | Input::Served(_) => {}
         }
         self.end_sessions();

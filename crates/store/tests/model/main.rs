@@ -31,7 +31,7 @@ enum Step {
     Rollback,
     Checkpoint,
     Migrate(u8),
-    Sieve(u16),
+    IndexPredicate(u16),
     Scan {
         table: u16,
         index: u16,
@@ -53,7 +53,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => Just(Step::Rollback),
         2 => Just(Step::Checkpoint),
         1 => (0..4u8).prop_map(Step::Migrate),
-        1 => (0..TABLES).prop_map(Step::Sieve),
+        1 => (0..TABLES).prop_map(Step::IndexPredicate),
         4 => (0..TABLES, 0..4u16, [bound(), bound()])
             .prop_map(|(table, index, bounds)| Step::Scan { table, index, bounds }),
     ]
@@ -126,9 +126,10 @@ impl Trial {
                 self.mirror = mirror_of(&self.store);
                 self.committed = self.model.clone();
             }
-            Step::Sieve(table) => {
+            Step::IndexPredicate(table) => {
                 self.commit();
-                self.store.sieve(TableId(table), Arc::new(passes));
+                self.store
+                    .add_partial_index(TableId(table), Arc::new(passes));
                 self.mirror = mirror_of(&self.store);
             }
             Step::Scan {
@@ -267,11 +268,11 @@ fn check_rows(view: &Tables, model: &Model) {
             );
             assert_eq!(view.len(id), expected.len() as u64);
 
-            // The audit sees to it that a table with a sieve has no others.
+            // The audit sees to it that a table with an index predicate has no others.
             let all = KeyRange::all();
-            let mut entries = view.sieved_entries(id, index, &all, Direction::Forward);
-            let sieved = std::iter::from_fn(|| entries.next().map(|it| entries.row(it)));
-            assert!((sieved.filter(|it| passes(it))).eq(expected.iter().filter(|it| passes(it))));
+            let mut entries = view.partial_entries(id, index, &all, Direction::Forward);
+            let partial = std::iter::from_fn(|| entries.next().map(|it| entries.row(it)));
+            assert!((partial.filter(|it| passes(it))).eq(expected.iter().filter(|it| passes(it))));
         }
         bytes += view.rows(id).map(|row| row.len() as u64).sum::<u64>();
     }

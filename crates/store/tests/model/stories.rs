@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reprise_store::{Audit, Mirror, Sieve, Span, Store, WriteError};
+use reprise_store::{Audit, IndexPredicate, Mirror, Span, Store, WriteError};
 use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use reprise_types::{IndexId, Table, TableId, TableKind, Type, Value};
 
@@ -223,11 +223,12 @@ fn a_mirror_weighs_a_row_that_grows_in_a_leaf_that_it_has_written() {
 
 /// Only the newest catalog's tests are audited, so one from an earlier publish must not stay in use.
 #[test]
-fn a_sieve_that_is_given_again_takes_the_place_of_the_last() {
+fn a_predicate_that_is_given_again_takes_the_place_of_the_last() {
     let mut store = store_of_numbers(0..10);
-    let [first, second]: [Sieve; 2] = [(); 2].map(|()| Arc::new(|row: &[u8]| row[3] > 4) as _);
-    store.sieve(FIRST, first.clone());
-    store.sieve(FIRST, second);
+    let [first, second]: [IndexPredicate; 2] =
+        [(); 2].map(|()| Arc::new(|row: &[u8]| row[3] > 4) as _);
+    store.add_partial_index(FIRST, first.clone());
+    store.add_partial_index(FIRST, second);
 
     assert_eq!(Arc::strong_count(&first), 1);
     Audit::new(store.freeze()).finish().unwrap();

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_actor::{Effect, Party, Permit, Reader, Ticket, Watch};
+use reprise_actor::{Effect, Permit, Principal, Reader, Ticket, Watch};
 use reprise_query::{FeedId, Feeds, Watcher};
 use reprise_types::Identity;
 
@@ -50,8 +50,8 @@ pub(super) fn watcher_of(watch: &Watch) -> Watcher {
         connection: watch.ticket.0,
         identity: watch.viewer,
         address: match watch.party {
-            Party::Guests(address) => Some(address),
-            Party::One(_) => None,
+            Principal::Guests(address) => Some(address),
+            Principal::One(_) => None,
         },
     }
 }

@@ -7,18 +7,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
 
 use super::format::{Item, Place};
 use super::world::{LiveBytes, World};
-use crate::{Damage, Deleted, Doubt, Entry, Record, RecordBody, Recovered};
+use crate::{Damage, Deleted, Entry, Record, RecordBody, Recovered, RecoveryReason};
 
 #[derive(Default)]
 pub(super) struct Contents {
     worlds: BTreeMap<WorldId, World>,
     live: LiveBytes,
-    pub(super) life: Life,
+    pub(super) life: VoterId,
     lost: BTreeSet<DiskId>,
     deleted: Deleted,
     pub(super) founding: Option<FoundingId>,
@@ -166,11 +166,15 @@ impl Contents {
         damage
     }
 
-    pub(super) fn recovered(&self, doubt: Option<Doubt>, damage: Option<Damage>) -> Recovered {
+    pub(super) fn recovered(
+        &self,
+        recovery_reason: Option<RecoveryReason>,
+        damage: Option<Damage>,
+    ) -> Recovered {
         let worlds = self.worlds.iter();
         Recovered {
             worlds: worlds.map(|(&id, world)| (id, world.log())).collect(),
-            doubt,
+            recovery_reason,
             damage,
             life: self.life,
             lost: self.lost.clone(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -45,7 +45,7 @@ pub(super) enum Item {
     Carried(WorldId, LogIndex, Entry),
     /// Follows the summaries. Since a new life is random, a wiped log never begins with the frames that
     /// it began with before, and its mark cannot be taken for that of an image of the old one.
-    Life(Life),
+    Life(VoterId),
     /// Part of a recap. It follows the world's summary, if there is one.
     Progress(WorldId, Progress),
     /// Opens a recap of everything.

@@ -22,7 +22,7 @@ mod world;
 use std::sync::Arc;
 use std::{io, mem};
 
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, probe, wire};
 
 use self::carry::Carry;
@@ -35,7 +35,7 @@ use self::recap::Recaps;
 use self::recover::Found;
 pub use self::scrub::{Flaw, Scrub};
 use self::segments::Segments;
-use crate::{CORRUPT_ENTRY, Doubt, Folder, Mark, Owner, Record, RecordBody, Recovered};
+use crate::{CORRUPT_ENTRY, Folder, Mark, Owner, Record, RecordBody, Recovered, RecoveryReason};
 
 /// How a log is laid out.
 #[derive(Clone, Copy, Debug)]
@@ -101,29 +101,32 @@ impl Log {
         let (mut contents, damage) = found.replay()?;
         let mut marks = Marks::load(mark);
         let disk = contents.life.disk;
-        let doubt = match found.doubt(marks.found) {
-            Some(Doubt::Old) if marks.has_displaced(&found, disk) => found.doubt(None),
-            doubt => doubt,
+        let recovery_reason = match found.recovery_reason(marks.found) {
+            Some(RecoveryReason::Old) if marks.has_displaced(&found, disk) => {
+                found.recovery_reason(None)
+            }
+            recovery_reason => recovery_reason,
         };
-        let doubt = doubt.filter(|it| *it == Doubt::Empty || !probe::planted("trust-any-disk"));
+        let recovery_reason = recovery_reason
+            .filter(|it| *it == RecoveryReason::Empty || !probe::planted("trust-any-disk"));
 
-        if let Some(doubt) = &doubt {
-            if *doubt != Doubt::NoMark {
+        if let Some(recovery_reason) = &recovery_reason {
+            if *recovery_reason != RecoveryReason::NoMark {
                 found.condemn(&*folder)?;
             }
-            contents.life = next_life(contents.life, doubt, owner, options.nonce);
+            contents.life = next_life(contents.life, recovery_reason, owner, options.nonce);
         }
         found.keep_evidence(&*folder)?;
         found.make_durable(&*folder, marks.found)?;
-        match doubt {
+        match recovery_reason {
             Some(_) => marks.end_life(contents.life.disk)?,
             None => marks.go_on(found.last())?,
         }
-        if doubt == Some(Doubt::NoMark) {
+        if recovery_reason == Some(RecoveryReason::NoMark) {
             marks.take_back(&found, disk);
         }
 
-        let recovered = contents.recovered(doubt, damage);
+        let recovered = contents.recovered(recovery_reason, damage);
         let mut log = Self {
             owner,
             options,
@@ -158,7 +161,10 @@ impl Log {
         };
         let found = Found::in_folder(folder, owner)?;
         let (contents, damage) = found.replay()?;
-        Ok(Some((owner, contents.recovered(found.doubt(None), damage))))
+        Ok(Some((
+            owner,
+            contents.recovered(found.recovery_reason(None), damage),
+        )))
     }
 
     /// Adds records, in memory only.
@@ -366,12 +372,14 @@ impl Log {
 }
 
 /// A reboot alone leaves the log what it was, as far as anyone can tell.
-fn next_life(last: Life, doubt: &Doubt, owner: Owner, nonce: u64) -> Life {
-    Life {
+fn next_life(last: VoterId, recovery_reason: &RecoveryReason, owner: Owner, nonce: u64) -> VoterId {
+    VoterId {
         node: owner.node,
-        disk: match doubt {
-            Doubt::NoMark => last.disk,
-            Doubt::Empty | Doubt::Old | Doubt::Damaged { .. } => DiskId(nonce),
+        disk: match recovery_reason {
+            RecoveryReason::NoMark => last.disk,
+            RecoveryReason::Empty | RecoveryReason::Old | RecoveryReason::Damaged { .. } => {
+                DiskId(nonce)
+            }
         },
         nonce,
         incarnation: 0,

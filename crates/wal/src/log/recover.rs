@@ -17,7 +17,7 @@ use super::format::{Frame, Lineage, Link, SegmentHeader, segment_name, segment_n
 use super::limits::EVIDENCE_FILES;
 use super::replay::Replay;
 use super::scan::{Scanned, read_file};
-use crate::{Damage, Doubt, Folder, Owner, sectors};
+use crate::{Damage, Folder, Owner, RecoveryReason, sectors};
 
 /// A file that is written only to see that the disk works.
 const TRIAL: &str = "trial";
@@ -158,20 +158,20 @@ impl Found {
         self.last_frame().map_or(Link::default(), |last| last.link)
     }
 
-    pub(super) fn doubt(&self, mark: Option<Link>) -> Option<Doubt> {
+    pub(super) fn recovery_reason(&self, mark: Option<Link>) -> Option<RecoveryReason> {
         if let Some(number) = self.cut {
             let file = segment_name(number);
-            return Some(Doubt::Damaged { file });
+            return Some(RecoveryReason::Damaged { file });
         }
         match mark {
-            _ if self.chain.is_empty() => Some(Doubt::Empty),
-            _ if self.chain[0].bytes[VERDICT] == CONDEMNED => Some(Doubt::Old),
-            None if self.chain[0].hides(VERDICT) => Some(Doubt::Damaged {
+            _ if self.chain.is_empty() => Some(RecoveryReason::Empty),
+            _ if self.chain[0].bytes[VERDICT] == CONDEMNED => Some(RecoveryReason::Old),
+            None if self.chain[0].hides(VERDICT) => Some(RecoveryReason::Damaged {
                 file: segment_name(self.head()),
             }),
-            None => Some(Doubt::NoMark),
+            None => Some(RecoveryReason::NoMark),
             Some(mark) if self.agrees_with(mark) => None,
-            Some(_) => Some(Doubt::Old),
+            Some(_) => Some(RecoveryReason::Old),
         }
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
-use reprise_wal::{Damage, Doubt, Folder, Log, Record, RecordBody, Recovered, WorldLog};
+use reprise_wal::{Damage, Folder, Log, Record, RecordBody, Recovered, RecoveryReason, WorldLog};
 
 use crate::disk::{Disk, EIO, SECTOR};
 use crate::stories::{BUSY, IDLE, append};
@@ -25,7 +25,7 @@ fn write(log: &mut Log, world: WorldId, body: RecordBody) {
 }
 
 /// A frame for each entry, and each commits the one before.
-fn logged(entries: u8) -> (Disk, Log, Life) {
+fn logged(entries: u8) -> (Disk, Log, VoterId) {
     let disk = Disk::default();
     let (mut log, Recovered { life, .. }) = open(&disk);
     append(&mut log, IDLE, 1, IDLE_FILL);
@@ -177,7 +177,10 @@ fn damage_that_no_frame_recaps_harms_every_copy() {
 
     let (_, found) = open(&disk);
     let file = FIRST_SEGMENT.into();
-    assert_eq!(found.doubt, Some(Doubt::Damaged { file }));
+    assert_eq!(
+        found.recovery_reason,
+        Some(RecoveryReason::Damaged { file })
+    );
     assert!(!found.life.continues(life));
 }
 

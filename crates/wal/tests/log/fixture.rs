@@ -6,7 +6,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, Folder, HardState, Log, OpenError, Record, RecordBody, Run, WorldLog};
 
@@ -46,7 +46,13 @@ fn entries(indexes: impl IntoIterator<Item = u8>) -> Vec<Entry> {
 }
 
 fn configuration() -> Configuration {
-    let lives = |nodes: [u64; 3]| nodes.map(NodeId).map(Life::unknown).into_iter().collect();
+    let lives = |nodes: [u64; 3]| {
+        nodes
+            .map(NodeId)
+            .map(VoterId::unknown)
+            .into_iter()
+            .collect()
+    };
     Configuration {
         at: FLOOR,
         order: 4,

@@ -6,11 +6,11 @@ use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 use reprise_wal::{
-    Archived, Deleted, DeletedRun, Doubt, Entry, HardState, Log, LogError, Record, RecordBody,
-    Recovered, WorldLog,
+    Archived, Deleted, DeletedRun, Entry, HardState, Log, LogError, Record, RecordBody, Recovered,
+    RecoveryReason, WorldLog,
 };
 
 use crate::disk::Disk;
@@ -88,7 +88,7 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Trim { index, epoch }
         }
         4 if amount.is_multiple_of(2) => {
-            log.configuration = Configuration::founding([Life::unknown(NodeId(serial))]);
+            log.configuration = Configuration::founding([VoterId::unknown(NodeId(serial))]);
             RecordBody::Configuration(Box::new(log.configuration))
         }
         4 if log.is_held && some % 4 == 3 => {
@@ -150,7 +150,7 @@ struct Run {
     history: Vec<State>,
     /// The place in `history` of the last state that was promised to be durable.
     durable: usize,
-    life: Life,
+    life: VoterId,
 }
 
 impl Run {
@@ -236,7 +236,7 @@ impl Run {
         }
         let Recovered {
             worlds,
-            doubt,
+            recovery_reason,
             damage,
             life,
             lost,
@@ -244,10 +244,16 @@ impl Run {
             ..
         } = self.reopen();
 
-        assert!(!matches!(doubt, Some(Doubt::Damaged { .. } | Doubt::Old)));
+        assert!(!matches!(
+            recovery_reason,
+            Some(RecoveryReason::Damaged { .. } | RecoveryReason::Old)
+        ));
         assert_eq!(damage, None);
-        assert!(!had_mark || doubt.is_none(), "needless doubt: {doubt:?}");
-        assert!(restart.power_cut.is_none() || doubt.is_some());
+        assert!(
+            !had_mark || recovery_reason.is_none(),
+            "needless doubt: {recovery_reason:?}"
+        );
+        assert!(restart.power_cut.is_none() || recovery_reason.is_some());
         assert!(life.continues(self.life));
         assert_eq!(life == self.life, had_mark);
         let state = State {
@@ -353,15 +359,15 @@ proptest! {
         flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
 
         let found = run.reopen();
-        prop_assert_eq!(found.life.continues(run.life), found.doubt.is_none());
+        prop_assert_eq!(found.life.continues(run.life), found.recovery_reason.is_none());
         let latest = run.history.last().unwrap();
-        if found.doubt.is_none() {
+        if found.recovery_reason.is_none() {
             prop_assert!(found.worlds.keys().eq(latest.worlds.keys()));
             prop_assert_eq!(&found.lost, &latest.lost);
             prop_assert_eq!(&found.deleted, &latest.deleted);
             prop_assert!(found.damage.is_some() || found.worlds == latest.worlds);
         }
-        let first = if found.doubt.is_none() { run.history.len() - 1 } else { 0 };
+        let first = if found.recovery_reason.is_none() { run.history.len() - 1 } else { 0 };
         for (id, log) in &found.worlds {
             let mut states = run.history[first..].iter().filter_map(|state| state.worlds.get(id));
             prop_assert!(states.any(|whole| is_left_of(log, whole)), "{id}: {log:?}");
@@ -372,7 +378,7 @@ proptest! {
         while run.log.needs_upkeep() {
             run.log.upkeep().unwrap();
         }
-        prop_assert_eq!(run.reopen(), Recovered { doubt: None, damage: None, ..found });
+        prop_assert_eq!(run.reopen(), Recovered { recovery_reason: None, damage: None, ..found });
     }
 
     #[test]
@@ -393,7 +399,7 @@ proptest! {
             run.log.upkeep().unwrap();
         }
         let found = run.reopen();
-        prop_assert_eq!((found.doubt, found.damage), (None, None));
+        prop_assert_eq!((found.recovery_reason, found.damage), (None, None));
         prop_assert_eq!(&found.worlds, &run.history.last().unwrap().worlds);
     }
 }

@@ -2,7 +2,7 @@
 
 use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
 use reprise_wal::{
-    Doubt, Entry, Folder, Log, LogError, OpenError, Owner, Record, RecordBody, Recovered,
+    Entry, Folder, Log, LogError, OpenError, Owner, Record, RecordBody, Recovered, RecoveryReason,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -81,14 +81,14 @@ fn an_old_copy_is_still_known_to_be_old_after_a_full_disk_and_a_reboot() {
     disk.state().room = Some(0);
 
     for reboots in [false, true, false] {
-        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+        assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
         if reboots {
             disk.cut_power(0);
         }
     }
     disk.state().room = None;
     assert!(!open(&disk).1.life.continues(life));
-    assert_eq!(open(&disk).1.doubt, None);
+    assert_eq!(open(&disk).1.recovery_reason, None);
 }
 
 #[test]
@@ -114,9 +114,9 @@ fn an_old_copy_is_doubted_and_begins_a_life_on_another_disk() {
     commit(&mut open(&disk).0, [3], 0);
 
     disk.restore(&yesterday);
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+    assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
     let (_, again) = open(&disk);
-    assert_eq!(again.doubt, None);
+    assert_eq!(again.recovery_reason, None);
     assert!(!again.life.continues(life));
 }
 
@@ -127,7 +127,7 @@ fn an_old_copy_that_has_been_written_to_as_often_is_doubted() {
     commit(&mut open(&elsewhere).0, [3], 2);
 
     disk.restore(&elsewhere.state());
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+    assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_mark_that_was_not_kept_up_proves_nothing() {
     commit(&mut log, 1..=2, 0);
 
     disk.state().mark = stale;
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+    assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn any_missing_segment_is_noticed() {
         disk.remove(&name).unwrap();
         let (_, found) = open(&disk);
         let is_named = found.damage.is_some_and(|it| it.files == [name.as_str()]);
-        assert!(is_named || found.doubt.is_some(), "{name}");
+        assert!(is_named || found.recovery_reason.is_some(), "{name}");
     }
 }
 
@@ -218,7 +218,7 @@ fn another_owners_folder_is_refused_and_left_alone() {
         let opened = open_as(&disk, Owner { cluster, node }, 1000);
         assert!(matches!(opened, Err(OpenError::Foreign(OWNER))));
     }
-    assert_eq!(open(&disk).1.doubt, None);
+    assert_eq!(open(&disk).1.recovery_reason, None);
 }
 
 #[test]
@@ -285,10 +285,10 @@ fn the_mark_of_a_wiped_log_does_not_vouch_for_an_image_from_before_the_wipe() {
     commit(&mut open(&disk).0, 2..=2, 0);
 
     disk.restore(&empty);
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+    assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Empty));
     disk.restore(&image);
 
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+    assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
 }
 
 #[test]
@@ -298,7 +298,7 @@ fn a_life_stays_ended_even_if_the_next_never_reaches_the_disk() {
     let image = disk.state().clone();
     disk.restore(&Disk::default().state());
     disk.state().room = Some(0);
-    assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+    assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Empty));
 
     disk.restore(&image);
     disk.state().room = None;
@@ -314,17 +314,17 @@ fn a_log_that_comes_back_just_as_it_was_left_is_a_new_life_on_the_same_disk() {
         disk.state().mark.take_if(|_| has_rebooted);
         for _ in 0..2 {
             disk.restore(&Disk::default().state());
-            assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+            assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Empty));
         }
 
         disk.restore(&volume);
         let (mut log, found) = open(&disk);
-        assert_eq!(found.doubt, Some(Doubt::NoMark));
+        assert_eq!(found.recovery_reason, Some(RecoveryReason::NoMark));
         assert!(found.life != life && found.life.disk == life.disk);
 
         commit(&mut log, 3..=3, 0);
         disk.restore(&volume);
-        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+        assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
     }
 }
 
@@ -338,6 +338,6 @@ fn a_log_is_old_once_the_one_that_took_its_place_has_an_entry() {
         commit(&mut open(&disk).0, 1..=1, 0);
 
         disk.restore(&volume);
-        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+        assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
     }
 }

@@ -20,7 +20,7 @@ pub(crate) struct Limits {
     pub(crate) allowance_bytes: u64,
     /// Likewise. What its keyed receipts may weigh in all, if they are small.
     #[serde(skip)]
-    pub(crate) receipt_loan_bytes: u64,
+    pub(crate) receipt_limit_bytes: u64,
 }
 
 impl Limits {
@@ -32,7 +32,7 @@ impl Limits {
     pub(crate) fn hash(&self) -> u128 {
         let cap = (self.cap_bytes).map_or(0, |it| xxh3_128(&it.to_le_bytes()));
         let additions = cap.wrapping_add(self.allowance_bytes.into());
-        let additions = additions.wrapping_add(u128::from(self.receipt_loan_bytes) << 64);
+        let additions = additions.wrapping_add(u128::from(self.receipt_limit_bytes) << 64);
         match *self == Self::default() {
             true => 0,
             false => xxh3_128(&wire::encode(self)).wrapping_add(additions),

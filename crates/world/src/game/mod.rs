@@ -23,7 +23,7 @@ use reprise_sandbox::{
     CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Ending, Finished, HostFault,
     Instance, Runtime,
 };
-use reprise_store::{Sieve, Store, Tables, Trail};
+use reprise_store::{IndexPredicate, Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
@@ -35,7 +35,7 @@ pub use self::admission::Admission;
 pub use self::former::FormerReducers;
 pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
-pub use self::quota::Room;
+pub use self::quota::QuotaUsage;
 pub(crate) use self::relapses::Relapses;
 pub(crate) use self::restoring::in_steps;
 use self::signatures::Signed;
@@ -156,8 +156,8 @@ impl Game {
         self.store.checkpoint()
     }
 
-    pub(crate) fn sieve(&mut self, table: TableId, sieve: Sieve) {
-        self.store.sieve(table, sieve);
+    pub(crate) fn add_partial_index(&mut self, table: TableId, predicate: IndexPredicate) {
+        self.store.add_partial_index(table, predicate);
     }
 
     pub(crate) fn flip_bit(&mut self, choice: u64) -> Option<String> {

@@ -17,7 +17,7 @@ use crate::limits::{FREE_INDEX_BYTES, QUOTA_LEEWAY_DIVISOR};
 
 /// How much of its quota a world has used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Room {
+pub struct QuotaUsage {
     /// The size of all its rows, packed, and from revision 5 that of its indexes.
     pub used_bytes: u64,
     /// It has none until it has been given a default.
@@ -27,8 +27,8 @@ pub struct Room {
 }
 
 impl Game {
-    pub(crate) fn room(&self, revision: Revision) -> Room {
-        Room {
+    pub(crate) fn room(&self, revision: Revision) -> QuotaUsage {
+        QuotaUsage {
             used_bytes: self.used_bytes(revision),
             quota_bytes: self.limits.quota_bytes(),
             is_paused: self.is_paused(),

@@ -69,7 +69,7 @@ impl World {
     }
 
     fn room_for(&self, caller: Identity) -> RoomFor {
-        let limits = (self.room().quota_bytes, self.receipt_loan_bytes());
+        let limits = (self.room().quota_bytes, self.receipt_limit_bytes());
         self.keys.ledger().room_for(caller, limits, self.revision())
     }
 
@@ -80,7 +80,7 @@ impl World {
         keyed: &Keyed,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if self.receipt_loan_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
+        if self.receipt_limit_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
             return self.act(keyed, out);
         }
         self.game.result_room = Some(SMALL_RESULT_BYTES);

@@ -117,13 +117,13 @@ impl World {
                 self.service.mark(seen, self.clock.time);
                 Ok(())
             }
-            Input::Doubt => Ok(()),
+            Input::InvalidateViews => Ok(()),
             Input::DefaultQuota(bytes) => {
                 self.game.limits.default_quota_bytes = Some(bytes);
                 Ok(())
             }
-            Input::ReceiptLoan(bytes) => {
-                self.game.limits.receipt_loan_bytes = bytes;
+            Input::ReceiptLimit(bytes) => {
+                self.game.limits.receipt_limit_bytes = bytes;
                 Ok(())
             }
             Input::Cap(bytes) => {

@@ -11,7 +11,7 @@ use reprise_types::Identity;
 
 use super::{Receipts, Session};
 use crate::limits::{
-    FEW_ABANDONED_BYTES, FEW_SESSION_RECEIPT_BYTES, PLAYER_RECEIPTS_ONE_IN, SESSION_BYTES,
+    FEW_ABANDONED_BYTES, FEW_SESSION_RECEIPT_BYTES, PLAYER_RECEIPTS_DIVISOR, SESSION_BYTES,
     SESSION_ROOM_BYTES,
 };
 
@@ -94,7 +94,9 @@ impl Holdings {
     fn share(&self, caller: Identity) -> u64 {
         match caller {
             Identity::OWNER => u64::MAX,
-            _ => SESSION_ROOM_BYTES.saturating_sub(self.all[kind(caller)]) / PLAYER_RECEIPTS_ONE_IN,
+            _ => {
+                SESSION_ROOM_BYTES.saturating_sub(self.all[kind(caller)]) / PLAYER_RECEIPTS_DIVISOR
+            }
         }
     }
 }

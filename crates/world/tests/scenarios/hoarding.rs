@@ -171,7 +171,7 @@ fn keyed_receipts_take_a_part_of_the_quota_however_many_tokens_there_are() {
 #[test]
 fn a_loan_serves_small_results_however_many_guests_hoard_large_ones() {
     let mut stage = stage();
-    stage.apply([Input::DefaultQuota(1 << 30), Input::ReceiptLoan(140 << 20)]);
+    stage.apply([Input::DefaultQuota(1 << 30), Input::ReceiptLimit(140 << 20)]);
     let hoarders = (0..10_000).take_while(|&it| asks(&mut stage, guest(it), 0));
     assert!(hoarders.count() < 2_300);
     let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
@@ -183,7 +183,7 @@ fn a_loan_serves_small_results_however_many_guests_hoard_large_ones() {
     let first = stage.answer(small(0));
     assert_eq!(value(first.clone())[..], [1]);
 
-    stage.apply([Input::ReceiptLoan(0)]);
+    stage.apply([Input::ReceiptLimit(0)]);
     assert_eq!(stage.answer(small(0)), first);
     assert!(matches!(stage.answer(small(1)), Answer::Refused(_)));
 }

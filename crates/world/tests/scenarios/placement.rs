@@ -1,4 +1,4 @@
-//! Where the directory and the steward's plans put worlds, in a fleet whose moves take no time.
+//! Where the directory and the fleet controller's plans put worlds, in a fleet whose moves take no time.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use reprise_directory::{
 };
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::{Configuration, VoterId};
 use reprise_types::{Identity, NodeId, Revision, WorldId};
 
 use crate::directory::{founded, founded_by, join_after};
@@ -72,7 +72,7 @@ impl Fleet {
             memory_bytes: MEMORY_BYTES,
             revision: Revision::NEWEST,
         };
-        let (is_up, life) = (true, Life::unknown(NodeId(node)).into());
+        let (is_up, life) = (true, VoterId::unknown(NodeId(node)).into());
         self.call(calls::sight(
             NodeId(node),
             Sighting {
@@ -132,7 +132,7 @@ impl Fleet {
             ..
         }: &Placement,
     ) {
-        let mut next = Configuration::founding(goal.iter().copied().map(Life::unknown));
+        let mut next = Configuration::founding(goal.iter().copied().map(VoterId::unknown));
         (next.at.index.0, next.order) = (seating.index + 2, *order);
         self.call(calls::seat(*world, &next));
     }
@@ -219,7 +219,7 @@ fn a_new_world_goes_to_a_draining_node_rather_than_to_one_that_is_down() {
     assert_eq!(fleet.voters(1), [4, 1, 2].map(NodeId));
 }
 
-/// Node 1 has founded it, and node 4 has joined. The steward has given no order yet.
+/// Node 1 has founded it, and node 4 has joined. The fleet controller has given no order yet.
 fn growing_fleet() -> Fleet {
     let mut fleet = Fleet {
         stage: founded_by(1),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use reprise_store::{Audit, Sieve};
+use reprise_store::{Audit, IndexPredicate};
 use reprise_types::*;
 use reprise_world::World;
 
@@ -30,25 +30,25 @@ fn sea(hidden: u8, change: impl Fn(&mut Table)) -> Bytes {
     module(&Schema { tables, reducers }, &[], &[], &bodies)
 }
 
-fn sieve(hidden: u8) -> Sieve {
+fn predicate(hidden: u8) -> IndexPredicate {
     Arc::new(move |row| row[2] != hidden)
 }
 
 fn filled(revision: Revision) -> Stage {
     let mut stage = published(sea(1, |_| ()), revision);
-    stage.world.sieve(TableId(0), sieve(1));
+    stage.world.add_partial_index(TableId(0), predicate(1));
     value(stage.ask(invoke("fill", ())));
     stage
 }
 
 fn rows_tried_at_the_switch(world: &mut World, hidden: u8) -> usize {
     let tried = Arc::new(AtomicUsize::new(0));
-    let (count, sieve) = (tried.clone(), sieve(hidden));
+    let (count, predicate) = (tried.clone(), predicate(hidden));
     let counted = move |row: &[u8]| {
         count.fetch_add(1, Ordering::Relaxed);
-        sieve(row)
+        predicate(row)
     };
-    world.sieve(TableId(0), Arc::new(counted));
+    world.add_partial_index(TableId(0), Arc::new(counted));
     let tried = tried.load(Ordering::Relaxed);
     Audit::new(world.tables().clone()).finish().unwrap();
     tried
@@ -63,16 +63,16 @@ fn every_copy_switches_at_one_step_and_reads_no_rows_then_even_if_it_restarted_o
         (1, sea(1, |it| it.columns.push(Field::new("x", Type::U8)))),
     ];
     for (hidden, module) in upgrades {
-        // The first is never given a sieve, as in a replay.
+        // The first is never given an index predicate, as in a replay.
         let mut copies = vec![filled(Revision(5)), filled(Revision(5))];
         (copies.iter_mut()).for_each(|it| it.begin(module.clone(), None));
         for step in 0_u16.. {
             let mut restarted = World::restore(runtime(), copies[1].world.freeze()).unwrap();
-            restarted.sieve(TableId(0), sieve(1));
+            restarted.add_partial_index(TableId(0), predicate(1));
             copies.push(Stage::over(restarted));
             for (place, it) in copies.iter_mut().enumerate() {
                 if place > 0 {
-                    (it.world).sieve_upgrade(|_| vec![(TableId(0), sieve(hidden))]);
+                    (it.world).add_upgrade_predicates(|_| vec![(TableId(0), predicate(hidden))]);
                 }
                 for id in [1, step * 256, 60_000 + step] {
                     value(it.ask(invoke("put", (id, (step % 3) as u8))));
@@ -85,7 +85,9 @@ fn every_copy_switches_at_one_step_and_reads_no_rows_then_even_if_it_restarted_o
                 break;
             }
             let world = &copies[1].world;
-            assert!(step == 0 || world.sieved_bytes() > world.tables().sieved_bytes());
+            assert!(
+                step == 0 || world.partial_index_bytes() > world.tables().partial_index_bytes()
+            );
         }
 
         assert!(copies.len() > 5, "it took several steps");
@@ -116,7 +118,7 @@ fn the_copies_are_right_after_an_upgrade_that_fails_is_cancelled_or_outlasts_its
     let advance = |stage: &mut Stage, hidden: u8| {
         for cloak in [1_u8, 2] {
             stage.apply([stage.step(1)]);
-            (stage.world).sieve_upgrade(|_| vec![(TableId(0), sieve(hidden))]);
+            (stage.world).add_upgrade_predicates(|_| vec![(TableId(0), predicate(hidden))]);
             value(stage.ask(invoke("put", (256 * u16::from(cloak - 1), cloak))));
         }
     };
@@ -130,8 +132,8 @@ fn the_copies_are_right_after_an_upgrade_that_fails_is_cancelled_or_outlasts_its
     stage.begin(sea(1, |_| ()), None);
     assert!(stage.finish().is_err_and(|it| it.contains("live module")));
     assert_eq!(
-        stage.world.sieved_bytes(),
-        stage.world.tables().sieved_bytes()
+        stage.world.partial_index_bytes(),
+        stage.world.tables().partial_index_bytes()
     );
     assert_eq!(rows_tried_at_the_switch(&mut stage.world, 1), 0);
 
@@ -150,7 +152,7 @@ fn the_copies_are_right_after_an_upgrade_that_fails_is_cancelled_or_outlasts_its
 }
 
 #[test]
-fn the_sieve_is_tried_on_what_a_migration_function_gives() {
+fn the_predicate_is_tried_on_what_a_migration_function_gives() {
     let old = vec![Field::new("id", Type::U16), Field::new("cloak", Type::U8)];
     let new = [&old[..], &[Field::new("x", Type::U8)]].concat();
     let mut ship = table("ship", &new);
@@ -172,15 +174,15 @@ fn the_sieve_is_tried_on_what_a_migration_function_gives() {
     );
 
     let mut stage = filled(Revision(5));
-    let all_bytes = stage.world.sieved_bytes();
+    let all_bytes = stage.world.partial_index_bytes();
     stage.begin(converting, None);
     stage.apply([stage.step(500)]);
-    (stage.world).sieve_upgrade(|_| vec![(TableId(0), sieve(1))]);
+    (stage.world).add_upgrade_predicates(|_| vec![(TableId(0), predicate(1))]);
     for id in [0_u16, 1, 256] {
         value(stage.ask(invoke("put", (id, 1_u8))));
     }
 
     assert_eq!(stage.finish(), Ok(()));
     assert_eq!(rows_tried_at_the_switch(&mut stage.world, 1), 0);
-    assert!((1..all_bytes * 2 / 3).contains(&stage.world.sieved_bytes()));
+    assert!((1..all_bytes * 2 / 3).contains(&stage.world.partial_index_bytes()));
 }

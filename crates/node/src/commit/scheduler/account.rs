@@ -12,7 +12,7 @@ use super::Reducer;
 use super::cost::{self, Cost};
 use super::queue::Place;
 use crate::limits::{
-    COSTLY_CALL, DEBT_RELIEF_ONE_IN, IDLE_HALF_LIVES, LATE_WORK_ONE_IN, MAX_ACCOUNT_BYTES,
+    COSTLY_CALL, DEBT_RELIEF_DIVISOR, IDLE_HALF_LIVES, LATE_WORK_DIVISOR, MAX_ACCOUNT_BYTES,
     MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US, MAX_WINDOW_US, WAITING_CALL_BYTES,
 };
 
@@ -93,7 +93,7 @@ impl<T: PartialEq> Account<T> {
     }
 
     pub(super) fn age(&mut self, half_life: Duration, now: Moment) {
-        let relief = now.since(std::mem::replace(&mut self.relieved_at, now)) / DEBT_RELIEF_ONE_IN;
+        let relief = now.since(std::mem::replace(&mut self.relieved_at, now)) / DEBT_RELIEF_DIVISOR;
         (self.debts.iter_mut()).for_each(|(_, debt)| *debt = debt.saturating_sub(relief));
         self.departures = self.departures.saturating_sub(relief);
         while now >= self.aged_at + half_life {
@@ -192,10 +192,10 @@ impl<T: PartialEq> Account<T> {
 
     /// Whether its first call has waited too long, and for work. A wait for the log or for a stalled
     /// machine is no one's fault, and refusing calls would not shorten it.
-    pub(super) fn is_late(&self, patience: Duration, now: Moment) -> bool {
+    pub(super) fn is_late(&self, max_wait: Duration, now: Moment) -> bool {
         self.first().is_some_and(|first| {
-            now > first.since + patience
-                && self.waited_for > first.waited_before + patience / LATE_WORK_ONE_IN
+            now > first.since + max_wait
+                && self.waited_for > first.waited_before + max_wait / LATE_WORK_DIVISOR
         })
     }
 

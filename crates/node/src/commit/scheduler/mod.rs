@@ -8,7 +8,7 @@
 //! of credit each second, and lets in the call whose [`Account`] has used least once it can pay
 //! for it. A call's true cost is known only afterwards, so what its price missed is added to that
 //! account's next. Paying first is what keeps one caller's debt from delaying another. Those who
-//! would wait longer than the scheduler's *patience* are refused, from the back of the queue.
+//! would wait longer than the scheduler's *longest wait* are refused, from the back of the queue.
 //! Only work that is ahead of a call can have it refused, and never the passing of time alone.
 //!
 //! Timers are not refused, and belong to no caller, so each kind has a [`TimerShare`] instead.
@@ -36,16 +36,16 @@ use self::guests::Guests;
 use self::queue::{Place, Queue};
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE,
-    LOOPING_SURCHARGE, MAX_FIRST_LOOP_PATIENCES, MAX_HOLD_UP, MAX_SCHEDULED_BYTES,
-    MAX_SCHEDULED_LAG, MAX_USUAL_PATIENCES, SWEEPS_PER_PATIENCE,
+    BACK_OFF_DIVISOR, HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE,
+    LOOPING_SURCHARGE, MAX_FIRST_LOOP_QUEUE_WAITS, MAX_HOLD_UP, MAX_SCHEDULED_BYTES,
+    MAX_SCHEDULED_LAG, MAX_USUAL_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
 type Reducer = Option<ReducerId>;
 
 pub(crate) struct Scheduler<T> {
-    patience: Duration,
+    max_wait: Duration,
     accounts: FxHashMap<AccountId, Account<T>>,
     guests: Guests,
     queues: BTreeMap<Reducer, Queue>,
@@ -85,9 +85,9 @@ impl Grant {
 }
 
 impl<T: PartialEq> Scheduler<T> {
-    pub(crate) fn new(patience: Duration) -> Self {
+    pub(crate) fn new(max_wait: Duration) -> Self {
         Self {
-            patience,
+            max_wait,
             accounts: FxHashMap::default(),
             guests: Guests::default(),
             queues: BTreeMap::new(),
@@ -125,7 +125,7 @@ impl<T: PartialEq> Scheduler<T> {
             return;
         }
         let cost = cost::of_time(timing, &Payer::new(player, None));
-        let half_life = self.patience * HALF_LIFE_PATIENCES;
+        let half_life = self.max_wait * HALF_LIFE_QUEUE_WAITS;
         let address = self.guests.address_of(player).map(AccountId::Address);
         for id in address.into_iter().chain([AccountId::Identity(player)]) {
             let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
@@ -136,7 +136,7 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// The payer's next input is an arrival, which pays for the departures before it.
     pub(crate) fn note_arrival(&mut self, payer: &Payer, now: Moment) {
-        let half_life = self.patience * HALF_LIFE_PATIENCES;
+        let half_life = self.max_wait * HALF_LIFE_QUEUE_WAITS;
         let id = AccountId::of(payer);
         if let Some(account) = self.accounts.get_mut(&id) {
             account.age(half_life, now);
@@ -152,7 +152,7 @@ impl<T: PartialEq> Scheduler<T> {
     pub(crate) fn add(&mut self, call: T, payer: Payer, bytes: usize, now: Moment) -> Option<T> {
         let id = AccountId::of(&payer);
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
-        account.age(self.patience * HALF_LIFE_PATIENCES, now);
+        account.age(self.max_wait * HALF_LIFE_QUEUE_WAITS, now);
         if let Some((reducer, _)) = account.place() {
             account.note_work(self.queues[&reducer].work());
         }
@@ -191,23 +191,23 @@ impl<T: PartialEq> Scheduler<T> {
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
         if timing.is_some_and(|it| it.is_exhausted) {
-            let (lately, memory) = (self.patience * MAX_USUAL_PATIENCES, self.memory());
+            let (lately, memory) = (self.max_wait * MAX_USUAL_QUEUE_WAITS, self.memory());
             self.queue(payer.reducer, now).note_looping(now + lately);
             // Once may be an accident, and those who share one pay in turn.
             if !self.accounts[&id].has_looped(now) {
-                cost.total = cost.total.min(self.patience * MAX_FIRST_LOOP_PATIENCES);
+                cost.total = cost.total.min(self.max_wait * MAX_FIRST_LOOP_QUEUE_WAITS);
             }
             cost.total += self.surcharge(id, cost.total, now);
             self.account(id).note_looping(now + memory);
         }
         self.note_work(timing.unwrap_or_default());
         if is_heavy {
-            let earned = cost.time - cost.time / BACK_OFF_ONE_IN;
+            let earned = cost.time - cost.time / BACK_OFF_DIVISOR;
             self.heavy_allowance = MAX_SCHEDULED_LAG.min(self.heavy_allowance + earned);
         }
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
-        account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
+        account.on_settled(&payer, cost, prepaid, self.max_wait * HALF_LIFE_QUEUE_WAITS);
         if account.place().is_none() || self.vacate_if_dearer(id) {
             self.enqueue(id, now);
         }
@@ -261,7 +261,7 @@ impl<T: PartialEq> Scheduler<T> {
         Some(
             now + wait.clamp(
                 Duration::from_micros(1),
-                self.patience / SWEEPS_PER_PATIENCE,
+                self.max_wait / SWEEPS_PER_QUEUE_WAIT,
             ),
         )
     }
@@ -277,7 +277,7 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// How long an account, or a guest, is remembered.
     fn memory(&self) -> Duration {
-        self.patience * HALF_LIFE_PATIENCES * IDLE_HALF_LIVES
+        self.max_wait * HALF_LIFE_QUEUE_WAITS * IDLE_HALF_LIVES
     }
 
     /// Those whose calls have used up their budgets have less than one queue's credit between them. They pay
@@ -290,12 +290,12 @@ impl<T: PartialEq> Scheduler<T> {
         }
         let looping = self.queues.values().filter(|it| it.is_looping(now));
         let others = looping.count().saturating_sub(1) as u32;
-        let most = (self.patience * MAX_USUAL_PATIENCES).saturating_sub(cost);
+        let most = (self.max_wait * MAX_USUAL_QUEUE_WAITS).saturating_sub(cost);
         most.min(cost.saturating_mul(others * LOOPING_SURCHARGE))
     }
 
     fn queue(&mut self, reducer: Reducer, now: Moment) -> &mut Queue {
-        let new = || Queue::new(reducer.is_some(), self.patience, now);
+        let new = || Queue::new(reducer.is_some(), self.max_wait, now);
         self.queues.entry(reducer).or_insert_with(new)
     }
 
@@ -305,8 +305,8 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Gives the account's next call a place, unless it must wait for those that are in flight.
     fn enqueue(&mut self, id: AccountId, now: Moment) {
-        let patience = self.patience;
-        while self.account(id).is_late(patience, now) {
+        let max_wait = self.max_wait;
+        while self.account(id).is_late(max_wait, now) {
             self.refuse_first(id, LEAST_RETRY_AFTER);
         }
         if self.account(id).has_looped(now) {
@@ -381,15 +381,15 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Refuses the calls that have been overtaken for too long, and forgets idle accounts.
     fn sweep(&mut self, now: Moment) {
-        let patience = self.patience;
-        self.sweep_at = now + patience / SWEEPS_PER_PATIENCE;
+        let max_wait = self.max_wait;
+        self.sweep_at = now + max_wait / SWEEPS_PER_QUEUE_WAIT;
         for reducer in self.busy.clone() {
             let queue = self.queue(reducer, now);
             let work = queue.work();
             for place in Vec::from_iter(queue.places()) {
                 let account = self.account(place.account);
                 account.note_work(work);
-                if account.is_late(patience, now) {
+                if account.is_late(max_wait, now) {
                     reached("node: a call has waited too long for its turn");
                     self.refuse(reducer, place, now, |_| false);
                 }
@@ -397,7 +397,7 @@ impl<T: PartialEq> Scheduler<T> {
         }
 
         if now >= self.forget_at {
-            let half_life = patience * HALF_LIFE_PATIENCES;
+            let half_life = max_wait * HALF_LIFE_QUEUE_WAITS;
             self.forget_at = now + half_life;
             self.guests.forget_idle(self.memory(), now);
             self.accounts
@@ -418,7 +418,7 @@ impl<T: PartialEq> Scheduler<T> {
         self.account(place.account).leave_place(work);
         let retry_after = wait
             .max(LEAST_RETRY_AFTER)
-            .min(self.patience * HALF_LIFE_PATIENCES);
+            .min(self.max_wait * HALF_LIFE_QUEUE_WAITS);
         self.refuse_first(place.account, retry_after);
         while self.account(place.account).first().is_some_and(&goes_too) {
             self.refuse_first(place.account, retry_after);

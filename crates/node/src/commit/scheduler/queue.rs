@@ -7,7 +7,7 @@ use reprise_types::Moment;
 
 use super::account::AccountId;
 use super::usual_cost::UsualCost;
-use crate::limits::{CREDIT_BURST, MAX_HOLD_UP, MAX_USUAL_PATIENCES};
+use crate::limits::{CREDIT_BURST, MAX_HOLD_UP, MAX_USUAL_QUEUE_WAITS};
 
 /// An account's place in a queue. The least is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,7 +21,7 @@ pub(super) struct Place {
 }
 
 pub(super) struct Queue {
-    patience: Duration,
+    max_wait: Duration,
     places: BTreeSet<Place>,
     /// The sum of their extras.
     extras: Duration,
@@ -41,13 +41,13 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn new(is_untried: bool, patience: Duration, now: Moment) -> Self {
+    pub(super) fn new(is_untried: bool, max_wait: Duration, now: Moment) -> Self {
         Self {
-            patience,
+            max_wait,
             places: BTreeSet::new(),
             extras: Duration::ZERO,
             busy_since: now,
-            credit: patience,
+            credit: max_wait,
             credited_at: now,
             work: Duration::ZERO,
             usual_cost: UsualCost::default(),
@@ -101,7 +101,7 @@ impl Queue {
     pub(super) fn usual_cost(&self) -> Duration {
         self.usual_cost
             .estimate()
-            .min(self.patience * MAX_USUAL_PATIENCES)
+            .min(self.max_wait * MAX_USUAL_QUEUE_WAITS)
     }
 
     pub(super) fn forget_costs(&mut self) {
@@ -157,16 +157,16 @@ impl Queue {
     pub(super) fn overflow(&mut self, now: Moment) -> Option<Place> {
         self.earn(now);
         let prices = self.extras + self.usual_cost() * self.places.len() as u32;
-        let last = (self.places.last()).filter(|_| prices > self.credit + self.patience)?;
+        let last = (self.places.last()).filter(|_| prices > self.credit + self.max_wait)?;
         // One debtor who cannot pay says nothing of the others' hopes.
-        if last.extra <= self.patience {
+        if last.extra <= self.max_wait {
             self.overflowed_at = Some(now);
         }
         Some(*last)
     }
 
     pub(super) fn has_overflowed(&self, now: Moment) -> bool {
-        (self.overflowed_at).is_some_and(|at| now < at + self.patience)
+        (self.overflowed_at).is_some_and(|at| now < at + self.max_wait)
     }
 
     fn earn(&mut self, now: Moment) {

@@ -17,7 +17,7 @@ const LONGEST_SLEW: Duration = Duration::from_secs(20);
 /// So small an error may be only the delay of a peer's ping.
 const TOLERANCE: Duration = Duration::from_millis(10);
 /// One slow calendar holds a step back for this long at most.
-const STEP_PATIENCE: Duration = Duration::from_secs(60);
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A lesser error is left to the slew.
 const LEAST_STEP: Duration = Duration::from_secs(1);
 
@@ -80,7 +80,7 @@ impl WorldClock {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         if (self
             .behind_since
-            .take_if(|since| now.since(*since) >= STEP_PATIENCE))
+            .take_if(|since| now.since(*since) >= STEP_TIMEOUT))
         .is_some()
         {
             reached("node: a world's time steps past a slow calendar");

@@ -16,7 +16,7 @@ use reprise_types::{LogIndex, Position, Timestamp};
 
 pub(crate) use self::clock::{Calendars, WorldClock};
 use self::receipts::ReceiptAges;
-use crate::replicator::turn::Turn;
+use crate::replicator::context::Context;
 
 /// The world's clock can step forward, so a distant timer is looked at again this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -37,22 +37,22 @@ pub(crate) struct LogState {
 
 impl Ticker {
     /// Takes what the executor has done. It is called only while the world has a primary.
-    pub(crate) fn follow(&mut self, progress: &Progress, log: LogState, turn: &mut Turn<'_>) {
-        let now = turn.now();
+    pub(crate) fn follow(&mut self, progress: &Progress, log: LogState, context: &mut Context<'_>) {
+        let now = context.now();
         let is_new_world = progress.position == Position(0) && progress.index >= log.commit;
         if !log.is_primary {
-            turn.world_clock().follow(progress.time.get(), now);
+            context.world_clock().follow(progress.time.get(), now);
         } else if is_new_world {
-            start_clock(turn);
+            start_clock(context);
         } else {
-            turn.world_clock().raise(progress.time.get(), now);
+            context.world_clock().raise(progress.time.get(), now);
         }
 
-        if progress.next_expiry.is_some() && turn.has_come(self.ages.next_sample_at()) {
-            let may_serve = turn.reaches_majority() && !progress.checks.is_disputed;
-            let lifetime = turn.tuning().receipt_lifetime;
+        if progress.next_expiry.is_some() && context.has_come(self.ages.next_sample_at()) {
+            let may_serve = context.reaches_majority() && !progress.checks.is_disputed;
+            let lifetime = context.tuning().receipt_lifetime;
             (self.ages).sample(progress, may_serve.then_some(log.last), lifetime, now);
-            turn.has_come(self.ages.next_sample_at());
+            context.has_come(self.ages.next_sample_at());
         }
     }
 
@@ -62,10 +62,12 @@ impl Ticker {
     }
 
     /// The tick that the primary should log, if one is due.
-    pub(crate) fn due(&self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
-        let is_timer_due = progress.next_timer.is_some_and(|due| has_come(due, turn));
+    pub(crate) fn due(&self, progress: &Progress, context: &mut Context<'_>) -> Option<Input> {
+        let is_timer_due = progress
+            .next_timer
+            .is_some_and(|due| has_come(due, context));
         if planted("expire-by-calendar") {
-            let time = turn.world_time();
+            let time = context.world_time();
             let is_due = is_timer_due || progress.next_expiry.is_some_and(|it| it <= time);
             return is_due.then_some(Input::TickExpiring(time));
         }
@@ -75,13 +77,13 @@ impl Ticker {
 }
 
 /// A new world has no time of its own to go by, and one slow calendar must not decide where it begins.
-pub(crate) fn start_clock(turn: &mut Turn<'_>) {
-    let (start, now) = (turn.calendars().median, turn.now());
-    turn.world_clock().raise(start, now);
+pub(crate) fn start_clock(context: &mut Context<'_>) {
+    let (start, now) = (context.calendars().median, context.now());
+    context.world_clock().raise(start, now);
 }
 
 /// Whether the world's time has reached `due`. If not, the copy is woken to look again.
-pub(crate) fn has_come(due: Timestamp, turn: &mut Turn<'_>) -> bool {
-    let wait = due.since(turn.world_time()).min(LONGEST_SLEEP);
-    turn.has_come(turn.now() + wait)
+pub(crate) fn has_come(due: Timestamp, context: &mut Context<'_>) -> bool {
+    let wait = due.since(context.world_time()).min(LONGEST_SLEEP);
+    context.has_come(context.now() + wait)
 }

@@ -161,8 +161,8 @@ fn a_flip_in_what_a_derived_feed_has_come_to_is_caught() {
 fn a_flip_in_what_a_join_takes_for_visible_is_caught() {
     let sql = "SELECT a.* FROM spot a JOIN spot b ON b.id = a.id WHERE b.x = 7";
     let flips: [fn(&mut Cover); 3] = [
-        |it| it.sieve = None,
-        |it| it.sieve = Some(Arc::new(Filter::NEVER)),
+        |it| it.predicate = None,
+        |it| it.predicate = Some(Arc::new(Filter::NEVER)),
         |it| it.exceptions = it.exceptions.with(1),
     ];
     for flip in flips {
@@ -176,7 +176,7 @@ fn a_flip_in_what_a_join_takes_for_visible_is_caught() {
 }
 
 #[test]
-fn a_flip_in_the_sieve_of_a_joins_end_is_caught() {
+fn a_flip_in_the_predicate_of_a_joins_end_is_caught() {
     let sql = "SELECT a.* FROM spot a JOIN spot b ON b.id = a.id WHERE b.x = 7";
     for (side, step) in [(0, audit as fn(&mut Feeds)), (1, |feeds| feeds.close(FEED))] {
         let mut schema = Schema::clone(catalog(rules()[1].clone()).schema());
@@ -184,8 +184,8 @@ fn a_flip_in_the_sieve_of_a_joins_end_is_caught() {
         let (catalog, mut feeds) = (Catalog::new(schema.into()).unwrap(), Feeds::default());
         feeds.open(catalog.live(sql, GUEST).unwrap()).unwrap();
         audit(&mut feeds);
-        let (_, sieves) = feeds.joins.values_mut().next().unwrap().copies_mut();
-        *sieves[side].as_mut().unwrap() = Arc::new(Filter::NEVER);
+        let (_, index_predicates) = feeds.joins.values_mut().next().unwrap().copies_mut();
+        *index_predicates[side].as_mut().unwrap() = Arc::new(Filter::NEVER);
         assert_caught_by(feeds, step);
     }
 }

@@ -60,7 +60,7 @@ impl LiveQuery {
     }
 
     fn toll(&self, side: usize, tables: &Tables) -> Toll {
-        match self.link().is_some_and(|link| link[side].is_sieved) {
+        match self.link().is_some_and(|link| link[side].is_partial) {
             true => Toll::default(),
             false => Toll::new(&self.side(side).filter, self.side(side).table, tables),
         }

@@ -16,12 +16,12 @@ use crate::plan::{Cut, Datum, Filter, Region, RowRef, SortKey, Source, ValueSet,
 /// The primary keys of the rows that a rule's exceptions hide.
 pub(super) type Excepted<'a> = FxHashSet<&'a [u8]>;
 
-/// The visible rows that fail the sieve, such as a player's own cloaked ships. They are read first, and
+/// The visible rows that fail the index predicate, such as a player's own cloaked ships. They are read first, and
 /// each is put in its place among the others.
 #[derive(Debug)]
 pub(super) struct Rest {
     pub(super) access: Access,
-    sieve: Arc<Filter>,
+    predicate: Arc<Filter>,
     order: Vec<SortKey>,
 }
 
@@ -48,12 +48,12 @@ impl Access {
         if !is_few || !listing.scans.iter().all(|scan| scan.is_all_visible) {
             return None;
         }
-        let (others, sieve) = (Filter::All(others), source.cover.sieve.as_deref());
-        let is_sieved = sieve.is_some_and(|it| it.keeps_all(&others, &Region::default()));
-        (listing.scans.iter_mut()).for_each(|scan| scan.is_sieved = is_sieved);
+        let (others, predicate) = (Filter::All(others), source.cover.predicate.as_deref());
+        let is_partial = predicate.is_some_and(|it| it.keeps_all(&others, &Region::default()));
+        (listing.scans.iter_mut()).for_each(|scan| scan.is_partial = is_partial);
         Some(Self {
             exceptions: listing.scans,
-            ..Self::covering((source, &others), sieve, side, filter, order)?
+            ..Self::covering((source, &others), predicate, side, filter, order)?
         })
     }
 
@@ -110,23 +110,23 @@ impl Access {
         Self::covering(ruled, None, side, &filter, order).filter(|it| it.merit.narrowness > alone)
     }
 
-    /// A way that gives the order, if an index of the rows that pass the sieve does.
+    /// A way that gives the order, if an index of the rows that pass the index predicate does.
     pub(super) fn merging(
         source: &Source<'_>,
         side: usize,
         filter: &Filter,
         order: &[SortKey],
     ) -> Option<Self> {
-        let sieve = source.cover.sieve.clone()?;
+        let predicate = source.cover.predicate.clone()?;
         let passing = filter.replace_rules(|rule| {
             match rule.reads(side) && !source.cover.is_exception(rule) {
-                true => sieve.on_side(side),
+                true => predicate.on_side(side),
                 false => rule.clone(),
             }
         });
         let failing = Filter::all(vec![
             filter.clone(),
-            sieve.failing(source.table).on_side(side),
+            predicate.failing(source.table).on_side(side),
         ]);
         let most = Self::choose(source, side, &passing, Some(order));
         let access = Self::choose(source, side, &failing, None);
@@ -134,7 +134,7 @@ impl Access {
         (most.is_ordered() && !access.has_hidden_rows).then(|| Self {
             rest: Some(Box::new(Rest {
                 access,
-                sieve,
+                predicate,
                 order,
             })),
             ..most
@@ -154,7 +154,7 @@ impl Access {
         };
         let mut rows = Vec::new();
         rest.access.read_scans(tables, budget, |row, budget| {
-            if rest.access.rule.admits(row, budget)? && !rest.sieve.accepts(row) {
+            if rest.access.rule.admits(row, budget)? && !rest.predicate.accepts(row) {
                 rows.push(row);
             }
             Ok::<_, Error>(())
@@ -163,7 +163,7 @@ impl Access {
 
         let mut rows = rows.into_iter().peekable();
         self.read_scans(tables, budget, |row, budget| {
-            if !rest.sieve.accepts(row) {
+            if !rest.predicate.accepts(row) {
                 return Ok(());
             }
             while let Some(earlier) = rows.next_if(|it| compare(it, &row).is_lt()) {

@@ -50,8 +50,8 @@ struct Scan {
     cross: Option<Cross>,
     /// If not, each range is a unique key.
     is_all_visible: bool,
-    /// Whether it reads the copy of the index that has only the rows that pass the sieve.
-    is_sieved: bool,
+    /// Whether it reads the copy of the index that has only the rows that pass the index predicate.
+    is_partial: bool,
 }
 
 impl From<Error> for Halt {
@@ -78,8 +78,8 @@ impl Scan {
         range: &'r KeyRange,
         direction: Direction,
     ) -> Entries<'a, 'r> {
-        match self.is_sieved {
-            true => tables.sieved_entries(table, self.index, range, direction),
+        match self.is_partial {
+            true => tables.partial_entries(table, self.index, range, direction),
             false => tables.entries(table, self.index, range, direction),
         }
     }
@@ -106,11 +106,11 @@ impl Access {
         order: Option<&[SortKey]>,
     ) -> Self {
         let rule = filter.rule_of(side);
-        let sieve = source.cover.sieve_for(&rule).map(|it| &**it);
+        let predicate = source.cover.predicate_for(&rule).map(|it| &**it);
         let ways = [
             Self::level_by_level((source, &rule), side, filter, order),
             Self::around_exceptions((source, &rule), side, filter, order),
-            Self::covering((source, &rule), sieve, side, filter, order),
+            Self::covering((source, &rule), predicate, side, filter, order),
         ];
         let chosen = ways.into_iter().flatten().max_by_key(|it| it.merit);
         let plan = chosen.unwrap_or_else(|| {
@@ -126,29 +126,37 @@ impl Access {
     /// There is none if every index would lead from `filter` to rows that the rule may hide.
     fn covering(
         ruled: (&Source<'_>, &Filter),
-        sieve: Option<&Filter>,
+        predicate: Option<&Filter>,
         side: usize,
         filter: &Filter,
         order: Option<&[SortKey]>,
     ) -> Option<Self> {
         let regions = Region::covering(filter, side);
-        let plan = Self::over(ruled, sieve, &regions, order.filter(|_| regions.len() == 1))?;
+        let plan = Self::over(
+            ruled,
+            predicate,
+            &regions,
+            order.filter(|_| regions.len() == 1),
+        )?;
         // If one alternative needs the whole table, a single pass does for them all.
         match regions.len() > 1 && plan.merit.narrowness == 0 {
-            true => Self::over(ruled, sieve, &[Region::default()], order).or(Some(plan)),
+            true => Self::over(ruled, predicate, &[Region::default()], order).or(Some(plan)),
             false => Some(plan),
         }
     }
 
     fn over(
         ruled @ (source, rule): (&Source<'_>, &Filter),
-        sieve: Option<&Filter>,
+        predicate: Option<&Filter>,
         regions: &[Region],
         order: Option<&[SortKey]>,
     ) -> Option<Self> {
         let max_ranges = MAX_INDEX_RANGES / regions.len().max(1);
         let best_fit = |region| {
-            let region = (region, sieve.is_some_and(|it| it.keeps_all(rule, region)));
+            let region = (
+                region,
+                predicate.is_some_and(|it| it.keeps_all(rule, region)),
+            );
             let indexes = (0..source.table.indexes.len() as u16).map(IndexId);
             let fits = indexes.map(|index| Fit::new(ruled, index, region, order, max_ranges));
             fits.filter(|fit| fit.is_all_visible || fit.merit.is_unique)
@@ -162,7 +170,7 @@ impl Access {
             ranges: fit.ranges(),
             cross: fit.cross.clone(),
             is_all_visible: fit.is_all_visible,
-            is_sieved: fit.is_sieved,
+            is_partial: fit.is_partial,
         };
         let merit = fits.iter().map(|fit| fit.merit).min();
         Some(Self {
@@ -195,7 +203,7 @@ impl Access {
                 1 => format!("1 range of index {name}"),
                 count => format!("{count} ranges of index {name}"),
             };
-            let ranges = match scan.is_sieved {
+            let ranges = match scan.is_partial {
                 true => ranges + ", among the rows that everyone sees",
                 false => ranges,
             };
@@ -356,8 +364,8 @@ pub(crate) fn lookup<'a, E: From<Error>>(
     pay_for(rows, definition, budget, visit)
 }
 
-/// The same, among the rows that pass the table's sieve.
-pub(crate) fn lookup_sieved<'a, E: From<Error>>(
+/// The same, among the rows that pass the table's index predicate.
+pub(crate) fn lookup_partial<'a, E: From<Error>>(
     tables: &'a Tables,
     (table, index): (TableId, IndexId),
     prefix: &[u8],
@@ -365,7 +373,7 @@ pub(crate) fn lookup_sieved<'a, E: From<Error>>(
     visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
 ) -> Result<(), E> {
     let range = KeyRange::prefix(prefix);
-    let entries = tables.sieved_entries(table, index, &range, Direction::Forward);
+    let entries = tables.partial_entries(table, index, &range, Direction::Forward);
     let none = Excepted::default();
     pay_for(
         rows(entries, &none),

@@ -82,7 +82,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
                 Arc::new(tokio::sync::RwLock::new(()))
                     .try_read_owned()
                     .unwrap(),
-                Arc::new(crate::front::visitors::Visit::unlimited()),
+                Arc::new(crate::front::address_limiter::Visit::unlimited()),
             )
             .1,
     };

@@ -1,19 +1,19 @@
-//! The memory of large answers that clients have yet to read, in the node's [`Room`] for all that is unsent.
+//! The memory of large answers that clients have yet to read, in the node's [`MemoryPool`] for all that is unsent.
 
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use reprise_node::{Holding, Party, Room};
+use reprise_node::{MemoryPool, PoolPermit, Principal};
 use reprise_types::json::{measure_rows, write_measured_result, write_measured_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, Type};
 use tokio::sync::Semaphore;
 
-use crate::front::visitors::Visit;
+use crate::front::address_limiter::Visit;
 use crate::limits::{JSON_VALUE_BYTES, LARGE_ANSWERS_AT_ONCE, SMALL_ANSWER_BYTES, UNREAD_REVIEW};
 
 pub(crate) struct Answers {
-    room: Room,
+    room: MemoryPool,
     /// Leave to write a large one.
     turns: Semaphore,
 }
@@ -23,11 +23,11 @@ pub(crate) struct Answers {
 pub(crate) struct Caller<'a>(pub(crate) Identity, pub(crate) &'a Visit);
 
 /// The room that an answer takes, if it is large.
-pub(crate) type Charge = Option<Arc<Holding>>;
+pub(crate) type Charge = Option<Arc<PoolPermit>>;
 
 /// The charges of one connection.
 #[derive(Default)]
-pub(crate) struct Unread(Mutex<Vec<Weak<Holding>>>);
+pub(crate) struct Unread(Mutex<Vec<Weak<PoolPermit>>>);
 
 /// Charged for until the HTTP library drops it.
 struct Held {
@@ -36,7 +36,7 @@ struct Held {
 }
 
 impl Answers {
-    pub(super) fn new(room: Room) -> Self {
+    pub(super) fn new(room: MemoryPool) -> Self {
         let turns = Semaphore::new(LARGE_ANSWERS_AT_ONCE);
         Self { room, turns }
     }
@@ -108,7 +108,7 @@ impl Answers {
             return Ok(None);
         }
         let Caller(identity, visit) = caller;
-        let mut holding = self.room.open(Party::of(identity, visit.address()));
+        let mut holding = self.room.open(Principal::of(identity, visit.address()));
         // Only an administrator can get so large an answer, and then no other until it has been read.
         if !holding.try_resize(bytes.min(self.room.largest_charge())) {
             return Err(code.because("too many large answers have not been read"));
@@ -123,7 +123,8 @@ impl Answers {
 impl Unread {
     /// Ends when the connection must be dropped, to make room for others.
     pub(super) async fn until_in_the_way(&self) {
-        let is_in_the_way = |it: &Weak<Holding>| it.upgrade().is_some_and(|it| it.is_in_the_way());
+        let is_in_the_way =
+            |it: &Weak<PoolPermit>| it.upgrade().is_some_and(|it| it.is_in_the_way());
         while !self.0.lock().iter().any(is_in_the_way) {
             tokio::time::sleep(UNREAD_REVIEW).await;
         }
@@ -144,7 +145,10 @@ mod tests {
 
     #[test]
     fn a_caller_who_reads_nothing_is_refused_alone_until_they_do() {
-        let (answers, visit) = (Answers::new(Room::new(ROOM_BYTES)), Visit::unlimited());
+        let (answers, visit) = (
+            Answers::new(MemoryPool::new(ROOM_BYTES)),
+            Visit::unlimited(),
+        );
         let ask = |guest, bytes| {
             let caller = Caller(Identity::guest(guest), &visit);
             (answers.hold(caller, vec![0; bytes], ErrorCode::Throttled)).ok()
@@ -162,7 +166,7 @@ mod tests {
 
     #[test]
     fn an_issued_token_may_have_one_answer_that_is_larger_than_the_room() {
-        let (answers, visit) = (Answers::new(Room::new(1 << 20)), Visit::unlimited());
+        let (answers, visit) = (Answers::new(MemoryPool::new(1 << 20)), Visit::unlimited());
         let caller = Caller(Identity::administrator(1), &visit);
         let ask = || answers.charge(caller, 2 << 20, ErrorCode::Throttled);
 
@@ -174,11 +178,14 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_is_told_when_its_answer_has_come_to_be_in_the_way() {
-        let (answers, visit) = (Answers::new(Room::new(ROOM_BYTES)), Visit::unlimited());
+        let (answers, visit) = (
+            Answers::new(MemoryPool::new(ROOM_BYTES)),
+            Visit::unlimited(),
+        );
         let caller = Caller(Identity::guest(1), &visit);
         let _unread = answers.charge(caller, 1 << 20, ErrorCode::Throttled);
 
-        let mut others = answers.room.open(Party::One(Identity::guest(2)));
+        let mut others = answers.room.open(Principal::One(Identity::guest(2)));
         others.resize(ROOM_BYTES);
 
         visit.unread.until_in_the_way().await;

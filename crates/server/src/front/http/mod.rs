@@ -42,10 +42,10 @@ pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
+use crate::front::address_limiter::{AddressLimiter, Visit};
 use crate::front::clients::{Answer, Asked, Mail};
 use crate::front::metrics::Gauges;
 use crate::front::postgres;
-use crate::front::visitors::{Visit, Visitors};
 use crate::runtime::clock;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::router::Addresses;
@@ -64,7 +64,7 @@ pub(crate) struct Front {
     seats: Seats,
     config: Config,
     tls: Option<Arc<ServerConfig>>,
-    visitors: Visitors,
+    address_limiter: AddressLimiter,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     bodies: Arc<Bodies>,
@@ -89,7 +89,7 @@ impl Front {
             requests: AtomicUsize::new(0),
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
-            visitors: Visitors::new(settings.defences.addresses.clone(), sockets),
+            address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
             door: Arc::default(),
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
@@ -100,7 +100,7 @@ impl Front {
     pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
         let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
         while let Ok(place) = places.clone().acquire_owned().await {
-            let (stream, visit) = self.visitors.accept(&listener).await;
+            let (stream, visit) = self.address_limiter.accept(&listener).await;
             let (front, visit) = (self.clone(), Arc::new(visit));
             tokio::spawn(async move {
                 // A connection that fails is the client's own affair.

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::{Front, HttpRequest, HttpResponse, respond};
-use crate::front::visitors::Visit;
+use crate::front::address_limiter::Visit;
 use crate::limits::METRICS_CHECK_TIMEOUT;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -83,7 +83,7 @@ impl Front {
     /// With hundreds of worlds the page takes long enough to hold up other requests.
     async fn metrics(self: &Arc<Self>) -> Result<HttpResponse, Error> {
         let front = self.clone();
-        let write = move || front.gauges.page(&front.threads, &front.visitors);
+        let write = move || front.gauges.page(&front.threads, &front.address_limiter);
         let page = tokio::task::spawn_blocking(write).await;
         let page = page.map_err(|error| ErrorCode::Unavailable.because(error.to_string()))?;
         let response = hyper::Response::builder().header(CONTENT_TYPE, PROMETHEUS_TEXT);

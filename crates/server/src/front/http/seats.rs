@@ -14,7 +14,7 @@ use std::sync::Arc;
 use reprise_node::{Tuning, WaitingWrites};
 
 use super::Pass;
-use crate::front::visitors::Visit;
+use crate::front::address_limiter::Visit;
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {

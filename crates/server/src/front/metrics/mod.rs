@@ -14,7 +14,7 @@ use reprise_node::{Report, Severity};
 use reprise_types::{Moment, Revision, WorldId};
 
 use crate::Settings;
-use crate::front::visitors::Visitors;
+use crate::front::address_limiter::AddressLimiter;
 use crate::runtime::clock;
 use crate::runtime::router::Addresses;
 
@@ -137,7 +137,7 @@ impl Gauges {
         }
     }
 
-    pub(crate) fn page(&self, threads: &Addresses, visitors: &Visitors) -> String {
+    pub(crate) fn page(&self, threads: &Addresses, address_limiter: &AddressLimiter) -> String {
         let (mut page, now) = (Page::default(), clock::steady());
         self.actors.write(&mut page, now);
         self.log.write(&mut page, now);
@@ -148,7 +148,7 @@ impl Gauges {
             page.add(EXPIRY, &[], expiry.as_secs());
         }
 
-        let (open, limit, refused) = visitors.census();
+        let (open, limit, refused) = address_limiter.census();
         page.add(CONNECTIONS, &[], open);
         page.add(CONNECTION_LIMIT, &[], limit);
         page.add(TURNED_AWAY, &[], refused);

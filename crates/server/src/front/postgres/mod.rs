@@ -28,8 +28,8 @@ pub(crate) use self::places::Places;
 use self::session::Session;
 use self::statement::Reader;
 use self::wire::Wire;
+use crate::front::address_limiter::Visit;
 use crate::front::http::Front;
-use crate::front::visitors::Visit;
 
 /// A first message begins with its length, which is short. HTTP and TLS never begin so.
 pub(crate) const FIRST_BYTE: u8 = 0;

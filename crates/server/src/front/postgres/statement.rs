@@ -9,9 +9,9 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;
 
+use crate::front::address_limiter::Visit;
 use crate::front::clients::Answer;
 use crate::front::http::{Caller, Charge, Front};
-use crate::front::visitors::Visit;
 
 #[derive(Clone)]
 pub(super) enum Statement {

@@ -1,6 +1,6 @@
 //! The real disk, and the thread that writes the log to it.
 
-mod breadcrumbs;
+mod crash_record;
 mod folder;
 mod founding;
 mod generation;
@@ -10,8 +10,8 @@ mod scrubber;
 mod shredder;
 mod writer;
 
-pub use breadcrumbs::reach_path;
-pub(crate) use breadcrumbs::{CrumbFiles, read_aborts};
+pub use crash_record::reach_path;
+pub(crate) use crash_record::{CrumbFiles, read_aborts};
 pub(crate) use folder::DataFolder;
 pub use folder::holder;
 pub use founding::{Found, FoundingNotes, note_path};

@@ -26,11 +26,11 @@ pub(crate) fn write_log(
     gauges: &LogGauges,
 ) -> Result<()> {
     loop {
-        let patience = match log.is_rewriting() {
+        let timeout = match log.is_rewriting() {
             true => limits::LOG_REWRITE_PAUSE,
             false => limits::LOG_IDLE,
         };
-        let result = match writes.recv_timeout(patience) {
+        let result = match writes.recv_timeout(timeout) {
             Ok(first) => commit(&mut log, first, writes, replicator, gauges),
             Err(RecvTimeoutError::Timeout) => upkeep(&mut log),
             Err(RecvTimeoutError::Disconnected) => return Ok(()),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{Epoch, LogIndex, NodeId};
 
 use super::log::Log;
@@ -15,19 +15,19 @@ pub(super) struct Group {
     /// The epoch of each entry that some node has treated as committed, from the first.
     pub(super) committed: Vec<Epoch>,
     /// The lives that have ever synced each later entry.
-    pub(super) holders: BTreeMap<(LogIndex, Epoch), Vec<Life>>,
+    pub(super) holders: BTreeMap<(LogIndex, Epoch), Vec<VoterId>>,
     /// The committed configurations, from the founding one.
     pub(super) configurations: Vec<Configuration>,
     /// Those that have been logged and not committed.
     pub(super) proposed: BTreeMap<(LogIndex, Epoch), Configuration>,
     /// The machine and the life that led each epoch.
-    pub(super) primaries: BTreeMap<Epoch, (NodeId, Life)>,
+    pub(super) primaries: BTreeMap<Epoch, (NodeId, VoterId)>,
     /// The votes that have been synced, for the ids of lives.
-    pub(super) votes: BTreeMap<Epoch, BTreeMap<Life, u64>>,
+    pub(super) votes: BTreeMap<Epoch, BTreeMap<VoterId, u64>>,
     /// The last entry that was committed when each life began, until that life has synced it.
-    pub(super) catching_up: BTreeMap<Life, LogIndex>,
+    pub(super) catching_up: BTreeMap<VoterId, LogIndex>,
     /// The lives that have.
-    pub(super) caught_up: BTreeSet<Life>,
+    pub(super) caught_up: BTreeSet<VoterId>,
     pub(super) write_offs: WriteOffs,
     pub(super) is_loss_accepted: bool,
     pub(super) is_deleted: bool,
@@ -96,7 +96,7 @@ impl Group {
     }
 
     /// A life has synced a log, of which the entries after an index are new.
-    pub(super) fn synced(&mut self, life: Life, log: &Log, after: LogIndex) {
+    pub(super) fn synced(&mut self, life: VoterId, log: &Log, after: LogIndex) {
         for EntryId { epoch, index } in log.after(after.max(self.last_commit())) {
             let holders = self.holders.entry((index, epoch)).or_default();
             if !holders.contains(&life) {
@@ -148,7 +148,7 @@ impl Group {
         let holders = self.holders_of(entry);
         let mut later = self.holders.range((entry.index, entry.epoch)..);
         later.any(|(&(_, epoch), later_holders)| {
-            let is_enough = |configuration, lives: &[Life]| {
+            let is_enough = |configuration, lives: &[VoterId]| {
                 self.primaries.get(&epoch).is_some_and(|(_, primary)| {
                     lives.contains(primary)
                         && lives.iter().any(|it| it.node != primary.node)
@@ -171,18 +171,18 @@ impl Group {
     }
 
     /// The lives that have synced a vote for a candidate.
-    pub(super) fn backers(&self, epoch: Epoch, candidate: Life) -> Vec<Life> {
+    pub(super) fn backers(&self, epoch: Epoch, candidate: VoterId) -> Vec<VoterId> {
         let votes = self.votes.get(&epoch).into_iter().flatten();
         let votes = votes.filter(|it| *it.1 == candidate.id());
         votes.map(|it| *it.0).collect()
     }
 
-    fn has_most_backers(&self, epoch: Epoch, primary: Life, lives: &[Life]) -> bool {
+    fn has_most_backers(&self, epoch: Epoch, primary: VoterId, lives: &[VoterId]) -> bool {
         let backers = self.backers(epoch, primary);
         2 * backers.iter().filter(|it| lives.contains(it)).count() > backers.len()
     }
 
-    fn holders_of(&self, entry: EntryId) -> &[Life] {
+    fn holders_of(&self, entry: EntryId) -> &[VoterId] {
         (self.holders.get(&(entry.index, entry.epoch))).map_or(&[], Vec::as_slice)
     }
 }

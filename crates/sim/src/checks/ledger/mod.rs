@@ -15,7 +15,7 @@ mod restarts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 use reprise_wal::{Record, RecordBody};
 
@@ -29,7 +29,7 @@ use super::{Checked, Violation, require};
 #[derive(Default)]
 pub(crate) struct Ledger {
     /// Every life that each machine has had, but for its copies' incarnations. The present one is last.
-    lives: BTreeMap<NodeId, Vec<Life>>,
+    lives: BTreeMap<NodeId, Vec<VoterId>>,
     copies: BTreeMap<(NodeId, WorldId), Copy>,
     /// Of the worlds that have ever been listed.
     groups: BTreeMap<WorldId, Group>,
@@ -210,20 +210,20 @@ impl Ledger {
     }
 
     /// The life that a machine's copy has, or would have if it were created now.
-    fn life(&self, node: NodeId, world: WorldId) -> Life {
+    fn life(&self, node: NodeId, world: WorldId) -> VoterId {
         let copy = self.copies.get(&(node, world));
         self.incarnation(node, copy.map_or(0, |it| it.written.incarnation))
     }
 
     /// The life that the records now being synced belong to.
-    fn durable_life(&self, node: NodeId, world: WorldId) -> Life {
+    fn durable_life(&self, node: NodeId, world: WorldId) -> VoterId {
         let copy = self.copies.get(&(node, world));
         self.incarnation(node, copy.map_or(0, |it| it.synced.incarnation))
     }
 
-    fn incarnation(&self, node: NodeId, incarnation: u32) -> Life {
+    fn incarnation(&self, node: NodeId, incarnation: u32) -> VoterId {
         let life = self.lives.get(&node).and_then(|it| it.last());
-        Life {
+        VoterId {
             incarnation,
             ..life.copied().unwrap_or_default()
         }

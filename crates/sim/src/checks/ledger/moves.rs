@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_types::membership::{Configuration, EntryId, Life, Seats};
+use reprise_types::membership::{Configuration, EntryId, Seats, VoterId};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 use reprise_wal::Entry;
 
@@ -227,7 +227,7 @@ impl Ledger {
     }
 
     /// Promise 10, or for a node that had no seat, the promise of three copies.
-    fn may_be_seated(&self, life: Life, world: WorldId, had_a_seat: bool) -> Checked {
+    fn may_be_seated(&self, life: VoterId, world: WorldId, had_a_seat: bool) -> Checked {
         let (group, name) = (self.group(world)?, describe([life]));
         require!(
             ThreeCopies,

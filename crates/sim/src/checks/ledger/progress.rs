@@ -1,6 +1,6 @@
 //! When a world owes progress, and when a copy has caught up.
 
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::{Configuration, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 
 use super::Ledger;
@@ -26,9 +26,9 @@ impl Ledger {
     /// The founders of a world whose disks had already been replaced, and that have yet to catch up.
     pub(crate) fn stale_founders(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
         let founders = self.groups[&world].configurations[0].voters.lives();
-        let is_stale = move |&seat: &Life| {
+        let is_stale = move |&seat: &VoterId| {
             let known = self.configuration_on(seat.node, world);
-            seat != Life::unknown(seat.node)
+            seat != VoterId::unknown(seat.node)
                 && seat.disk != self.life(seat.node, world).disk
                 && self.votes_in(seat.node, world)
                 && (known.lives().any(|it| it == seat) || !self.holds(seat.node, world))
@@ -61,7 +61,7 @@ impl Ledger {
     }
 
     /// Whether an operator has said that of the machine with this very disk.
-    pub(crate) fn is_declared_lost(&self, life: Life) -> bool {
+    pub(crate) fn is_declared_lost(&self, life: VoterId) -> bool {
         self.lost.disks.contains(&(life.node, life.disk))
     }
 
@@ -116,7 +116,7 @@ impl Ledger {
         let Some(group) = self.groups.get(&world).filter(|it| !it.is_deleted) else {
             return !self.is_forfeit(world);
         };
-        let lives: Vec<Life> = machines.iter().map(|&it| self.life(it, world)).collect();
+        let lives: Vec<VoterId> = machines.iter().map(|&it| self.life(it, world)).collect();
         let logs = || {
             let copies = machines
                 .iter()
@@ -139,7 +139,7 @@ impl Ledger {
             .flatten()
             .filter(move |it| it.node == node);
         // It may have been given a seat without ever having started.
-        let lives = lives.copied().chain([Life::unknown(node)]);
+        let lives = lives.copied().chain([VoterId::unknown(node)]);
         lives.map(|life| (life.node, life.disk))
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_types::membership::{Configuration, Life, Seats};
+use reprise_types::membership::{Configuration, Seats, VoterId};
 use reprise_types::{DiskId, Epoch, NodeId};
 
 /// What an operator has given up.
@@ -14,28 +14,32 @@ pub(super) struct WriteOffs {
 }
 
 impl WriteOffs {
-    pub(super) fn covers(&self, seat: Life) -> bool {
+    pub(super) fn covers(&self, seat: VoterId) -> bool {
         let is_of_seat = |&(node, disk): &(NodeId, DiskId)| {
-            node == seat.node && (disk == seat.disk || seat == Life::unknown(node))
+            node == seat.node && (disk == seat.disk || seat == VoterId::unknown(node))
         };
         self.disks.iter().any(is_of_seat)
     }
 }
 
 /// A joint configuration needs both its old voters and its new.
-pub(super) fn is_quorum(configuration: &Configuration, lives: &[Life], lost: &WriteOffs) -> bool {
+pub(super) fn is_quorum(
+    configuration: &Configuration,
+    lives: &[VoterId],
+    lost: &WriteOffs,
+) -> bool {
     let halves = [configuration.voters, configuration.outgoing];
     (halves.iter().filter(|it| !it.is_empty())).all(|seats| carries(seats, lives, lost))
 }
 
 /// Two seated lives, of two or three; or else someone for every name, with at most one disk that is gone.
-fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
+fn carries(seats: &Seats, lives: &[VoterId], lost: &WriteOffs) -> bool {
     let (mut seated, mut same_disk, mut accounted_for) = (0, 0, 0);
     for seat in seats.lives() {
         let mut present = lives.iter().filter(|it| it.node == seat.node).peekable();
-        let has_its_log = |it: &Life| {
+        let has_its_log = |it: &VoterId| {
             (it.disk, it.incarnation) == (seat.disk, seat.incarnation)
-                || seat == Life::unknown(seat.node)
+                || seat == VoterId::unknown(seat.node)
         };
         seated += usize::from(lives.contains(&seat));
         accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
@@ -51,8 +55,8 @@ pub(super) fn is_forced(epoch: Epoch) -> bool {
 }
 
 /// For a person to read.
-pub(super) fn describe(lives: impl IntoIterator<Item = Life>) -> String {
-    let name = |it: Life| {
+pub(super) fn describe(lives: impl IntoIterator<Item = VoterId>) -> String {
+    let name = |it: VoterId| {
         let (disk, nonce) = (it.disk.0 >> 48, it.nonce >> 48);
         format!("{}:{disk:04x}/{nonce:04x}+{}", it.node, it.incarnation)
     };

@@ -174,28 +174,34 @@ impl Simulation {
     /// A token is revoked while its holder's node can reach the world, and not the directory.
     pub(super) fn revoked_far_from_the_directory(&mut self) -> Checked {
         let (_, voters) = self.play_apart_from_the_directory()?;
-        let stewards = self.cast(WorldId::DIRECTORY);
+        let directory_voters = self.cast(WorldId::DIRECTORY);
         let holder = self.players.len();
-        self.until_issued(stewards[0])?;
+        self.until_issued(directory_voters[0])?;
         self.until("the holder to be served by a voter", |it| {
             it.host_of(holder).is_some_and(|it| voters.contains(&it))
         })?;
 
-        voters.into_iter().for_each(|it| self.sever(it, &stewards));
-        self.until_revoked(stewards[0])?;
+        voters
+            .into_iter()
+            .for_each(|it| self.sever(it, &directory_voters));
+        self.until_revoked(directory_voters[0])?;
         self.run_for(ms(12_000))?;
-        voters.into_iter().for_each(|it| self.mend(it, &stewards));
+        voters
+            .into_iter()
+            .for_each(|it| self.mend(it, &directory_voters));
         self.finish()
     }
 
     /// A revoked token asks such a node for a status, whose wait for the directory goes by in a freeze.
     pub(super) fn frozen_under_a_revoked_token(&mut self) -> Checked {
         let (_, voters) = self.play_apart_from_the_directory()?;
-        let stewards = self.cast(WorldId::DIRECTORY);
-        self.until_issued(stewards[0])?;
+        let directory_voters = self.cast(WorldId::DIRECTORY);
+        self.until_issued(directory_voters[0])?;
         self.run_for(ms(1000))?;
-        voters.into_iter().for_each(|it| self.sever(it, &stewards));
-        self.until_revoked(stewards[0])?;
+        voters
+            .into_iter()
+            .for_each(|it| self.sever(it, &directory_voters));
+        self.until_revoked(directory_voters[0])?;
         self.run_for(ms(6000))?;
 
         // One use in three is for a status.
@@ -206,7 +212,9 @@ impl Simulation {
         let blow = self.leap(ms(600_000), true, until);
         self.record(Fault::LongOutage, blow, until);
         self.until("a status", |it| it.administrator.unheard_statuses > before)?;
-        voters.into_iter().for_each(|it| self.mend(it, &stewards));
+        voters
+            .into_iter()
+            .for_each(|it| self.mend(it, &directory_voters));
         self.finish()
     }
 

@@ -158,7 +158,7 @@ impl Simulation {
     /// A world with no primary is abandoned. Its voters then reboot, far from the directory, and no one asks again.
     pub(super) fn forced_deletion_cut_short(&mut self) -> Checked {
         let (world, [a, b, c]) = self.play_apart_from_the_directory()?;
-        let stewards = self.cast(WorldId::DIRECTORY);
+        let directory_voters = self.cast(WorldId::DIRECTORY);
         self.switch_off(c);
         self.reboot(b, ms(300));
         self.run_for(ms(2000))?;
@@ -168,8 +168,10 @@ impl Simulation {
         })?;
         [a, b, c]
             .into_iter()
-            .for_each(|it| self.sever(it, &stewards));
-        stewards.into_iter().for_each(|it| self.reboot(it, ms(300)));
+            .for_each(|it| self.sever(it, &directory_voters));
+        directory_voters
+            .into_iter()
+            .for_each(|it| self.reboot(it, ms(300)));
         self.run_for(ms(2000))?;
         [a, b].into_iter().for_each(|it| self.reboot(it, ms(300)));
         self.switch_on(c)?;
@@ -177,7 +179,7 @@ impl Simulation {
 
         [a, b, c]
             .into_iter()
-            .for_each(|it| self.mend(it, &stewards));
+            .for_each(|it| self.mend(it, &directory_voters));
         self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
         self.until_forgotten(world)?;
         self.finish()
@@ -186,13 +188,15 @@ impl Simulation {
     /// No one asks again once the end is committed, and the primary cannot reach the directory.
     pub(super) fn ended_far_from_the_directory(&mut self) -> Checked {
         let (world, [primary, ..]) = self.play_apart_from_the_directory()?;
-        let stewards = self.cast(WorldId::DIRECTORY);
+        let directory_voters = self.cast(WorldId::DIRECTORY);
         self.order_deletion(world, false);
         self.until("the world to end", |it| it.fleet.deletions.has_ended(world))?;
-        self.sever(primary, &stewards);
-        stewards.into_iter().for_each(|it| self.reboot(it, ms(300)));
+        self.sever(primary, &directory_voters);
+        directory_voters
+            .into_iter()
+            .for_each(|it| self.reboot(it, ms(300)));
         self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
-        self.mend(primary, &stewards);
+        self.mend(primary, &directory_voters);
         self.finish()
     }
 

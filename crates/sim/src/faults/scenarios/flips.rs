@@ -86,7 +86,9 @@ impl Simulation {
         self.run_for(ms(5000))?;
         require!(
             Promise::SameHash,
-            self.checker.history(world)?.has_logged(&Input::Doubt),
+            self.checker
+                .history(world)?
+                .has_logged(&Input::InvalidateViews),
             "the views that the wrong copy served are not doubted"
         );
         self.finish()
@@ -170,7 +172,7 @@ impl Simulation {
         let [node, ..] = self.play().map(|world| self.cast(world))?;
         self.run_for(ms(2000))?;
         let process = self.machine(node).process.as_mut().expect("it is up");
-        let listing = process.replicator_mut().agreed_listing_mut();
+        let listing = process.replicator_mut().agreed_directory_mut();
         (listing.tables_mut().flip_bit(1 << 40)).expect("it has rows");
         self.choose_stray(node, WorldId::DIRECTORY);
         self.fail_executor(
@@ -184,8 +186,8 @@ impl Simulation {
         let process = self.machine(node).process.as_mut().expect("it is up");
         require!(
             Promise::SameHash,
-            process.replicator_mut().agreed_listing_mut().is_intact()
-                && process.gateways().all(|it| it.listing().is_intact()),
+            process.replicator_mut().agreed_directory_mut().is_intact()
+                && process.gateways().all(|it| it.directory().is_intact()),
             "node {node} goes by a listing in which a bit has flipped"
         );
         self.finish()
@@ -193,7 +195,7 @@ impl Simulation {
 
     fn gateways_list(&mut self, node: NodeId, name: &str) -> bool {
         let process = self.machine(node).process.as_ref().expect("it is up");
-        (process.gateways()).all(|it| it.listing().world(name).is_some())
+        (process.gateways()).all(|it| it.directory().world(name).is_some())
     }
 }
 

@@ -13,7 +13,7 @@ use crate::faults::{Fault, FaultEvent};
 use crate::simulation::{Event, Simulation};
 
 /// How long any one step may take.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -22,12 +22,12 @@ pub(super) const fn ms(count: u64) -> Duration {
 impl Simulation {
     /// Stops at the very event that makes the condition true.
     pub(super) fn until(&mut self, goal: &str, is_done: impl Fn(&Self) -> bool) -> Checked {
-        let deadline = self.now() + PATIENCE;
+        let deadline = self.now() + TIMEOUT;
         while !is_done(self) {
             require!(
                 Promise::Progress,
                 self.now() < deadline,
-                "{PATIENCE:?} is not enough for {goal}"
+                "{TIMEOUT:?} is not enough for {goal}"
             );
             self.step()?;
         }
@@ -127,7 +127,7 @@ impl Simulation {
         world: &str,
         is_done: impl Fn(&Self) -> bool,
     ) -> Checked {
-        let deadline = self.now() + PATIENCE;
+        let deadline = self.now() + TIMEOUT;
         while !is_done(self) {
             require!(
                 Promise::Upkeep,

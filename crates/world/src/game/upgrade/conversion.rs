@@ -16,8 +16,8 @@ pub(super) struct Conversion {
     pub(super) migration: Migration,
     /// What the present input has changed so far.
     pub(super) unfollowed: Vec<Change>,
-    /// Whether it has been given the sieves of its tables, which not every copy need have.
-    pub(super) is_sieved: bool,
+    /// Whether it has been given the index predicates of its tables, which not every copy need have.
+    pub(super) is_partial: bool,
 }
 
 /// The new module, and what its migration functions see of the world: nothing.
@@ -47,7 +47,7 @@ impl Conversion {
                 revision: for_functions(revision),
             },
             migration: Migration::new(Arc::new(plan), revision),
-            is_sieved: false,
+            is_partial: false,
             unfollowed: Vec::new(),
         })
     }

@@ -11,7 +11,7 @@ mod jobs;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
-use reprise_store::{Change, Frontier, Sieve};
+use reprise_store::{Change, Frontier, IndexPredicate};
 use reprise_types::upgrade::{Plan, Stage, Standing};
 use reprise_types::{
     Bytes, Features, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire,
@@ -185,9 +185,9 @@ impl Upgrades {
         conversion.map_or(0, |it| it.migration.draft_bytes())
     }
 
-    pub(crate) fn sieved_bytes(&self) -> u64 {
+    pub(crate) fn partial_index_bytes(&self) -> u64 {
         let conversion = self.pending.as_ref().and_then(|it| it.conversion.as_ref());
-        conversion.map_or(0, |it| it.migration.sieved_bytes())
+        conversion.map_or(0, |it| it.migration.partial_index_bytes())
     }
 
     #[inline]
@@ -366,18 +366,18 @@ impl Game {
         }
     }
 
-    /// See [`World::sieve_upgrade`](crate::World::sieve_upgrade).
+    /// See [`World::add_upgrade_predicates`](crate::World::add_upgrade_predicates).
     #[inline]
-    pub(crate) fn sieve_upgrade(
+    pub(crate) fn add_upgrade_predicates(
         &mut self,
-        sieves: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, Sieve)>,
+        index_predicates: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, IndexPredicate)>,
     ) {
         let conversion = self.upgrades.conversion();
-        if let Some(conversion) = conversion.filter(|it| !it.is_sieved && it.unfollowed.is_empty())
+        if let Some(conversion) = conversion.filter(|it| !it.is_partial && it.unfollowed.is_empty())
         {
-            conversion.is_sieved = true;
-            for (table, sieve) in sieves(&conversion.migration.plan().new) {
-                (conversion.migration).sieve(table, sieve, self.store.tables());
+            conversion.is_partial = true;
+            for (table, predicate) in index_predicates(&conversion.migration.plan().new) {
+                (conversion.migration).add_partial_index(table, predicate, self.store.tables());
             }
         }
     }

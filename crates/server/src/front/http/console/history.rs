@@ -23,9 +23,9 @@ use serde_json::json;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
+use crate::front::address_limiter::Visit;
 use crate::front::http::routes::parameter;
 use crate::front::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
-use crate::front::visitors::Visit;
 use crate::limits::{
     HISTORY_PAGE_TRANSACTIONS, HISTORY_SEARCH_BYTES, HISTORY_TRANSACTION_BYTES, HISTORY_TURN,
     MAX_HISTORY_PAGE_BYTES, STACK_BYTES,
@@ -248,9 +248,9 @@ fn make_page(order: Order) -> anyhow::Result<()> {
 
     // A tree of JSON is many times its text, so there is one of a single transaction at a time.
     let mut text = Vec::from(br#"{"transactions":["#);
-    for (place, deed) in page.deeds.iter().enumerate() {
+    for (place, history_event) in page.history_events.iter().enumerate() {
         text.extend((place > 0).then_some(b','));
-        serde_json::to_writer(&mut text, &deed.to_json())?;
+        serde_json::to_writer(&mut text, &history_event.to_json())?;
     }
     writeln!(text, r#"],"earlier":{}}}"#, json!(page.earlier))?;
 

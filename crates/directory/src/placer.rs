@@ -1,0 +1,211 @@
+//! Which node suits a copy best.
+//!
+//! In order of importance: one that is up, not draining, in a zone of its own, not crammed, with room, among the
+//! world's other voters' usual partners, and lightly loaded. Load is a sum of squares, one for each
+//! of copies, memory and work. So each is evened out by itself, and no number of idle worlds makes
+//! up for two hot ones on one node.
+
+use std::collections::BTreeMap;
+
+use reprise_store::Tables;
+use reprise_types::NodeId;
+use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
+
+use super::{Burden, Duty, NodeRow, Placement, Sighting, WORLDS_MEMORY_PERCENT, Weight, overheads};
+use crate::limits::{FULL_PERCENT, NEW_WORLD, USUAL_PARTNERS};
+
+/// Copies, hundredths of the machine's memory, and hundredths of a core. Only the four operations
+/// that IEEE 754 fixes exactly are used on these, so every copy of the directory gets the same.
+type Load = [f64; 3];
+
+/// The nodes that can vote, and what they carry.
+pub(super) struct Placer {
+    pub(super) nodes: BTreeMap<NodeId, Site>,
+}
+
+pub(super) struct Site {
+    pub(super) row: NodeRow,
+    pub(super) burden: Burden,
+    overhead_bytes: u64,
+}
+
+/// Less is better, field by field.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PlacementScore {
+    is_down: bool,
+    /// It beats one that is down: a world can move off it, but may never start on the other.
+    is_draining: bool,
+    /// How many of the world's other voters are in its zone.
+    pub(super) neighbours: usize,
+    /// It comes after zones, since a world had better be refused than have two voters that fail together.
+    is_crammed: bool,
+    pub(super) is_full: bool,
+    /// How many new partnerships it would take that give a node more than the usual number.
+    strains: usize,
+    cost: u64,
+    /// The worlds that it already shares with the others. Equal nodes would otherwise fall into fixed
+    /// threes, and all of a dead node's players and repairs would land on the same two.
+    familiarity: u64,
+}
+
+impl Placer {
+    pub(super) fn of(tables: &Tables) -> Self {
+        let rows = super::nodes(tables).filter(|row| row.duty == Duty::Votes);
+        let site = |row: NodeRow| {
+            let burden = super::burden(tables, row.id);
+            let overhead_bytes = overheads::of(tables, row.id);
+            (
+                row.id,
+                Site {
+                    row,
+                    burden,
+                    overhead_bytes,
+                },
+            )
+        };
+        Self {
+            nodes: rows.map(site).collect(),
+        }
+    }
+
+    /// How many seats the nodes that are up could fill.
+    pub(super) fn seats_on_offer(&self) -> usize {
+        let is_open = |site: &&Site| site.row.sighting.is_up && !site.row.is_draining;
+        self.nodes.values().filter(is_open).take(MAX_SEATS).count()
+    }
+
+    /// A seat on a `lost` disk would hold nothing, and the others could not reboot without an operator. So it is
+    /// left for the fleet controller to add, unless an entry would then be on one disk.
+    pub(super) fn voters_for_new_world(
+        &self,
+        seats: usize,
+        bytes: u64,
+        lost: &[u64],
+    ) -> Vec<NodeId> {
+        let is_lost = |node| lost.contains(&self.nodes[&node].row.sighting.life.disk);
+        let weight = Weight {
+            bytes: bytes.max(NEW_WORLD.bytes),
+            ..NEW_WORLD
+        };
+        let mut voters = Vec::new();
+        for _ in 0..seats {
+            let candidates = self.candidates(&voters, weight);
+            let best = candidates.min_by_key(|&(score, node)| (is_lost(node), score, node));
+            let is_needed = voters.len() < LEAST_SEATS;
+            voters.extend(best.map(|it| it.1).filter(|&it| is_needed || !is_lost(it)));
+        }
+        voters
+    }
+
+    /// Every node that could vote beside `others`.
+    pub(super) fn candidates<'a>(
+        &'a self,
+        others: &'a [NodeId],
+        weight: Weight,
+    ) -> impl Iterator<Item = (PlacementScore, NodeId)> + 'a {
+        let sites = self.nodes.iter().filter(|(node, _)| !others.contains(node));
+        sites.map(move |(&node, site)| (self.score(site, others, weight), node))
+    }
+
+    fn score(&self, site: &Site, others: &[NodeId], weight: Weight) -> PlacementScore {
+        let (load, extra) = (site.load(), site.load_of(1, weight));
+        let cost = squares(load, extra, 1.0) - squares(load, extra, 0.0);
+        PlacementScore {
+            is_down: !site.row.sighting.is_up,
+            is_draining: site.row.is_draining,
+            neighbours: self.neighbours(site, others),
+            is_crammed: site.is_crammed(),
+            is_full: site.is_too_full_for(weight),
+            strains: self.strains(site, others, USUAL_PARTNERS),
+            cost: (cost * 1000.0) as u64,
+            familiarity: others.iter().map(|&it| site.burden.shared_with(it)).sum(),
+        }
+    }
+
+    pub(super) fn neighbours(&self, site: &Site, others: &[NodeId]) -> usize {
+        let is_beside = |other: &&Site| !site.zone().is_empty() && other.zone() == site.zone();
+        self.sites(others).filter(is_beside).count()
+    }
+
+    /// Partners ping each other, so a node with a few dozen costs the same in a fleet of any size.
+    pub(super) fn strains(&self, site: &Site, others: &[NodeId], most_partners: usize) -> usize {
+        let is_crowded = |site: &Site| site.burden.partners.len() >= most_partners;
+        let strangers = (self.sites(others)).filter(|it| site.burden.shared_with(it.row.id) == 0);
+        (strangers.filter(|other| is_crowded(site) || is_crowded(other))).count()
+    }
+
+    fn sites(&self, nodes: &[NodeId]) -> impl Iterator<Item = &Site> {
+        nodes.iter().filter_map(|node| self.nodes.get(node))
+    }
+
+    /// Gives a placement its next order, and counts that as carried out. A seat that is `from` no node is new.
+    pub(super) fn reassign(&mut self, placement: &mut Placement, from: Option<NodeId>, to: NodeId) {
+        self.account(placement, Burden::put_down);
+        match placement.goal.iter_mut().find(|node| Some(**node) == from) {
+            Some(seat) => *seat = to,
+            None => placement.goal.push(to),
+        }
+        placement.order += 1;
+        self.account(placement, Burden::take_on);
+    }
+
+    fn account(&mut self, placement: &Placement, change: fn(&mut Burden, &Placement)) {
+        for node in &placement.goal {
+            if let Some(site) = self.nodes.get_mut(node) {
+                change(&mut site.burden, placement);
+            }
+        }
+    }
+}
+
+impl Site {
+    fn zone(&self) -> &str {
+        &self.row.sighting.machine.zone
+    }
+
+    fn load(&self) -> Load {
+        self.load_of(self.burden.copies, self.burden.weight)
+    }
+
+    fn load_of(&self, copies: u64, weight: Weight) -> Load {
+        let memory = self.row.sighting.machine.memory_bytes.max(1);
+        [
+            copies as f64,
+            weight.bytes as f64 * 100.0 / memory as f64,
+            weight.work_us_per_s as f64 / 10_000.0,
+        ]
+    }
+
+    pub(super) fn is_too_full_for(&self, weight: Weight) -> bool {
+        let overhead = Weight {
+            bytes: self.overhead_bytes,
+            work_us_per_s: 0,
+        };
+        self.load()[1] + self.load_of(1, weight)[1] + self.load_of(0, overhead)[1] > FULL_PERCENT
+    }
+
+    /// Whether its copies are so many that even an empty one is too much. Rows alone are held back by caps.
+    pub(super) fn is_crammed(&self) -> bool {
+        let Sighting { is_up, machine, .. } = &self.row.sighting;
+        let taken = self.burden.weight.bytes.saturating_add(self.overhead_bytes);
+        *is_up
+            && self.overhead_bytes > 0
+            && taken >= machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT
+    }
+
+    /// How much more even the fleet would be if a copy moved from here to `to`, less a margin that
+    /// keeps worlds from going to and fro as their weights waver.
+    pub(super) fn gain(&self, to: &Self, weight: Weight) -> i64 {
+        let (here, leaving) = (self.load(), self.load_of(1, weight));
+        let (there, arriving) = (to.load(), to.load_of(1, weight));
+        let relief = squares(here, leaving, 0.0) - squares(here, leaving, -1.0);
+        let cost = squares(there, arriving, 1.0) - squares(there, arriving, 0.0);
+        ((relief - cost - squares([0.0; 3], arriving, 1.0)) * 1000.0) as i64
+    }
+}
+
+/// The sum of the squares of `load` with so many `extra`s.
+fn squares(load: Load, extra: Load, times: f64) -> f64 {
+    let parts = [0, 1, 2].map(|part| load[part] + extra[part] * times);
+    parts.iter().map(|part| part * part).sum()
+}

@@ -1,0 +1,77 @@
+//! Telling the gateways of a world's modules: the one that it has, and the one that is on its way.
+
+use std::sync::Arc;
+
+use reprise_actor::{Effect, Fault, FromExecutor, Published, ToGateway};
+use reprise_query::{Catalog, Passage};
+use reprise_types::TableId;
+use reprise_types::input::{Batch, Input};
+use reprise_types::upgrade::Plan;
+
+use super::Running;
+
+/// Everything before such a batch is announced before it runs, while the old tables are still there.
+pub(super) fn is_step_of_upgrade(batch: &Batch) -> bool {
+    matches!(
+        batch.inputs[..],
+        [Input::Upgrade { .. } | Input::UpgradeWithin { .. }]
+    )
+}
+
+impl Running {
+    /// Gives the view actors the world's present schema. Without a plan, every feed ends.
+    pub(super) fn replan(
+        &mut self,
+        plan: Option<Arc<Plan>>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
+        let catalog = Catalog::new(self.world.tables().schema().clone());
+        let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
+        self.catalog_version.publishes += 1;
+        for (table, predicate) in catalog.index_predicates() {
+            self.world.add_partial_index(table, predicate);
+        }
+
+        let (changes, events) = (&mut self.output.changes, &mut self.output.events);
+        let is_written = |table: TableId| {
+            changes.iter().any(|it| it.table == table) || events.iter().any(|it| it.table == table)
+        };
+        let published = Arc::new(Published {
+            catalog_version: self.catalog_version,
+            position: self.world.position(),
+            catalog,
+            tables: self.world.tables().clone(),
+            passage: plan.map(|plan| Arc::new(Passage::new(&plan, is_written))),
+            read_limiter: self.read_limiter.clone(),
+        });
+        changes.clear();
+        events.clear();
+        self.handover.changes = Default::default();
+        self.tell_view_actors(effects, || FromExecutor::Published(published.clone()));
+        Ok(())
+    }
+
+    /// Has an upgrade make its copies of indexes as it goes, and not at the switch while the world waits.
+    #[inline]
+    pub(super) fn add_upgrade_predicates(&mut self) {
+        // Rules that do not compile are reported if they ever become the world's.
+        let index_predicates = |catalog: Catalog| catalog.index_predicates().collect();
+        (self.world).add_upgrade_predicates(|new| {
+            Catalog::new(new.clone()).map_or(Vec::new(), index_predicates)
+        });
+    }
+
+    /// This comes before the answer to the publish that began the upgrade.
+    pub(super) fn announce_upgrade(&mut self, effects: &mut Vec<Effect>) {
+        if !self.output.spent.is_empty() {
+            effects.push(Effect::discard(std::mem::take(&mut self.output.spent)));
+        }
+        if let Some(standing) = self.world.upgrade()
+            && self.upgrade.as_ref() != Some(standing)
+        {
+            self.upgrade = Some(standing.clone());
+            let news = || ToGateway::Upgrade(standing.clone());
+            self.tell_gateways(effects, news);
+        }
+    }
+}

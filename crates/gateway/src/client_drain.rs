@@ -1,0 +1,111 @@
+//! Moving players to other nodes, a few at a time.
+//!
+//! Sent all at once, they would queue at the other nodes, and the last would wait for all the rest.
+//! So as a rule a player moves only when a peer [invites](Gateway::on_invited) them. A copy that
+//! must be rid of all its players closes their connections one by one, and serves each until then.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use rand::Rng;
+use reprise_actor::{Invitation, Ticket, ToReplicator};
+use reprise_types::probe::reached;
+use reprise_types::protocol::ServerMessage;
+use reprise_types::{Error, Moment, NodeId, WorldId};
+
+use super::Gateway;
+use crate::limits::{LEAST_STAY_TIMEOUTS, PLAYERS_FOR_FULL_NOTICE, SLOW_WAITS_PER_TIMEOUT};
+
+/// When each player who has been given notice is to go.
+#[derive(Default)]
+pub(super) struct ClientDrain(BTreeSet<(Moment, Ticket)>);
+
+impl ClientDrain {
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        self.0.first().map(|&(at, _)| at)
+    }
+}
+
+impl Gateway {
+    /// Tells the replicator if changes keep reaching this gateway late, so that peers can help.
+    pub(super) fn note_wait(&mut self, world: WorldId) {
+        let (route, now) = (self.routes.get(world), self.now);
+        let timeout = self.process.config.tuning.peer_timeout;
+        let is_slow = route.admission.wait() > timeout / SLOW_WAITS_PER_TIMEOUT;
+        route.slow_since = is_slow.then(|| route.slow_since.unwrap_or(now));
+        if (route.slow_since.take_if(|since| now >= *since + timeout)).is_some() {
+            self.tell_replicator(world, ToReplicator::Slow);
+        }
+    }
+
+    /// Passes a peer's invitation on to players drawn at random. It closes no connection, since a
+    /// client that knows no other node would only come back.
+    pub(super) fn on_invited(
+        &mut self,
+        world: WorldId,
+        to: NodeId,
+        invitation: Invitation,
+        left: &AtomicUsize,
+    ) {
+        let config = &self.process.config;
+        let Some(member) = self.directory.member(to, config) else {
+            return;
+        };
+        // Only a copy that serves invites, though the directory may be unable to record that it does.
+        let mut urls = self.directory.urls(world, config);
+        if !urls.contains(&member.url) {
+            urls.push(member.url.clone());
+        }
+        let message = ServerMessage::invitation(member.url, urls);
+        // More than were asked for could tip the balance the other way.
+        let take_one = || left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+        let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
+        for slot in self.players_of(world) {
+            let stay = self.now.since(self.connections[slot].player().welcomed_at);
+            let draw = self.random.random_range(0..invitation.out_of.max(1));
+            if stay >= least_stay && draw < invitation.players && take_one().is_ok() {
+                reached("node: a player is invited to another node");
+                self.bring_up_to_date(slot, world);
+                self.say(slot, &message);
+            }
+        }
+    }
+
+    /// Plans for all of a world's players to have gone within `notice`.
+    pub(super) fn give_notice(&mut self, world: WorldId, notice: Duration, reason: &Error) {
+        self.close_all(world, reason, |it| notice.is_zero() || !it.is_playing());
+        let players = self.players_of(world);
+        let gap = notice / self.connections.len().max(PLAYERS_FOR_FULL_NOTICE) as u32;
+        for (place, slot) in (0..).zip(players) {
+            let ticket = self.connections[slot].ticket;
+            self.client_drain.0.insert((self.now + gap * place, ticket));
+        }
+    }
+
+    /// A player whose copy has recovered meanwhile may stay.
+    pub(super) fn see_players_off(&mut self) {
+        while let Some(&(at, ticket)) = self.client_drain.0.first()
+            && at <= self.now
+        {
+            self.client_drain.0.pop_first();
+            let Some(slot) = self.slot_of(ticket) else {
+                continue;
+            };
+            let world = self.connections[slot].player().world;
+            if let Some(reason) = self.routes.get(world).refusal() {
+                reached("node: a player's notice runs out");
+                self.bring_up_to_date(slot, world);
+                self.close(slot, reason);
+            }
+        }
+    }
+
+    /// A view in which nothing has lately changed may stand further back than the next node can
+    /// resume it from. One view actor sends this gateway all its changes, in order, so every view here
+    /// has had those up to the latest.
+    fn bring_up_to_date(&mut self, slot: usize, world: WorldId) {
+        let position = self.routes.get(world).position;
+        self.connections[slot].outbox.reach(position);
+    }
+}

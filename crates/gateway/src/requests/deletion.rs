@@ -1,0 +1,156 @@
+//! Deleting a world. Its primary is asked to get ready, and then to log its end. Only when that is
+//! complete is the directory told, which frees the name and has the copies dropped. If it is
+//! forced, the end need not be archived, and if there is none the copies are asked to abandon the world.
+
+use reprise_actor::{Ending, Ticket, ToReplicator};
+use reprise_directory::{self as directory, calls};
+use reprise_types::input::Action;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Error, ErrorCode, Position, Type, WorldId};
+use serde_json::json;
+
+use super::steps::Stepped;
+use super::{PendingRequest, Step, Wait};
+use crate::Gateway;
+
+const OVERRIDE: &str = "`reprise world delete --force` (`?force=true`) needs no primary and no archive, \
+    which may then lack writes";
+
+/// How far a deletion has come.
+#[derive(Clone, Default)]
+pub(super) struct Deletion {
+    /// Whether the end may have been logged.
+    is_ordered: bool,
+    /// The primary's last word.
+    heard: Option<Ending>,
+    /// How near its copies are to abandoning it.
+    abandoning: Option<Ending>,
+    /// How far the world may have come.
+    reach: Position,
+}
+
+impl Gateway {
+    pub(super) fn delete(
+        &mut self,
+        ticket: Ticket,
+        pending: &mut PendingRequest,
+        is_forced: bool,
+        idle_at: Option<Position>,
+    ) -> Stepped {
+        if !self.knows_the_fleet(pending) {
+            return Ok(self.await_fleet(ticket, pending));
+        }
+        let world = match pending.world {
+            Some(world) => world,
+            None => self.listed_world(pending)?.id,
+        };
+        pending.world = Some(world);
+        let mut deletion = match &pending.wait {
+            Wait::Ending(deletion) => deletion.clone(),
+            _ => Deletion::default(),
+        };
+        let is_logged = matches!(pending.wait, Wait::Answer { .. });
+        if is_logged || directory::is_deleted(self.directory.tables(), world) {
+            return Ok(Step::Respond(json!({"deleted": pending.name})));
+        }
+
+        if let Some(position) = idle_at.filter(|&it| deletion.heard == Some(Ending::InUse(it))) {
+            let problem = format!("`{}` is not idle at position {position}", pending.name);
+            return Err(ErrorCode::Superseded.because(problem));
+        }
+
+        let waited = self.now.since(pending.began_at);
+        let timeout = self.process.config.tuning.request_timeout;
+        let is_complete = deletion.heard == Some(Ending::Complete) || planted("delete-without-end");
+        let is_forcing = is_forced && waited >= timeout / 2;
+        let seen = self.routes.by_world.get(&world).map(|it| it.position);
+        let reach = deletion.reach.max(seen.unwrap_or_default());
+        if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
+            let delete = Action::Invoke(calls::delete_world(world, reach));
+            return self.propose(WorldId::DIRECTORY, ticket, pending, delete, Type::UNIT);
+        }
+        // The directory has as long again to answer.
+        let is_abandoned = deletion.abandoning == Some(Ending::Complete);
+        if waited >= timeout * if is_abandoned { 2 } else { 1 } {
+            reached("node: a world cannot be deleted without force");
+            return Err(deletion.failure(&pending.name));
+        }
+        // Copies that abandon a world cannot tell whether it has been written to.
+        if is_forcing && idle_at.is_none() {
+            let is_order = matches!(deletion.abandoning, Some(Ending::Ready | Ending::Complete));
+            deletion.is_ordered |= is_order;
+            let abandon = ToReplicator::Abandon {
+                ticket,
+                is_order,
+                reach,
+            };
+            self.tell_replicator(world, abandon);
+        }
+        deletion.is_ordered |= is_forced && deletion.heard.is_some() || deletion.is_ready();
+        let is_order = deletion.is_ordered;
+        let end = match idle_at.filter(|_| is_order) {
+            Some(position) => ToReplicator::EndIfIdle(ticket, position),
+            None => ToReplicator::End { ticket, is_order },
+        };
+        self.tell_replicator(world, end);
+        Ok(Step::Wait(Wait::Ending(deletion)))
+    }
+
+    /// Only news that allows a next step is acted on at once, since each question gets an answer.
+    pub(super) fn on_ending(
+        &mut self,
+        ticket: Ticket,
+        mut pending: PendingRequest,
+        ending: Ending,
+        reach: Position,
+    ) {
+        if let Wait::Ending(deletion) = &mut pending.wait {
+            let is_complete = ending == Ending::Complete;
+            (deletion.heard, deletion.reach) = (Some(ending), deletion.reach.max(reach));
+            if is_complete || deletion.is_ready() && !deletion.is_ordered {
+                return self.proceed(ticket, pending);
+            }
+        }
+        self.pending_requests.insert(ticket, pending);
+    }
+
+    pub(super) fn on_abandoning(
+        &mut self,
+        ticket: Ticket,
+        mut pending: PendingRequest,
+        ending: Ending,
+    ) {
+        if let Wait::Ending(deletion) = &mut pending.wait {
+            deletion.abandoning = Some(ending);
+        }
+        self.pending_requests.insert(ticket, pending);
+    }
+}
+
+impl Deletion {
+    fn is_ready(&self) -> bool {
+        matches!(self.heard, Some(Ending::Ready | Ending::Unarchived(_)))
+    }
+
+    fn failure(&self, name: &str) -> Error {
+        let reason = match self.abandoning.as_ref().or(self.heard.as_ref()) {
+            Some(Ending::Unready(reason) | Ending::Unarchived(reason)) => reason,
+            Some(_) => "its end has not been committed",
+            None => "it has no primary that this node can reach",
+        };
+        let advice = if self.abandoning.is_none() {
+            OVERRIDE
+        } else {
+            ""
+        };
+        match self.is_ordered {
+            false => ErrorCode::Unavailable.because(format!(
+                "`{name}` cannot be deleted now, and nothing has changed: {reason}. {advice}"
+            )),
+            true => ErrorCode::Unknown.because(format!(
+                "the deletion of `{name}` has begun, and may yet finish by itself: {reason}. Repeat \
+                 it to be sure. {advice}"
+            )),
+        }
+    }
+}

@@ -1,0 +1,473 @@
+//! Requests that stand alone: everything over HTTP, and one-off queries on a WebSocket.
+//!
+//! A request does what it can, and waits for whatever it lacks. When that comes it starts again from
+//! the top; see [`steps`].
+
+mod answers;
+mod by_name;
+mod cut_off;
+mod deletion;
+mod fleet;
+mod inquiry;
+mod load;
+mod losses;
+mod naming;
+mod pool;
+mod publish;
+mod quotas;
+mod reads;
+mod responses;
+mod shares;
+mod steps;
+mod tokens;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use reprise_actor::{
+    Awaited, Done, Effect, FleetRequest, Proposal, Request, RequestKind, Reservation, Ticket,
+};
+use reprise_auth::{Bearer, Need};
+use reprise_sandbox::Module;
+use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
+use reprise_types::probe::planted;
+use reprise_types::protocol::Freshness;
+use reprise_types::{
+    Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
+    WorldNonce,
+};
+use serde_json::Value as Json;
+
+use self::deletion::Deletion;
+pub(super) use self::naming::Arrivals;
+pub(super) use self::pool::RequestPool;
+pub(crate) use self::shares::Share;
+use self::steps::Stepped;
+use super::{Gateway, describe};
+use crate::limits::{MAX_PENDING_REQUESTS, PUBLISH_TIMEOUT};
+
+/// A request that has changed nothing gives up this many times sooner on a copy that is not serving.
+const UNSERVED_TIMEOUT_DIVISOR: u32 = 5;
+
+pub(super) struct PendingRequest {
+    requester: Requester,
+    caller: Identity,
+    /// What the caller has yet to be allowed.
+    unchecked: Option<(Bearer, Need)>,
+    /// Whether it has been allowed by a token that may yet be revoked.
+    is_revocable: bool,
+    /// Whether the game need not be asked, or has said that the caller may come in.
+    is_admitted: bool,
+    name: String,
+    nonce: Option<WorldNonce>,
+    /// When the process was paused, if the request may have waited through that.
+    paused_at: Option<Moment>,
+    /// `None` until the name has been looked up.
+    world: Option<WorldId>,
+    kind: RequestKind,
+    began_at: Moment,
+    /// When it first had nothing but worlds to wait for. That is later if it has a module to compile.
+    ready_at: Moment,
+    /// When its present wait began.
+    waiting_since: Moment,
+    /// The last world that this node was brought up to date with for the request's sake.
+    synced: Option<WorldId>,
+    /// When the sync that it waits for was last asked for, and whether that was a repeat.
+    sync_asked: (Moment, bool),
+    /// The module of a publish, once it is known to be fit.
+    compiled: Option<Arc<Module>>,
+    /// Whether the quota that must be recorded before its own input has been.
+    has_kept_quota: bool,
+    /// Whether its key has been found to have no receipt, if it is large enough to ask.
+    has_inquired: bool,
+    /// The module that a job is to compile. If the request ends first, the job is left with nothing.
+    offered: Option<Arc<Bytes>>,
+    /// The key of an attempt that was packed for another module. The next has the same.
+    earlier_key: Option<u128>,
+    /// What it has read for it, which stops if the request ends first.
+    awaited: Awaited,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+enum Requester {
+    /// With the world that it names, if this node knew of it when it came, and its address.
+    Http(RequestId, Option<WorldId>, Option<IpAddr>),
+    Client(Ticket, RequestId),
+}
+
+enum Wait {
+    /// For the executor or a job.
+    Result,
+    Sync(WorldId),
+    Answer {
+        world: WorldId,
+        input: Proposal,
+        returns: Type,
+        proposed_at: Moment,
+        /// Whether the log may hold it more than once.
+        is_repeated: bool,
+        _counted: Arc<()>,
+        reservation: Option<Reservation>,
+    },
+    /// For the end of the upgrade that began here.
+    Upgrade(Position),
+    /// For an epoch after this one to have a primary.
+    Failover(Epoch),
+    /// For a new cluster's directory to list its founders. It looks again at each sweep.
+    Founding,
+    /// For a world that has been listed to commit an entry. It asks again at each sweep.
+    Start(WorldId),
+    /// For the primary of a world that is to be deleted. It asks again at each sweep.
+    Ending(Deletion),
+    /// For the moment by which no node can still be serving a token that is not listed.
+    Leases {
+        until: Moment,
+        was_listed: bool,
+    },
+    /// For a turn with time to plan its query.
+    Planning,
+}
+
+enum Step {
+    Wait(Wait),
+    Respond(Json),
+    /// To the URL of a node that holds the world.
+    Redirect(String),
+}
+
+impl Gateway {
+    pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
+        let Request {
+            world,
+            nonce,
+            token,
+            address,
+            kind,
+        } = request;
+        let caller = match (kind.need(), token) {
+            (None, _) => Ok((Identity::WORLD, None)),
+            (Some(need), Some(token)) => (self.process.config.auth.identify(&token, self.wall))
+                .map(|bearer| (bearer.identity, Some((bearer, need)))),
+            (_, None) => {
+                Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))
+            }
+        };
+        let requester = Requester::Http(id, self.directory.world(&world), address);
+        match caller {
+            Ok(caller) => self.begin(requester, caller, (world, nonce), None, kind),
+            Err(error) => self.fail(requester, error),
+        }
+    }
+
+    pub(super) fn on_query(
+        &mut self,
+        slot: usize,
+        id: RequestId,
+        sql: String,
+        freshness: Freshness,
+    ) {
+        let requester = Requester::Client(self.connections[slot].ticket, id);
+        let player = self.connections[slot].player();
+        player.queries_in_flight += 1;
+        if player.queries_in_flight > MAX_QUERIES_IN_FLIGHT {
+            return self.fail(
+                requester,
+                ErrorCode::Overloaded.because("too many queries are waiting"),
+            );
+        }
+        let (caller, world) = (player.identity, Some(player.world));
+        self.begin(
+            requester,
+            (caller, None),
+            (String::new(), None),
+            world,
+            RequestKind::Sql {
+                sql,
+                arguments: Vec::new(),
+                freshness,
+            },
+        );
+    }
+
+    fn begin(
+        &mut self,
+        requester: Requester,
+        (caller, unchecked): (Identity, Option<(Bearer, Need)>),
+        (name, nonce): (String, Option<WorldNonce>),
+        world: Option<WorldId>,
+        kind: RequestKind,
+    ) {
+        if self.pending_requests.len() >= MAX_PENDING_REQUESTS {
+            let error = ErrorCode::Overloaded.because("too many requests are waiting");
+            return self.fail(
+                requester,
+                error.retry_after(self.process.config.tuning.input_retry),
+            );
+        }
+        let party = self.party_of(requester, caller);
+        let pending = PendingRequest {
+            requester,
+            caller,
+            unchecked,
+            is_revocable: false,
+            is_admitted: caller.is_owner() || matches!(requester, Requester::Client(..)),
+            name,
+            nonce,
+            paused_at: self.process.pulse.recent_pause(self.now),
+            world,
+            kind,
+            began_at: self.now,
+            ready_at: self.now,
+            waiting_since: self.now,
+            synced: None,
+            sync_asked: (self.now, false),
+            compiled: None,
+            has_kept_quota: false,
+            has_inquired: false,
+            offered: None,
+            earlier_key: None,
+            awaited: Awaited::new(&self.process.unsent, party),
+            wait: Wait::Result,
+        };
+        let ticket = self.issue_ticket(0);
+        self.proceed(ticket, pending);
+    }
+
+    fn proceed(&mut self, ticket: Ticket, mut pending: PendingRequest) {
+        let stepped = self.step(ticket, &mut pending);
+        self.act_on(ticket, pending, stepped);
+    }
+
+    fn act_on(&mut self, ticket: Ticket, mut pending: PendingRequest, stepped: Stepped) {
+        match stepped {
+            Ok(Step::Wait(wait)) => {
+                (pending.wait, pending.sync_asked) = (wait, (self.now, false));
+                pending.waiting_since = self.now;
+                if let Wait::Sync(world) = pending.wait
+                    && let Some(refusal) = self.routes.get(world).cut_off()
+                    && let Some(error) = pending.give_up(world, &refusal)
+                {
+                    return self.fail(pending.requester, error);
+                }
+                self.pending_requests.insert(ticket, pending);
+                self.keep_sweeping();
+            }
+            Ok(Step::Respond(json)) => self.respond(pending.requester, Ok(json)),
+            Ok(Step::Redirect(url)) => match pending.requester {
+                Requester::Http(id, ..) => self.effects.push(Effect::Redirect(id, url)),
+                requester => self.fail(
+                    requester,
+                    ErrorCode::Unavailable.because(format!("ask {url}")),
+                ),
+            },
+            Err(error) => self.fail(pending.requester, error),
+        }
+    }
+
+    pub(super) fn on_request_done(&mut self, ticket: Ticket, done: Done) {
+        let Some(mut pending) = self.pending_requests.remove(&ticket) else {
+            return;
+        };
+        if let Err(error) = self.check_still_allowed(&pending) {
+            return self.fail(pending.requester, error);
+        }
+        match (done, &pending.wait) {
+            (Done::Synced, &Wait::Sync(world)) => {
+                pending.synced = Some(world);
+                // A repeat's answer must not be taken for that of a later sync.
+                let (_, is_repeated) = pending.sync_asked;
+                let ticket = if is_repeated {
+                    self.issue_ticket(0)
+                } else {
+                    ticket
+                };
+                self.proceed(ticket, pending);
+            }
+            (Done::Compiled(Ok(module)), _) => {
+                (pending.compiled, pending.ready_at) = (Some(module), self.now);
+                self.proceed(ticket, pending);
+            }
+            (Done::Admitted(Ok(())), _) => {
+                pending.is_admitted = true;
+                self.proceed(ticket, pending);
+            }
+            (Done::Outdated, _) => self.proceed(ticket, pending),
+            (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
+                self.fail(pending.requester, error)
+            }
+            (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
+            (Done::Inspected(position, hashes, room), _) => {
+                let status = self.describe_copy(
+                    pending.world,
+                    pending.caller,
+                    Some((position, hashes, room)),
+                );
+                self.respond(pending.requester, Ok(status));
+            }
+            (
+                Done::Logs {
+                    since,
+                    position,
+                    lines,
+                },
+                _,
+            ) => {
+                self.respond(
+                    pending.requester,
+                    Ok(describe::logs(since, position, &lines)),
+                );
+            }
+            (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::LossNoted(worlds), _) => {
+                let answer = worlds.map(|worlds| self.describe_loss(&worlds));
+                self.respond(pending.requester, answer);
+            }
+            (Done::Started, _) => self.on_started(&pending),
+            (Done::Ending(ending, reach), _) => self.on_ending(ticket, pending, ending, reach),
+            (Done::Abandoning(ending), _) => self.on_abandoning(ticket, pending, ending),
+            (Done::Synced | Done::Watching(_) | Done::Spoilt(..), _) => {
+                unreachable!("no request waits for that")
+            }
+        }
+    }
+
+    /// The world has a new primary.
+    pub(super) fn resume_requests(&mut self, world: WorldId) {
+        self.end_disallowed_requests();
+        let route = self.routes.get(world);
+        let mut failovers = Vec::new();
+        for (&ticket, pending) in &mut self.pending_requests {
+            match &mut pending.wait {
+                Wait::Answer {
+                    world: to,
+                    input,
+                    is_repeated,
+                    ..
+                } if *to == world => {
+                    *is_repeated = true;
+                    route.proposals.push(input.clone());
+                }
+                Wait::Failover(_) if pending.world == Some(world) => failovers.push(ticket),
+                _ => {}
+            }
+        }
+        failovers
+            .into_iter()
+            .for_each(|ticket| self.proceed_with(ticket));
+    }
+
+    /// The world's executor has no state, and will not answer what it was asked.
+    pub(super) fn abandon_reads(&mut self, world: WorldId, error: &Error) {
+        let is_read = |_: &_, it: &mut PendingRequest| {
+            it.world == Some(world) && matches!(it.wait, Wait::Result)
+        };
+        for (_, pending) in self
+            .pending_requests
+            .extract_if(.., is_read)
+            .collect::<Vec<_>>()
+        {
+            self.fail(pending.requester, error.clone());
+        }
+    }
+
+    /// The directory snapshot has gone back, so none of them may take it for current.
+    pub(super) fn unsync_requests(&mut self) {
+        for pending in self.pending_requests.values_mut() {
+            pending.synced.take_if(|it| *it == WorldId::DIRECTORY);
+        }
+    }
+
+    pub(super) fn proceed_with(&mut self, ticket: Ticket) {
+        if let Some(pending) = self.pending_requests.remove(&ticket) {
+            self.proceed(ticket, pending);
+        }
+    }
+
+    pub(super) fn sweep_requests(&mut self) -> bool {
+        self.end_disallowed_requests();
+        for ticket in self.pending_requests.keys().copied().collect::<Vec<_>>() {
+            if let Err(error) = self.prod(ticket) {
+                let pending = self
+                    .pending_requests
+                    .remove(&ticket)
+                    .expect("it was just prodded");
+                self.fail_or_show_less(pending, error);
+            }
+        }
+        !self.pending_requests.is_empty()
+    }
+
+    /// Repeats what a request asked for, or says why it has waited long enough.
+    fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
+        self.check_requester(ticket)?;
+        let (tuning, now) = (&self.process.config.tuning, self.now);
+        let has_left = (self.pending_requests[&ticket].world)
+            .is_some_and(|it| self.has_let_go_of(it))
+            && !planted("wait-on-a-dropped-copy");
+        let pending = self
+            .pending_requests
+            .get_mut(&ticket)
+            .expect("only requests are prodded");
+        let timeout = match pending.kind {
+            RequestKind::Publish(_) | RequestKind::Restore { .. } if !has_left => PUBLISH_TIMEOUT,
+            RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => tuning.request_timeout * 2,
+            _ => tuning.request_timeout,
+        };
+        let waited = now.since(pending.began_at);
+        // Each pause is as long as this wait has been so far, but any repeat may be dropped, so it has a bound.
+        let is_due = |asked_at: Moment| {
+            let so_far = asked_at.since(pending.waiting_since);
+            let is_early = now < asked_at + so_far && planted("pause-without-bound");
+            now >= asked_at + tuning.input_retry.max(so_far.min(tuning.request_timeout))
+                && !is_early
+        };
+
+        match &mut pending.wait {
+            Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
+                .because("no outcome came in time; repeat the call with the same idempotency key")),
+            Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
+                .because("the upgrade is still under way; follow it in the world's status")),
+            Wait::Start(_) | Wait::Ending(_) | Wait::Leases { .. } => {
+                self.proceed_with(ticket);
+                Ok(())
+            }
+            Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
+            _ if waited >= timeout => {
+                Err(ErrorCode::Unavailable.because("the world did not answer in time"))
+            }
+            &mut Wait::Sync(world) => {
+                let refusal = self.routes.get(world).refusal();
+                let is_impatient =
+                    now.since(pending.ready_at) >= timeout / UNSERVED_TIMEOUT_DIVISOR;
+                if let Some(refusal) = refusal.filter(|_| is_impatient) {
+                    return Err(refusal);
+                }
+                // A copy that has yet to be made, or has no state, drops what it is asked.
+                if is_due(pending.sync_asked.0) && !planted("ask-for-sync-once") {
+                    pending.sync_asked = (now, true);
+                    self.sync(world, ticket);
+                }
+                Ok(())
+            }
+            Wait::Answer {
+                world,
+                input,
+                proposed_at,
+                is_repeated,
+                ..
+            } => {
+                if is_due(*proposed_at) {
+                    (*proposed_at, *is_repeated) = (now, true);
+                    self.routes.get(*world).proposals.push(input.clone());
+                }
+                Ok(())
+            }
+            Wait::Failover(_) | Wait::Founding => {
+                self.proceed_with(ticket);
+                Ok(())
+            }
+            Wait::Result | Wait::Upgrade(_) | Wait::Planning => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Which world a request means, when its name may have passed from one to another.
+//!
+//! One that gives a nonce means that world and no other. One that does not means the world that had
+//! the name when it was sent. The node cannot tell when that was, but it knows if it has kept the request
+//! waiting, or has been paused. A world that has appeared since is then safe from it.
+
+use std::collections::VecDeque;
+
+use reprise_actor::{DirectorySnapshot, FleetRequest, Pulse, RequestKind, Until, unknown_world};
+use reprise_auth::Need;
+use reprise_directory::{self as directory, WorldRow};
+use reprise_types::probe::reached;
+use reprise_types::{Error, ErrorCode, Moment, WorldId};
+
+use super::{PendingRequest, Requester, Wait};
+use crate::Gateway;
+use crate::limits::PUBLISH_TIMEOUT;
+
+/// When this gateway has lately heard of new worlds, each time with the newest that it knew before.
+#[derive(Default)]
+pub(crate) struct Arrivals(VecDeque<(Moment, WorldId)>);
+
+impl Arrivals {
+    pub(crate) fn note(&mut self, old: &DirectorySnapshot, new: &DirectorySnapshot, now: Moment) {
+        let [before, after] = [old, new].map(|it| directory::newest_world(it.tables()));
+        if after > before {
+            // No request lasts longer.
+            let is_old = |it: &mut (Moment, _)| now.since(it.0) > PUBLISH_TIMEOUT * 2;
+            while self.0.pop_front_if(is_old).is_some() {}
+            self.0.push_back((now, before));
+        }
+    }
+
+    fn has_come_since(&self, world: WorldId, moment: Moment) -> bool {
+        let next = self.0.get(self.0.partition_point(|it| it.0 <= moment));
+        next.is_some_and(|&(_, newest)| world > newest)
+    }
+}
+
+impl Gateway {
+    /// The world that a request means, if this node's directory snapshot has it.
+    pub(super) fn meant_world(&self, pending: &PendingRequest) -> Result<Option<WorldRow>, Error> {
+        let row = directory::find(self.directory.tables(), &pending.name);
+        if let Some(nonce) = pending.nonce {
+            return Ok(row.filter(|row| row.nonce == nonce.0));
+        }
+        let is_later = |(row, sent_at): (&WorldRow, Moment)| {
+            (self.arrivals).has_come_since(row.id, sent_at + Pulse::SLACK)
+        };
+        if row.as_ref().zip(pending.sent_at()).is_some_and(is_later) {
+            reached("node: a request may be older than the world that it names");
+            return Err(ErrorCode::Unavailable.because(format!(
+                "this node has been out of touch, and the request may be for an earlier world named \
+                 `{}`; send it again",
+                pending.name
+            )));
+        }
+        Ok(row)
+    }
+
+    /// The same, for a request that has brought the directory snapshot up to date.
+    pub(super) fn listed_world(&self, pending: &PendingRequest) -> Result<WorldRow, Error> {
+        (self.meant_world(pending)?).ok_or_else(|| pending.unknown_world())
+    }
+}
+
+impl PendingRequest {
+    pub(crate) fn world(&self) -> Option<WorldId> {
+        self.world
+    }
+
+    /// How early it may have been sent, if it could harm a world that it was not meant for.
+    fn sent_at(&self) -> Option<Moment> {
+        match &self.kind {
+            RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => {
+                Some(self.paused_at.unwrap_or(self.began_at))
+            }
+            // It has just created the world.
+            _ if matches!(self.wait, Wait::Answer { .. }) => None,
+            RequestKind::Publish(it) if it.until == Until::Planned => None,
+            // A module is compiled, and a token is checked, before the name is looked up. A world that had
+            // the name when the request came may have lost it by then.
+            RequestKind::Publish(_)
+            | RequestKind::Restore { .. }
+            | RequestKind::Import { .. }
+            | RequestKind::SetQuota { .. }
+            | RequestKind::Permit(Need::Manage) => {
+                let was_taken = matches!(self.requester, Requester::Http(_, Some(_), _));
+                self.paused_at.or(was_taken.then_some(self.began_at))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn unknown_world(&self) -> Error {
+        match self.nonce {
+            None => unknown_world(&self.name),
+            Some(nonce) => ErrorCode::UnknownWorld.because(format!(
+                "there is no world `{:.64}` with the nonce {nonce}; it may have been deleted",
+                self.name
+            )),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! A publish: compiling the module, working out its plan, logging it, and waiting for the switch.
+
+use std::sync::Arc;
+
+use reprise_actor::{Done, Effect, Process, Publication, Ticket, Until};
+use reprise_query::Catalog;
+use reprise_sandbox::{LoadError, METERING_VERSION, Module};
+use reprise_types::input::Action;
+use reprise_types::limits::MAX_MODULE_BYTES;
+use reprise_types::upgrade::{Plan, Stage, Standing};
+use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Schema, Type, WorldId};
+use serde_json::json;
+
+use super::steps::Stepped;
+use super::{PendingRequest, Step, Wait};
+use crate::{Gateway, describe};
+
+impl Gateway {
+    /// Finds what is wrong with a module before a world is created for it or it reaches a log.
+    pub(super) fn compile(
+        &mut self,
+        ticket: Ticket,
+        pending: &mut PendingRequest,
+        module: Bytes,
+    ) -> Step {
+        let (process, module) = (self.process.clone(), Arc::new(module));
+        let offered = Arc::downgrade(&module);
+        pending.offered = Some(module);
+        self.effects
+            .push(Effect::compile_job(pending.caller, move || {
+                let checked = check_module(&process, &offered.upgrade()?);
+                Some(ticket.done(WorldId::DIRECTORY, Done::Compiled(checked)))
+            }));
+        Step::Wait(Wait::Result)
+    }
+
+    /// Fails if the module is over its ceiling, or has something that would stop an older binary.
+    pub(super) fn check_compiled(
+        &self,
+        pending: &PendingRequest,
+        ceiling_us: Option<u32>,
+    ) -> Result<(), Error> {
+        self.check_ceiling(pending, ceiling_us)?;
+        let live = self.directory.revision();
+        let Some(module) = pending
+            .compiled
+            .as_ref()
+            .filter(|_| live < Revision::NEWEST)
+        else {
+            return Ok(());
+        };
+        let needed = (module.revision()).max(Catalog::new(module.schema().clone())?.revision());
+        if needed > live {
+            return Err(ErrorCode::Unavailable.because(format!(
+                "the module needs revision {needed}, and the cluster is at {live}; it rises once \
+                 every node runs a new enough binary, without --max-revision"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn publish(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        publication: &Publication,
+    ) -> Stepped {
+        let catalog = self.routes.get(world).catalog.as_ref();
+        let live = catalog.map(|catalog| catalog.schema().clone());
+        if publication.until == Until::Planned {
+            return pending.show_plan(live, self.nonce_of(world));
+        }
+        let publish = action_of(publication);
+        // The world will check this too, but only once every copy has compiled the module.
+        let consent = pending.plan(live).and_then(|plan| {
+            let consent = plan.check_consent(&publication.destroy);
+            consent.map_err(|problem| ErrorCode::BadModule.because(problem))
+        });
+        if let Err(error) = consent {
+            let (packing, returns) = pending.look_for_receipt(world, error)?;
+            let digest = Some(reprise_world::hash_of_action(&publish));
+            let inquiry = Action::Sent { digest, packing };
+            return self.propose(world, ticket, pending, inquiry, returns);
+        }
+
+        if let Some(step) = self.impose_quota(world, ticket, pending) {
+            return step;
+        }
+        self.propose(world, ticket, pending, publish, Type::UNIT)
+    }
+
+    /// The world has taken a publish at `began`: as its first module, unless it has had an upgrade.
+    pub(super) fn follow_publish(
+        &mut self,
+        world: WorldId,
+        began: Position,
+        until: Until,
+    ) -> Stepped {
+        let is_upgrade = self
+            .routes
+            .get(world)
+            .upgrade
+            .as_ref()
+            .is_some_and(|it| it.began >= began);
+        match is_upgrade {
+            true => self.follow_upgrade(world, began, until),
+            false => Ok(live_since(began)),
+        }
+    }
+
+    pub(super) fn follow_upgrade(
+        &mut self,
+        world: WorldId,
+        began: Position,
+        until: Until,
+    ) -> Stepped {
+        let standing = self.routes.get(world).upgrade.as_deref();
+        match standing.filter(|it| it.began >= began) {
+            Some(later) if later.began > began => Err(ErrorCode::Superseded.because(
+                "a later publish has followed this one; the world's status says what came of that",
+            )),
+            Some(standing) if until == Until::Begun => Ok(Step::Respond(
+                json!({"upgrade": describe::upgrade(standing)}),
+            )),
+            Some(&Standing {
+                stage: Stage::Switched(position),
+                ..
+            }) => Ok(live_since(position)),
+            Some(Standing {
+                stage: Stage::Failed(problem),
+                ..
+            }) => Err(ErrorCode::BadModule.because(problem)),
+            _ => Ok(Step::Wait(Wait::Upgrade(began))),
+        }
+    }
+
+    pub(crate) fn on_upgrade(&mut self, world: WorldId, standing: Arc<Standing>) {
+        self.routes.get(world).upgrade = Some(standing);
+        let waits =
+            |it: &PendingRequest| it.world == Some(world) && matches!(it.wait, Wait::Upgrade(_));
+        let waiting = self
+            .pending_requests
+            .iter()
+            .filter(|(_, pending)| waits(pending));
+        for ticket in waiting.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
+            self.proceed_with(ticket);
+        }
+    }
+}
+
+impl PendingRequest {
+    fn plan(&self, live: Option<Arc<Schema>>) -> Result<Plan, Error> {
+        let module = self.compiled.as_ref().expect("a publish is compiled first");
+        let plan = Plan::new(
+            live.unwrap_or_default(),
+            module.schema().clone(),
+            module.heritage(),
+        );
+        plan.map_err(|problem| ErrorCode::BadModule.because(problem))
+    }
+
+    pub(super) fn show_plan(&self, live: Option<Arc<Schema>>, nonce: Option<String>) -> Stepped {
+        let is_new = live.is_none();
+        let steps = Some(self.plan(live)?.steps()).filter(|_| !is_new);
+        Ok(Step::Respond(
+            json!({"nonce": nonce, "is_new": is_new, "steps": steps.unwrap_or_default()}),
+        ))
+    }
+}
+
+pub(super) fn action_of(publication: &Publication) -> Action {
+    Action::Publish {
+        module: publication.module.clone(),
+        metering: METERING_VERSION,
+        ceiling_us: publication.ceiling_us,
+        destroy: publication.destroy.clone(),
+    }
+}
+
+fn live_since(position: Position) -> Step {
+    Step::Respond(json!({"position": position, "value": null}))
+}
+
+fn check_module(process: &Process, module: &[u8]) -> Result<Arc<Module>, Error> {
+    if module.len() > MAX_MODULE_BYTES {
+        return Err(
+            ErrorCode::TooLarge.because(format!("a module is at most {MAX_MODULE_BYTES} bytes"))
+        );
+    }
+    let module = process.runtime.admit(module).map_err(|error| match error {
+        LoadError::Invalid(problem) => ErrorCode::BadModule.because(problem),
+        LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
+    })?;
+    let catalog = Catalog::new(module.schema().clone());
+    catalog.map_err(|error| ErrorCode::BadModule.because(error.message))?;
+    Ok(module)
+}

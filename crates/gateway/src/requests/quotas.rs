@@ -1,0 +1,102 @@
+//! The ceilings and quotas that the operator has granted, which no token can raise for itself.
+//!
+//! They are kept in the directory, so deleting a world sheds none. A world enforces its own quota,
+//! and is told it before it takes a first module.
+
+use reprise_actor::{RequestKind, Ticket};
+use reprise_auth::revoked;
+use reprise_directory::{self as directory, Grant};
+use reprise_types::input::{Action, Input};
+use reprise_types::{Error, ErrorCode, Type, WorldId};
+
+use super::steps::Stepped;
+use super::{PendingRequest, Wait};
+use crate::Gateway;
+
+impl Gateway {
+    /// Fails if the compiled module, or the ceiling that is asked for, is over the caller's ceiling.
+    pub(super) fn check_ceiling(
+        &self,
+        pending: &PendingRequest,
+        asked_us: Option<u32>,
+    ) -> Result<(), Error> {
+        let Some(Grant { ceiling_us, .. }) = self.grant_behind(pending)? else {
+            return Ok(());
+        };
+        let reducers = pending.compiled.iter().flat_map(|it| &it.schema().reducers);
+        let wanted = reducers.map(|it| it.budget_us).chain([asked_us]).flatten();
+        match wanted.max().filter(|&wanted_us| wanted_us > ceiling_us) {
+            None => Ok(()),
+            Some(wanted_us) => Err(ErrorCode::Forbidden.because(format!(
+                "this token's ceiling is {ceiling_us} µs, and that needs {wanted_us}; lower the \
+                 budget, or ask for a token with a higher `--ceiling-us`"
+            ))),
+        }
+    }
+
+    /// The step that tells a world with no module its quota, if it needs telling.
+    pub(super) fn impose_quota(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        pending: &PendingRequest,
+    ) -> Option<Stepped> {
+        if pending.has_kept_quota || self.routes.get(world).catalog.is_some() {
+            return None;
+        }
+        let granted = match self.grant_behind(pending) {
+            Ok(grant) => grant.and_then(|it| it.quota_bytes),
+            Err(error) => return Some(Err(error)),
+        };
+        let bytes = directory::quota(self.directory.tables(), &pending.name).or(granted)?;
+        let set = Action::SetQuota(Some(bytes));
+        Some(self.propose(world, ticket, pending, set, Type::UNIT))
+    }
+
+    /// What a new world's quota will be, and so the most room that its creator may have kept for it.
+    pub(super) fn quota_to_come(&self, pending: &PendingRequest) -> Result<u64, Error> {
+        let granted = self.grant_behind(pending)?.and_then(|it| it.quota_bytes);
+        let bytes = directory::quota(self.directory.tables(), &pending.name).or(granted);
+        Ok(bytes.unwrap_or(self.process.config.tuning.quota_bytes))
+    }
+
+    /// The directory is told first, so that no answer is given for a quota that could be shed.
+    pub(super) fn set_quota(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        bytes: Option<u64>,
+    ) -> Stepped {
+        let (world, action) = match pending.has_kept_quota {
+            false => {
+                let keep = directory::set_quota(&pending.name, bytes);
+                (WorldId::DIRECTORY, Action::Invoke(keep))
+            }
+            true => (world, Action::SetQuota(bytes)),
+        };
+        self.propose(world, ticket, pending, action, Type::UNIT)
+    }
+
+    /// The cluster's owner has no grant, and needs none.
+    fn grant_behind(&self, pending: &PendingRequest) -> Result<Option<Grant>, Error> {
+        let grant =
+            |_| directory::grant_to(self.directory.tables(), pending.caller).ok_or_else(revoked);
+        pending.caller.administrator_number().map(grant).transpose()
+    }
+}
+
+impl PendingRequest {
+    /// Whether the input that it is waiting for only prepares the way, by recording a quota.
+    pub(super) fn is_keeping_quota(&self) -> bool {
+        let Wait::Answer { world, input, .. } = &self.wait else {
+            return false;
+        };
+        match self.kind {
+            RequestKind::SetQuota { .. } => *world == WorldId::DIRECTORY,
+            _ => {
+                matches!(&input.input, Input::Keyed(it) if matches!(it.action, Action::SetQuota(_)))
+            }
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! The next step of each kind of request.
+//!
+//! This node may not yet have executed a publish that another has acknowledged. So before it tells
+//! anyone that a world, a reducer or a table does not exist, it brings itself up to date.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use reprise_actor::{
+    Admit, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
+    ToReplicator, Until, unknown_world,
+};
+use reprise_directory as directory;
+use reprise_query::{Catalog, Query};
+use reprise_types::input::{Action, Input, Keyed, Restoration};
+use reprise_types::protocol::Freshness;
+use reprise_types::{Error, ErrorCode, Trigger, Type, WorldId};
+use serde_json::json;
+
+use super::{PendingRequest, Requester, Step, Wait};
+use crate::{Gateway, describe, planning};
+
+pub(super) type Stepped = Result<Step, Error>;
+
+impl Gateway {
+    pub(super) fn step(&mut self, ticket: Ticket, pending: &mut PendingRequest) -> Stepped {
+        if !self.authorize(pending)? {
+            return Ok(self.sync(WorldId::DIRECTORY, ticket));
+        }
+        match &pending.kind {
+            RequestKind::Guest | RequestKind::Fleet(FleetRequest::DeleteWorld { .. })
+                if self.process.config.auth.is_confined() =>
+            {
+                return self.any_voter(None).map(Step::Redirect);
+            }
+            RequestKind::Guest => {
+                let guest = self.process.config.auth.admit_guest(self.random.random())?;
+                return Ok(Step::Respond(
+                    json!({"identity": guest.identity.to_string(), "token": guest.new_token}),
+                ));
+            }
+            RequestKind::Health => return self.health(),
+            // The request itself comes later, when this node may have forgotten a pause.
+            RequestKind::Permit(_) => {
+                return self.meant_world(pending).map(|_| Step::Respond(json!({})));
+            }
+            RequestKind::Publish(publication) => match (&pending.wait, pending.world) {
+                _ if pending.compiled.is_none() => {
+                    return Ok(self.compile(ticket, pending, publication.module.clone()));
+                }
+                (&Wait::Upgrade(began), Some(world)) => {
+                    return self.follow_upgrade(world, began, publication.until);
+                }
+                _ => self.check_compiled(pending, publication.ceiling_us)?,
+            },
+            RequestKind::Restore {
+                step:
+                    Restoration::Begin {
+                        module, ceiling_us, ..
+                    },
+                ..
+            } => match pending.compiled {
+                None => return Ok(self.compile(ticket, pending, module.clone())),
+                Some(_) => self.check_compiled(pending, Some(*ceiling_us))?,
+            },
+            &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced, idle_at }) => {
+                return self.delete(ticket, pending, is_forced, idle_at);
+            }
+            RequestKind::Fleet(request) => return self.manage(ticket, pending, request),
+            RequestKind::Recover(request) => return self.report_loss(ticket, pending, request),
+            RequestKind::Tokens(request) => return self.manage_tokens(ticket, pending, request),
+            // The directory keeps a quota by name, so the name must still be that world's.
+            RequestKind::SetQuota { .. } if !self.knows_the_fleet(pending) => {
+                return Ok(self.await_fleet(ticket, pending));
+            }
+            _ => {}
+        }
+
+        self.step_towards_world(ticket, pending)
+    }
+
+    fn step_towards_world(&mut self, ticket: Ticket, pending: &mut PendingRequest) -> Stepped {
+        if pending.world.is_none() {
+            pending.world = self.meant_world(pending)?.map(|row| row.id);
+        }
+        match (pending.world, &pending.kind) {
+            (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
+                let url = self.any_holder(world);
+                url.map(Step::Redirect).ok_or_else(|| {
+                    self.directory_lag()
+                        .unwrap_or_else(|| match pending.requester {
+                            // Its socket is about to be closed, and its client will then seek the name.
+                            Requester::Client(..) => ErrorCode::Unavailable.because(ENDED),
+                            Requester::Http(..) => unknown_world(&pending.name),
+                        })
+                })
+            }
+            (Some(world), _) => self.step_in(world, ticket, pending),
+            (None, _) if !self.knows_the_fleet(pending) => {
+                match self.routes.get(WorldId::DIRECTORY).stopped() {
+                    Some(refusal) => Err(refusal),
+                    None => Ok(self.await_fleet(ticket, pending)),
+                }
+            }
+            (None, _) if pending.nonce.is_some() => Err(pending.unknown_world()),
+            (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
+                pending.show_plan(None, None)
+            }
+            (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
+                let nonce = self.random.random();
+                let create = Action::Invoke(self.creation(pending, nonce, 0));
+                self.propose(WorldId::DIRECTORY, ticket, pending, create, Type::U64)
+            }
+            (None, _) => Err(unknown_world(&pending.name)),
+        }
+    }
+
+    /// A node is healthy once it serves the directory, and the fleet controller has seen its present life.
+    fn health(&mut self) -> Stepped {
+        if let Some(refusal) = self.routes.get(WorldId::DIRECTORY).refusal() {
+            return Err(refusal);
+        }
+        let (config, life) = (&self.process.config, self.process.life);
+        match directory::node(self.directory.tables(), config.node).map(|row| row.sighting) {
+            Some(sighting) if sighting.is_up && sighting.life == life.into() => {
+                Ok(Step::Respond(json!({"node": config.name})))
+            }
+            _ => {
+                Err(ErrorCode::Unavailable.because("the directory has yet to list this node as up"))
+            }
+        }
+    }
+
+    /// A copy that has only just been added may take minutes to catch up.
+    fn is_better_served_elsewhere(&self, world: WorldId, kind: &RequestKind) -> bool {
+        let Some(copy) = directory::copy(self.directory.tables(), world, self.process.config.node)
+        else {
+            return true;
+        };
+        let is_about_copy = matches!(kind, RequestKind::Status);
+        let is_serving =
+            || (self.routes.by_world.get(&world)).is_some_and(|it| it.refusal().is_none());
+        !(copy.is_ready || is_about_copy || is_serving())
+    }
+
+    fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+        let status = self.routes.get(world).status.as_ref();
+        let is_running = status.is_some_and(|status| status.has_state);
+        let is_serving = status.is_some_and(|status| status.refusal.is_none());
+        let is_synced = pending.synced == Some(world) && is_running;
+
+        let step = match &pending.kind {
+            RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
+            RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
+                Some(world),
+                pending.caller,
+                None,
+            ))),
+            RequestKind::Sql {
+                freshness: Freshness::Latest,
+                ..
+            }
+            | RequestKind::Outline { .. }
+            | RequestKind::Schema
+            | RequestKind::Publish(_)
+                if !is_synced =>
+            {
+                Ok(self.sync(world, ticket))
+            }
+            _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
+            _ if self.must_admit(world, pending) => Ok(self.admit(world, ticket, pending)),
+            _ if pending.must_inquire() => self.inquire(world, ticket, pending),
+            RequestKind::Call { .. } => self.call(world, ticket, pending),
+            _ if !self.may_plan(ticket, pending) => Ok(Step::Wait(Wait::Planning)),
+            RequestKind::Sql { sql, arguments, .. } => {
+                self.query(world, ticket, pending, sql, arguments)
+            }
+            RequestKind::Outline { sql } => {
+                self.planning.end(None);
+                (self.catalog(world, pending)?.outline(sql, pending.caller))
+                    .map(|outline| Step::Respond(json!(outline)))
+            }
+            RequestKind::Schema => Ok(Step::Respond(describe::schema(
+                self.catalog(world, pending)?.schema(),
+            ))),
+            &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
+            RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
+            RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
+            RequestKind::Import {
+                table,
+                rows,
+                is_whole,
+                ..
+            } => self.import(world, ticket, pending, (table, rows, *is_whole)),
+            &RequestKind::SetQuota { bytes } => self.set_quota(world, ticket, pending, bytes),
+            RequestKind::Failover => Ok(self.fail_over(world, pending)),
+            RequestKind::Status
+            | RequestKind::Guest
+            | RequestKind::Health
+            | RequestKind::Permit(_)
+            | RequestKind::Tokens(_)
+            | RequestKind::Recover(_)
+            | RequestKind::Fleet(_) => {
+                unreachable!("a copy that has synced has a status, and the others need no world")
+            }
+        };
+        match step {
+            Err(error) if !is_synced && !error.code.is_transient() => Ok(self.sync(world, ticket)),
+            step => step,
+        }
+    }
+
+    /// Whether the game has yet to let the caller read. A call is let in by the world itself, in the
+    /// order of the log.
+    fn must_admit(&mut self, world: WorldId, pending: &PendingRequest) -> bool {
+        use RequestKind::{Outline, Schema, Sql};
+
+        let catalog = self.routes.get(world).catalog.as_ref();
+        !pending.is_admitted
+            && matches!(pending.kind, Sql { .. } | Outline { .. } | Schema)
+            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
+    }
+
+    /// Pays for planning the request's query, if it has one, or else puts it in line.
+    fn may_plan(&mut self, ticket: Ticket, pending: &PendingRequest) -> bool {
+        let work = planning::work_for(match &pending.kind {
+            RequestKind::Sql { sql, arguments, .. } => {
+                sql.len() + arguments.iter().map(String::len).sum::<usize>()
+            }
+            RequestKind::Outline { sql } => sql.len(),
+            _ => return true,
+        });
+        let has_time = self.planning.begin(work);
+        if !has_time {
+            self.planning.wait(ticket, work);
+        }
+        has_time
+    }
+
+    fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Step {
+        let admit = Admit {
+            ticket,
+            player: pending.caller,
+            party: pending.awaited.recipient().party(),
+            time: self.wall,
+        };
+        self.ask(world, ToExecutor::Admit(admit))
+    }
+
+    fn query(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        sql: &str,
+        arguments: &[String],
+    ) -> Stepped {
+        let viewer = pending.caller;
+        let query = self
+            .catalog(world, pending)?
+            .query_with(sql, arguments, viewer);
+        self.planning.end(query.as_ref().ok().map(Query::footprint));
+        let query = Box::new(query?);
+        self.take_room(world, ticket, pending, query.footprint())?;
+        let catalog_version = self.routes.get(world).catalog_version;
+        Ok(self.ask(
+            world,
+            ToExecutor::Query {
+                ticket,
+                catalog_version,
+                viewer,
+                recipient: pending.awaited.recipient(),
+                query,
+            },
+        ))
+    }
+
+    fn fail_over(&mut self, world: WorldId, pending: &PendingRequest) -> Step {
+        let status = self.routes.get(world).status.as_ref();
+        let status = status.expect("a copy that serves has a status");
+        let from = match pending.wait {
+            Wait::Failover(epoch) => epoch,
+            _ => status.epoch,
+        };
+        match status.primary {
+            Some(primary) if status.epoch > from => {
+                let primary = self.directory.name(primary, &self.process.config);
+                Step::Respond(json!({"epoch": status.epoch, "primary": primary}))
+            }
+            _ => {
+                self.tell_replicator(world, ToReplicator::Failover);
+                Step::Wait(Wait::Failover(from))
+            }
+        }
+    }
+
+    pub(super) fn propose(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        action: Action,
+        returns: Type,
+    ) -> Stepped {
+        // The directory takes no orders from it.
+        if world == WorldId::DIRECTORY && self.process.config.auth.is_confined() {
+            return self.any_voter(pending.world).map(Step::Redirect);
+        }
+        (self.routes.get(world)).check_room(0, 0, &self.process.config.tuning)?;
+        self.take_share(ticket, pending, &action)?;
+        let payer = self.payer(world, pending, &action);
+
+        // Without the client's key, one of our own still makes our own retries safe.
+        let key = match &pending.kind {
+            RequestKind::Call { key: Some(key), .. }
+            | RequestKind::Restore { key: Some(key), .. }
+            | RequestKind::Import { key: Some(key), .. }
+            | RequestKind::Publish(Publication { key: Some(key), .. })
+                if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
+            {
+                let hash = blake3::hash(key.as_bytes());
+                u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
+            }
+            _ => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
+        };
+        let (origin, caller) = (self.origin(ticket), pending.caller);
+        let input = Input::Keyed(Box::new(Keyed {
+            origin,
+            caller,
+            key,
+            action,
+        }));
+        let input = Proposal::new(input, payer);
+        self.routes.get(world).proposals.push(input.clone());
+        Ok(Step::Wait(Wait::Answer {
+            world,
+            input,
+            returns,
+            proposed_at: self.now,
+            is_repeated: false,
+            _counted: self.routes.get(world).requests.clone(),
+            reservation: None,
+        }))
+    }
+
+    /// Calls are numbered in order from a random start, so that a world needs only a bit for each.
+    fn own_key(&mut self, world: WorldId, action: &Action) -> u128 {
+        if !action.is_unkeyed_call() {
+            return self.random.random();
+        }
+        let last = &mut self.routes.get(world).last_key;
+        *last.insert(last.map_or_else(|| self.random.random(), |it| it.wrapping_add(1)))
+    }
+
+    /// Only calls to a module's reducers wait for a turn.
+    fn payer(
+        &mut self,
+        world: WorldId,
+        pending: &PendingRequest,
+        action: &Action,
+    ) -> Option<Payer> {
+        let (RequestKind::Call { .. }, Requester::Http(.., address)) =
+            (&pending.kind, pending.requester)
+        else {
+            return None;
+        };
+        let catalog = self.routes.get(world).catalog.as_ref();
+        let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
+        let payer = Payer::new(pending.caller, address);
+        let reducer = (action.invocation()).and_then(|call| schema.reducer_id(call.name()));
+        Some(reducer.map_or(payer, |it| payer.running(it, schema)))
+    }
+
+    pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
+        self.tell_replicator(world, ToReplicator::Sync(ticket));
+        Step::Wait(Wait::Sync(world))
+    }
+
+    fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
+        self.tell_executor(world, request);
+        Step::Wait(Wait::Result)
+    }
+
+    pub(super) fn catalog(
+        &mut self,
+        world: WorldId,
+        pending: &PendingRequest,
+    ) -> Result<Arc<Catalog>, Error> {
+        self.routes
+            .get(world)
+            .catalog
+            .clone()
+            .ok_or_else(|| unknown_world(&pending.name))
+    }
+}

@@ -1,0 +1,163 @@
+//! Administrators' tokens: checking what one allows, and the owner's requests to issue, list and
+//! revoke them.
+
+use rand::Rng;
+use reprise_actor::{RequestKind, Ticket, TokenRequest};
+use reprise_auth::revoked;
+use reprise_directory::{self as directory, Grant};
+use reprise_types::input::Action;
+use reprise_types::{Error, ErrorCode, Identity, Type, WorldId, probe};
+use serde_json::{Value as Json, json};
+
+use super::steps::Stepped;
+use super::{PendingRequest, Step, Wait};
+use crate::Gateway;
+
+impl Gateway {
+    /// Returns whether the request may go on, or must first wait for this node's directory to be up
+    /// to date. So no node accepts a token once its revocation has been committed.
+    pub(super) fn authorize(&mut self, pending: &mut PendingRequest) -> Result<bool, Error> {
+        let Some((bearer, need)) = &pending.unchecked else {
+            return self.check_still_allowed(pending).map(|()| true);
+        };
+        let verdict = bearer.check(*need, &pending.name, self.directory.tables());
+
+        let trusts_directory = verdict.is_ok() && probe::planted("trust-stale-grant");
+        if bearer.is_revocable() && pending.synced.is_none() && !trusts_directory {
+            return Ok(false);
+        }
+        (pending.is_revocable, pending.unchecked) = (bearer.is_revocable(), None);
+        verdict?;
+        if pending.is_revocable {
+            self.leases.keep_renewing(self.now);
+        }
+        self.check_still_allowed(pending).map(|()| true)
+    }
+
+    /// For a request that has waited long enough. A status is wanted most when the directory does not
+    /// answer, so a token that is good as far as this node has heard gets the one that a player would.
+    pub(super) fn fail_or_show_less(&mut self, mut pending: PendingRequest, error: Error) {
+        let seems_good = (pending.unchecked.take()).is_some_and(|(bearer, need)| {
+            bearer
+                .check(need, &pending.name, self.directory.tables())
+                .is_ok()
+        });
+        if !(seems_good && matches!(pending.kind, RequestKind::Status)) {
+            return self.fail(pending.requester, error);
+        }
+        pending.caller = Identity::guest(0);
+        // The directory may yet answer under the old one.
+        let ticket = self.issue_ticket(0);
+        self.proceed(ticket, pending);
+    }
+
+    /// A request can take a minute. It takes no step, and is shown nothing, on an old check of its token.
+    pub(super) fn check_still_allowed(&self, pending: &PendingRequest) -> Result<(), Error> {
+        if !pending.is_revocable {
+            return Ok(());
+        }
+        let verdict = match directory::grant_to(self.directory.tables(), pending.caller) {
+            Some(_) => self.leases.check(pending.began_at, self.now),
+            None => Err(revoked()),
+        };
+        verdict.map_err(|error| match pending.wait {
+            Wait::Result | Wait::Sync(_) | Wait::Founding | Wait::Planning
+                if pending.earlier_key.is_none() =>
+            {
+                error
+            }
+            _ => ErrorCode::Unknown.because(format!("{}; it may have run", error.message)),
+        })
+    }
+
+    /// Comes before any input is proposed again. A request that waits for a job is left until that is
+    /// done, since its lease may have been renewed by then.
+    pub(super) fn end_disallowed_requests(&mut self) {
+        let pending_requests = self.pending_requests.iter();
+        let active = pending_requests.filter(|(_, it)| !matches!(it.wait, Wait::Result));
+        let ended =
+            active.filter_map(|(&ticket, it)| Some((ticket, self.check_still_allowed(it).err()?)));
+        for (ticket, error) in ended.collect::<Vec<_>>() {
+            let pending = self
+                .pending_requests
+                .remove(&ticket)
+                .expect("it was just seen");
+            self.fail(pending.requester, error);
+        }
+    }
+
+    pub(crate) fn has_revocable_requests(&self) -> bool {
+        self.pending_requests.values().any(|it| it.is_revocable)
+    }
+
+    pub(super) fn manage_tokens(
+        &mut self,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        request: &TokenRequest,
+    ) -> Stepped {
+        if let TokenRequest::Revoke(name) = request {
+            return self.revoke(ticket, pending, name);
+        }
+        if pending.synced.is_none() {
+            return Ok(self.sync(WorldId::DIRECTORY, ticket));
+        }
+        let TokenRequest::Issue(grant) = request else {
+            return Ok(self.list_tokens());
+        };
+        if !matches!(pending.wait, Wait::Answer { .. }) {
+            let change = Action::Invoke(directory::issue_token(self.random.random(), grant));
+            return self.propose(WorldId::DIRECTORY, ticket, pending, change, Type::UNIT);
+        }
+        let holder = self.grantee(&grant.name)?;
+        let token = self.process.config.auth.token_of(holder)?;
+        let issued = json!({"name": grant.name, "identity": holder.to_string(), "token": token});
+        Ok(Step::Respond(issued))
+    }
+
+    /// A name that is not listed is waited for too: this may repeat a request whose answer was lost.
+    fn revoke(&mut self, ticket: Ticket, pending: &PendingRequest, name: &str) -> Stepped {
+        let wait = |until, was_listed| Ok(Step::Wait(Wait::Leases { until, was_listed }));
+        let expiry = self.now + self.leases.longest();
+        match pending.wait {
+            Wait::Leases { until, was_listed } if self.now < until => wait(until, was_listed),
+            Wait::Leases { was_listed, .. } if was_listed => Ok(self.list_tokens()),
+            Wait::Leases { .. } => Err(unknown_token(name)),
+            Wait::Answer { .. } => wait(expiry, true),
+            _ if pending.synced.is_none() => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+            _ => {
+                let holder = directory::grantee(self.directory.tables(), name);
+                let Some(number) = holder.and_then(Identity::administrator_number) else {
+                    return wait(expiry, false);
+                };
+                let change = Action::Invoke(directory::revoke_token(number));
+                self.propose(WorldId::DIRECTORY, ticket, pending, change, Type::UNIT)
+            }
+        }
+    }
+
+    fn list_tokens(&self) -> Step {
+        let grants = directory::grants(self.directory.tables());
+        Step::Respond(json!({"tokens": grants.map(describe).collect::<Json>()}))
+    }
+
+    fn grantee(&self, name: &str) -> Result<Identity, Error> {
+        directory::grantee(self.directory.tables(), name).ok_or_else(|| unknown_token(name))
+    }
+}
+
+fn unknown_token(name: &str) -> Error {
+    ErrorCode::UnknownPath.because(format!("no token is named `{name:.64}`"))
+}
+
+fn describe((holder, grant): (Identity, Grant)) -> Json {
+    json!({
+        "name": grant.name,
+        "identity": holder.to_string(),
+        "worlds": grant.worlds,
+        "write": grant.may_write,
+        "ceiling_us": grant.ceiling_us,
+        "quota_bytes": grant.quota_bytes,
+        "max_worlds": grant.max_worlds,
+    })
+}

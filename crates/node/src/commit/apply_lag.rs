@@ -1,0 +1,115 @@
+//! Whether a copy's executor keeps up with its log, and what to do if it does not.
+//!
+//! A gateway slows down for its own copy's sake, but a replica also runs what the other nodes
+//! admit. So a copy that is behind says so. If it is the only one, it is no reason to slow the world
+//! down: it takes no more clients, and skips to a peer's snapshot if it still loses ground. If
+//! a majority is behind, their clients would only swamp the last, so they stay. The world slows
+//! only if they are swamped: refusing calls is no cure for a slow compile, a pause or a replay.
+
+use std::collections::BTreeMap;
+
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, Moment, NodeId};
+
+use super::delivery::Delivery;
+use crate::limits::LEAST_SWAMPING_ENTRIES;
+use crate::peers::message::Message;
+use crate::replicator::context::Context;
+
+/// How many peer time-outs an executor may fall behind before its peers are told.
+const TELL_TIMEOUTS: u32 = 2;
+/// And before its clients are. The difference gives it time to hear that it is not alone.
+const SHED_TIMEOUTS: u32 = 3;
+/// And before those who are left go all at once, since a queue elsewhere would keep them less long.
+const ABANDON_TIMEOUTS: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct ApplyLag {
+    /// The voters that are behind.
+    behind: BTreeMap<NodeId, Lag>,
+    tell_at: Moment,
+    /// The fewest entries that this copy has had left to run since it fell behind.
+    least_backlog: Option<u64>,
+}
+
+struct Lag {
+    believed_until: Moment,
+    is_swamped: bool,
+}
+
+impl ApplyLag {
+    pub(crate) fn on_lagging(&mut self, voter: NodeId, is_swamped: bool, context: &Context<'_>) {
+        let believed_until = context.now() + context.tuning().peer_timeout;
+        self.behind.insert(
+            voter,
+            Lag {
+                believed_until,
+                is_swamped,
+            },
+        );
+    }
+
+    pub(crate) fn review(&mut self, delivery: &Delivery, context: &mut Context<'_>) {
+        self.behind
+            .retain(|_, lag| !context.has_come(lag.believed_until));
+
+        let node = context.config().node;
+        if !is_behind(delivery, TELL_TIMEOUTS, context) {
+            self.behind.remove(&node);
+            self.least_backlog = None;
+        } else if context.votes() && context.has_come(self.tell_at) {
+            self.tell_at = context.wake_after(context.tuning().ping_interval);
+            let is_swamped = delivery.fresh_backlog() >= LEAST_SWAMPING_ENTRIES;
+            self.on_lagging(node, is_swamped, context);
+
+            for peer in context.holders() {
+                context.send(peer, Message::Lagging { is_swamped });
+            }
+        }
+    }
+
+    /// Whether the world takes in more than most of its voters can run.
+    pub(crate) fn is_outrun(&self, context: &Context<'_>) -> bool {
+        let swamped = self.behind.values().filter(|lag| lag.is_swamped);
+        swamped.count() * 2 > context.configuration.nodes().count()
+    }
+
+    fn are_most_behind(&self, context: &Context<'_>) -> bool {
+        let are_most = self.behind.len() * 2 > context.configuration.nodes().count();
+        if are_most {
+            reached("node: a majority of copies is behind");
+        }
+        are_most
+    }
+
+    /// Whether this replica's clients would be better off elsewhere.
+    pub(crate) fn is_straggling(&self, delivery: &Delivery, context: &mut Context<'_>) -> bool {
+        is_behind(delivery, SHED_TIMEOUTS, context) && !self.are_most_behind(context)
+    }
+
+    /// Whether they should not even wait for their turn to leave.
+    pub(crate) fn is_far_behind(&self, delivery: &Delivery, context: &mut Context<'_>) -> bool {
+        is_behind(delivery, ABANDON_TIMEOUTS, context)
+    }
+
+    /// Whether this replica will never catch up. One that replays a long log is gaining all along.
+    pub(crate) fn is_losing(
+        &mut self,
+        delivery: &Delivery,
+        commit: LogIndex,
+        context: &mut Context<'_>,
+    ) -> bool {
+        if !self.is_straggling(delivery, context) {
+            return false;
+        }
+        let backlog = commit.0.saturating_sub(delivery.progress().index.0);
+        let least = self.least_backlog.map_or(backlog, |it| it.min(backlog));
+        self.least_backlog = Some(least);
+        backlog - least > context.tuning().lost_entries
+    }
+}
+
+fn is_behind(delivery: &Delivery, timeouts: u32, context: &mut Context<'_>) -> bool {
+    let limit = context.tuning().peer_timeout * timeouts;
+    (delivery.behind_since()).is_some_and(|since| context.has_come(since + limit))
+}

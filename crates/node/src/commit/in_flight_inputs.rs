@@ -1,0 +1,161 @@
+//! The large inputs whose repeats would be in vain, since a copy is still on its way to this node's executor.
+//!
+//! No wait is long enough to show that one is lost, since a link may be of any speed. But messages cross it in order.
+//! So a replica sends a question behind what it has forwarded, and the primary answers with the end of its log.
+//! Whatever has no result once this copy has run that far is lost, and its next repeat goes through.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use reprise_actor::Proposal;
+use reprise_types::input::{Input, Origin};
+use reprise_types::probe::reached;
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Sequence, SessionId, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{LARGE_INPUT_BYTES, SCHEDULED_INPUT_QUEUE_WAITS};
+use crate::peers::message::Message;
+use crate::replicator::context::Context;
+
+/// What a large input and its repeats have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Mark {
+    Call(SessionId, Sequence),
+    Keyed(Origin, u128),
+}
+
+#[derive(Clone, Copy)]
+enum Whereabouts {
+    /// The question of this number, and any later one, goes behind it.
+    Forwarded(u64),
+    /// It waits for its turn in this primary's scheduler, and is not counted on beyond this moment.
+    Scheduled(Moment),
+    /// It is in the log up to here, if it ever will be.
+    Within(LogIndex),
+}
+
+#[derive(Default)]
+pub(crate) struct InFlightInputs {
+    epoch: Epoch,
+    inputs: BTreeMap<Mark, Whereabouts>,
+    /// The number of the last question, and when the next is due.
+    question: u64,
+    ask_at: Moment,
+    /// On the primary, each peer's last question, until the inputs that came before it have been dealt with.
+    questions: BTreeMap<NodeId, u64>,
+}
+
+impl Mark {
+    pub(crate) fn of(input: &Input) -> Option<Self> {
+        let (mark, bytes) = match input {
+            Input::Call(it) => (
+                Self::Call(it.session, it.sequence),
+                it.invocation.as_ref()?.arguments.len(),
+            ),
+            Input::Keyed(it) => (Self::Keyed(it.origin, it.key), wire::Size::of(it).bytes),
+            _ => return None,
+        };
+        (bytes > LARGE_INPUT_BYTES).then_some(mark)
+    }
+}
+
+impl InFlightInputs {
+    /// Forgets those that have had their chance. Another primary may have none of them.
+    pub(crate) fn review(&mut self, epoch: Epoch, executed: LogIndex, now: Moment) {
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.inputs.clear();
+            self.questions.clear();
+        }
+        self.inputs.retain(|_, it| match *it {
+            Whereabouts::Forwarded(_) => true,
+            Whereabouts::Scheduled(until) => now < until,
+            Whereabouts::Within(last) => executed < last,
+        });
+    }
+
+    /// A session's calls run only in order. So if the first that it repeats may be lost, all after it are kept.
+    pub(crate) fn drop_repeats(&self, inputs: &mut VecDeque<Proposal>) {
+        if self.inputs.is_empty() {
+            return;
+        }
+        let mut is_first_under_way = BTreeMap::new();
+        inputs.retain(|Proposal { input, .. }| {
+            let mut is_needless = Mark::of(input).is_some_and(|it| self.inputs.contains_key(&it));
+            if let Input::Call(call) = input {
+                is_needless &= *is_first_under_way
+                    .entry(call.session)
+                    .or_insert(is_needless);
+            }
+            if is_needless {
+                reached("node: an input that is under way is not repeated");
+            }
+            !is_needless
+        });
+    }
+
+    pub(crate) fn on_forwarded(&mut self, mark: Mark) {
+        (self.inputs).insert(mark, Whereabouts::Forwarded(self.question + 1));
+    }
+
+    pub(crate) fn on_scheduled(&mut self, mark: Mark, context: &Context<'_>) {
+        let until = context.now() + context.tuning().max_queue_wait * SCHEDULED_INPUT_QUEUE_WAITS;
+        self.inputs.insert(mark, Whereabouts::Scheduled(until));
+    }
+
+    /// The primary has logged it, or dropped it, and its log ends here.
+    pub(crate) fn on_proposed(&mut self, mark: Mark, last: LogIndex) {
+        self.inputs.insert(mark, Whereabouts::Within(last));
+    }
+
+    pub(crate) fn ask(&mut self, primary: NodeId, context: &mut Context<'_>) {
+        let is_unheard_of = |it: &Whereabouts| matches!(it, Whereabouts::Forwarded(_));
+        if self.inputs.values().any(is_unheard_of) && context.has_come(self.ask_at) {
+            self.question += 1;
+            let lag = context
+                .host
+                .peers
+                .lag(primary, context.world, context.now());
+            self.ask_at = context
+                .wake_after(context.tuning().peer_retry + lag.min(context.tuning().input_retry));
+            context.send(primary, Message::Trace(self.question));
+        }
+    }
+
+    pub(crate) fn on_question(&mut self, from: NodeId, question: u64) {
+        self.questions.insert(from, question);
+    }
+
+    pub(crate) fn answer(&mut self, last: LogIndex, context: &mut Context<'_>) {
+        for (peer, question) in std::mem::take(&mut self.questions) {
+            let marks = self.inputs.iter();
+            let scheduled = marks.filter(|(_, it)| matches!(it, Whereabouts::Scheduled(_)));
+            let trace = Trace {
+                question,
+                epoch: self.epoch,
+                last,
+                scheduled: scheduled.map(|(&mark, _)| mark).collect(),
+            };
+            context.send(peer, Message::Traced(trace));
+        }
+    }
+
+    pub(crate) fn on_answer(&mut self, trace: Trace) {
+        for (mark, whereabouts) in &mut self.inputs {
+            if matches!(*whereabouts, Whereabouts::Forwarded(first) if first <= trace.question)
+                && trace.epoch == self.epoch
+                && trace.scheduled.binary_search(mark).is_err()
+            {
+                *whereabouts = Whereabouts::Within(trace.last);
+            }
+        }
+    }
+}
+
+/// Of what came before this question, the primary will log no more than it has, and what is scheduled.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Trace {
+    question: u64,
+    epoch: Epoch,
+    last: LogIndex,
+    /// In order.
+    scheduled: Vec<Mark>,
+}

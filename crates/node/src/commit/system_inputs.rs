@@ -1,0 +1,178 @@
+//! What a copy has logged on the world's own behalf: its revision, quota, timers, the loss of a node,
+//! upgrades and hash checks.
+
+use reprise_actor::Progress;
+use reprise_replication::Group;
+use reprise_types::input::{Check, Input};
+use reprise_types::probe::reached;
+use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
+
+use super::delivery::Delivery;
+use super::intake::{Intake, stamp};
+use super::receipt_limit;
+use super::revisions::Reviser;
+use super::ticks::Ticks;
+use super::time::{LogState, Ticker};
+use super::upgrades::Upgrade;
+use crate::fleet::fullness::Capper;
+use crate::replicator::context::Context;
+
+#[derive(Default)]
+pub(crate) struct SystemInputs {
+    /// The primary's last system inputs. Until they have run, what the executor says is stale.
+    logged: (Epoch, LogIndex),
+    reign_began: Moment,
+    next_round_at: Moment,
+    /// The round that was last attested, and when to do so again if that is not seen in the log.
+    attested: (LogIndex, Moment),
+    upgrade: Option<Upgrade>,
+    reviser: Reviser,
+    capper: Capper,
+    ticker: Ticker,
+    /// Those of the epoch in `logged`.
+    ticks: Option<Ticks>,
+}
+
+impl SystemInputs {
+    pub(crate) fn propose(
+        &mut self,
+        group: &mut Group,
+        delivery: &Delivery,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
+        if !delivery.is_running() || group.primary().is_none() {
+            return;
+        }
+        let progress = delivery.progress();
+        let log = LogState {
+            is_primary: group.is_primary(),
+            last: group.last_index(),
+            commit: group.commit(),
+        };
+        self.ticker.follow(progress, log, context);
+        let round = self
+            .is_round_due(group, progress, context)
+            .then_some(Check::Round);
+        let checks = round.into_iter().chain(self.attestation(progress, context));
+        intake.add(Vec::new(), checks.collect());
+
+        if group.is_primary() && !progress.checks.is_disputed {
+            self.lead(group, progress, context);
+        }
+        self.ticks.take_if(|_| !group.is_primary());
+        Upgrade::advance(&mut self.upgrade, progress, (group, intake), context);
+    }
+
+    pub(crate) fn on_executed(&mut self, progress: &Progress, now: Moment) {
+        if let Some(ticks) = &mut self.ticks {
+            ticks.on_executed(progress, now);
+        }
+    }
+
+    /// Whether the thread, or most of the voters, are behind with what has been logged.
+    pub(crate) fn set_behind(&mut self, is_behind: bool, now: Moment) {
+        if let Some(ticks) = &mut self.ticks {
+            ticks.set_behind(is_behind, now);
+        }
+    }
+
+    /// The primary starts a round whenever the world has moved. So does a copy that has only just
+    /// got its state, since it cannot take part in a round that began before.
+    fn is_round_due(
+        &mut self,
+        group: &Group,
+        progress: &Progress,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let is_wanted = match progress.checks.checked {
+            Some(checked) => group.is_primary() && checked < progress.position,
+            None => progress.position > Position(0) && progress.index >= group.commit(),
+        };
+        let is_due = is_wanted && context.has_come(self.next_round_at);
+        if is_due {
+            // A copy attests no oftener than this. With more rounds, two could pick different ones for ever.
+            let least = context.tuning().peer_retry;
+            let interval = match context.world {
+                // No copy of a new world is made until the directory has had a round.
+                WorldId::DIRECTORY => least,
+                _ => context.tuning().check_interval.max(least),
+            };
+            self.next_round_at = context.wake_after(interval);
+        }
+        is_due
+    }
+
+    fn attestation(&mut self, progress: &Progress, context: &mut Context<'_>) -> Option<Check> {
+        // Every node replays the directory, and its log must not grow with each of them.
+        let is_heard = context.world != WorldId::DIRECTORY || context.votes();
+        let owed = progress.checks.owed.as_ref().filter(|_| is_heard)?;
+        // A copy that is replaying passes many rounds, and only its latest matters.
+        let is_new = owed.round != self.attested.0;
+        let wait = if is_new {
+            context.tuning().peer_retry
+        } else {
+            context.tuning().input_retry
+        };
+        if !context.has_come(self.attested.1 + wait) {
+            return None;
+        }
+        self.attested = (owed.round, context.now());
+        context.wake_after(context.tuning().input_retry);
+        Some(Check::Attest(owed.clone()))
+    }
+
+    fn lead(&mut self, group: &mut Group, progress: &Progress, context: &mut Context<'_>) {
+        if self.logged.0 != group.epoch() {
+            self.logged = (group.epoch(), group.last_index());
+            self.reign_began = context.now();
+            self.ticks = None;
+        }
+        if progress.index < self.logged.1 {
+            return;
+        }
+
+        let mut inputs = Vec::from_iter(self.reviser.advance(progress.revision, context));
+        inputs.extend(self.capper.review(progress, context));
+        inputs.extend(receipt_limit::review(progress, context));
+        let quota_bytes = context.tuning().quota_bytes;
+        if progress.default_quota_bytes != Some(quota_bytes) && context.world != WorldId::DIRECTORY
+        {
+            inputs.push(Input::DefaultQuota(quota_bytes));
+        }
+        inputs.extend(self.ticker.mark(progress));
+        // The copy that was wrong may not live to say so itself.
+        inputs.extend(
+            progress
+                .checks
+                .is_invalidation_owed
+                .then_some(Input::InvalidateViews),
+        );
+        for &(node, boot, _) in &progress.processes {
+            // A node may have dropped its copy while there was no primary to tell of its players.
+            let has_left = !group.copies().any(|it| it == node)
+                && context.has_come(self.reign_began + context.tuning().node_lost);
+            if has_left || is_lost(node, boot, self.reign_began, context) {
+                reached("node: a lost node's players are detached");
+                inputs.push(Input::NodeLost { node, boot });
+            }
+        }
+        if !inputs.is_empty() && group.propose(stamp(inputs, Vec::new(), context)) {
+            self.logged.1 = group.last_index();
+        }
+
+        let ticks = self.ticks.get_or_insert_with(|| Ticks::new(context.now()));
+        ticks.propose(group, &self.ticker, progress, context);
+    }
+}
+
+fn is_lost(node: NodeId, boot: BootId, reign_began: Moment, context: &mut Context<'_>) -> bool {
+    match context.host.peers.down_since(node) {
+        // A read copy may not have called a new voter yet.
+        Some(_) if !context.host.peers.has_link(node) => {
+            context.has_come(reign_began + context.tuning().node_lost)
+        }
+        Some(since) => context.has_come(since + context.tuning().node_lost),
+        None => context.host.peers.boot(node) != Some(boot),
+    }
+}

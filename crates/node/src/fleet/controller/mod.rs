@@ -1,0 +1,298 @@
+//! Looking after the fleet, which is the work of the directory's primary.
+//!
+//! Every node sends it a [`node_report`]. It lists what it sees of the nodes, and has a job draw a
+//! [`Plan`] of repairs and moves. All that it knows is in memory and is sent again each round, so
+//! whoever is elected next can carry on.
+
+mod headway;
+mod node_report;
+
+use std::collections::BTreeMap;
+
+use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
+use reprise_directory::{
+    self as directory, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
+};
+use reprise_types::probe::reached;
+use reprise_types::{Features, Moment, NodeId, WorldId};
+
+pub(crate) use self::headway::Stall;
+use self::headway::{Laggards, Stalls};
+pub(crate) use self::node_report::{NodeReport, Scale};
+use crate::limits::{NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
+use crate::peers::message::{Body, Message};
+use crate::replicator::Replicator;
+use crate::replicator::context::Host;
+
+#[derive(Default)]
+pub(crate) struct FleetController {
+    /// Whom this node last sent its report, and when the next is due.
+    node_report: (Option<NodeId>, Moment),
+    laggards: Laggards,
+    /// While it knows of no fleet controller, when to see whether it needs one.
+    seek_at: Moment,
+    /// `None` on every node but one.
+    state: Option<ControllerState>,
+}
+
+#[derive(Default)]
+struct ControllerState {
+    since: Moment,
+    machines: BTreeMap<NodeId, Machine>,
+    overheads: BTreeMap<NodeId, u64>,
+    worlds: BTreeMap<WorldId, Reign>,
+    stalls: Stalls,
+    /// When to compare the nodes with their rows.
+    look_at: Moment,
+    plan_at: Moment,
+    plan: Option<Pending<Plan>>,
+}
+
+/// What a world's primary last said.
+struct Reign {
+    observed: Observed,
+    at: Moment,
+    /// Since when the world has been heard from without a break.
+    since: Moment,
+}
+
+impl Reign {
+    fn is_current(&self, tuning: &Tuning, now: Moment) -> bool {
+        now < self.at + tuning.survey_interval * NODE_REPORT_LIFE_ROUNDS
+    }
+}
+
+impl FleetController {
+    pub(crate) fn deadline(&self) -> Option<Moment> {
+        let node_report = self.node_report.0.map(|_| self.node_report.1);
+        let state = self.state.as_ref().map(|it| it.look_at.min(it.plan_at));
+        node_report.into_iter().chain(state).min()
+    }
+
+    /// A move may have ended, and so made room for the next.
+    pub(crate) fn on_listed(&mut self, now: Moment, host: &Host) {
+        if let Some(state) = &mut self.state {
+            let soon = now + host.process.config.tuning.survey_interval / PLANS_PER_ROUND;
+            (state.look_at, state.plan_at) = (now, state.plan_at.min(soon));
+        }
+    }
+
+    pub(crate) fn on_link_changed(&mut self, now: Moment) {
+        self.state.iter_mut().for_each(|it| it.look_at = now);
+    }
+
+    pub(crate) fn on_node_report(
+        &mut self,
+        from: NodeId,
+        node_report: NodeReport,
+        host: &Host,
+        now: Moment,
+    ) {
+        let Some(state) = &mut self.state else {
+            return;
+        };
+        if state.machines.insert(from, node_report.machine.clone()) != Some(node_report.machine) {
+            state.look_at = now;
+        }
+        state.overheads.insert(from, node_report.overhead_bytes);
+        for (world, weight) in node_report.reigns {
+            let last = state.worlds.get(&world);
+            let last = last.filter(|it| it.is_current(&host.process.config.tuning, now));
+            let reign = Reign {
+                observed: Observed {
+                    primary: from,
+                    weight,
+                },
+                at: now,
+                since: last.map_or(now, |it| it.since),
+            };
+            state.worlds.insert(world, reign);
+        }
+        state.stalls.on_node_report(from, node_report.stalls, now);
+    }
+}
+
+impl Replicator {
+    pub(crate) fn keep_fleet(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory_copy().primary().is_none() {
+            self.seek_controller(now, effects);
+        }
+        let (primary, now) = (self.directory_copy().primary(), now.steady);
+        if primary != Some(self.host.process.config.node) {
+            self.controller.state = None;
+        } else if self.controller.state.is_none() {
+            self.controller.state = Some(ControllerState {
+                since: now,
+                ..ControllerState::default()
+            });
+        }
+        self.send_node_report(primary, now, effects);
+
+        let is_current = self.directory_copy().is_serving();
+        let Some(state) = &mut self.controller.state else {
+            return;
+        };
+        if !is_current {
+            let soon = now + self.host.process.config.tuning.peer_retry;
+            return (state.look_at, state.plan_at) = (soon, soon);
+        }
+        if now >= state.look_at {
+            state.look(&mut self.host, now);
+        }
+        let plan = state.take_plan();
+        if now >= state.plan_at {
+            state.begin_plan(plan.is_some(), &self.host, now, effects);
+        }
+        plan.into_iter().for_each(|it| self.carry_out(&it, effects));
+    }
+
+    fn carry_out(&mut self, plan: &Plan, effects: &mut Vec<Effect>) {
+        plan.calls().for_each(|call| self.host.call_directory(call));
+        let Host {
+            directory, process, ..
+        } = &self.host;
+        effects.extend(plan.orders.iter().map(|placement| {
+            reached("node: the steward orders a move");
+            let names = placement
+                .goal
+                .iter()
+                .map(|&it| directory.name(it, &process.config));
+            Effect::Report(Report::Ordered {
+                world: placement.world,
+                voters: names.collect(),
+            })
+        }));
+
+        for &(world, _, heir) in &plan.hand_overs {
+            reached("node: the steward moves a primary");
+            if heir != self.host.process.config.node {
+                (self.host.peers).send(heir, Body::World(world, Message::Nominate), effects);
+            } else if let Some(copy) = self.copies.get_mut(&world) {
+                copy.nominate();
+                self.woken.insert(world);
+            }
+        }
+    }
+}
+
+impl ControllerState {
+    /// Has the founders listed, or else corrects each row that is no longer true.
+    fn look(&mut self, host: &mut Host, now: Moment) {
+        let (directory, process) = (host.directory.clone(), host.process.clone());
+        let mut news = Vec::new();
+        if !directory::is_founded(directory.tables()) {
+            let founders = process.config.founders.iter().map(|it| {
+                let life = host.peers.life(it.id).map(Into::into);
+                (founder(it.clone()), life.unwrap_or_default())
+            });
+            news.push(calls::found(founders.collect()));
+        }
+        for row in directory::nodes(directory.tables()) {
+            let sighting = self.sight(&row, host, now);
+            news.extend((sighting != row.sighting).then(|| calls::sight(row.id, sighting)));
+            // Each is taken once, so a node whose overhead wavers is logged once a round at most.
+            if let Some(bytes) = self.overheads.remove(&row.id)
+                && Features::at(directory.revision()).directory_notes_overhead
+                && directory::is_overhead_news(directory.tables(), &row, bytes)
+            {
+                news.push(calls::note_overhead(row.id, bytes));
+            }
+        }
+
+        let tuning = &process.config.tuning;
+        self.look_at = match news.is_empty() {
+            true => now + tuning.survey_interval,
+            false => now + tuning.input_retry,
+        };
+        news.into_iter().for_each(|call| host.call_directory(call));
+    }
+
+    fn sight(&self, row: &NodeRow, host: &Host, now: Moment) -> Sighting {
+        let old = &row.sighting;
+        let machine = self.machines.get(&row.id).unwrap_or(&old.machine).clone();
+        let is_up = match unfit_since(row.id, host) {
+            Some(since) => old.is_up && now < since + host.process.config.tuning.node_lost,
+            None => machine.memory_bytes > 0,
+        };
+        let life = host.peers.life(row.id).filter(|_| host.peers.is_up(row.id));
+        Sighting {
+            is_up,
+            life: life.map_or(old.life, Into::into),
+            machine,
+        }
+    }
+
+    /// Until the nodes say otherwise, the plan's hand-overs are taken to have happened.
+    fn take_plan(&mut self) -> Option<Plan> {
+        let plan = self.plan.as_ref()?.take()?;
+        self.plan = None;
+        for (world, _, heir) in &plan.hand_overs {
+            (self.worlds.entry(*world)).and_modify(|it| it.observed.primary = *heir);
+        }
+        Some(plan)
+    }
+
+    /// A plan that has only just been drawn is not in the directory snapshot yet, so the next one waits.
+    fn begin_plan(&mut self, has_plan: bool, host: &Host, now: Moment, effects: &mut Vec<Effect>) {
+        let tuning = &host.process.config.tuning;
+        self.plan_at = now + tuning.survey_interval;
+        if has_plan || self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
+            return;
+        }
+        self.worlds.retain(|_, it| it.is_current(tuning, now));
+
+        let (directory, survey) = (host.directory.clone(), self.survey(host, now));
+        let (plan, promise) = Pending::new(WorldId::DIRECTORY);
+        let draw = move || promise.keep(Plan::draw(directory.tables(), &survey));
+        effects.push(Effect::job("plan repairs and moves", draw));
+        self.plan = Some(plan);
+    }
+
+    fn survey(&mut self, host: &Host, now: Moment) -> Survey {
+        let tuning = &host.process.config.tuning;
+        let mut survey = Survey {
+            worlds: self
+                .worlds
+                .iter()
+                .map(|(&id, it)| (id, it.observed))
+                .collect(),
+            headway: self.stalls.judge(&self.worlds, host, now),
+            moves_per_node: tuning.moves_per_node,
+            ..Survey::default()
+        };
+        for NodeRow { id, .. } in directory::nodes(host.directory.tables()) {
+            survey.full.extend(host.is_disk_full(id).then_some(id));
+            if let Some(since) = unfit_since(id, host) {
+                survey.absent.insert(id);
+                (survey.lost).extend((now >= since + tuning.repair_grace).then_some(id));
+            } else {
+                let since = host.peers.up_since(id).max(self.since);
+                let is_steady = now >= since + tuning.survey_interval * STEADY_ROUNDS;
+                survey.steady.extend(is_steady.then_some(id));
+            }
+        }
+        survey
+    }
+}
+
+/// A node that is too old for the directory, or cannot write, is of no more use than one that is out of reach.
+fn unfit_since(node: NodeId, host: &Host) -> Option<Moment> {
+    let since = match host.peers.revision(node) {
+        Some(newest) if newest < host.directory.revision() => Some(host.peers.up_since(node)),
+        _ => host.peers.down_since(node),
+    };
+    (since.into_iter().chain(host.peers.disk_failing_since(node))).min()
+}
+
+fn founder(
+    Member {
+        name, url, peer, ..
+    }: Member,
+) -> Newcomer {
+    Newcomer {
+        name,
+        url,
+        peer,
+        ..Newcomer::default()
+    }
+}

@@ -1,0 +1,385 @@
+//! What a copy can see and do when the replicator gives it a turn.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_chacha::ChaCha12Rng;
+use reprise_actor::{
+    Config, DirectorySnapshot, Effect, ExecutorEvent, Now, Pending, Process, Report, ToExecutor,
+    Tuning,
+};
+use reprise_directory as directory;
+use reprise_snapshot::aside::Aside;
+use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::membership::{Configuration, EntryId};
+use reprise_types::{
+    BootId, DiskId, Epoch, Identity, LogIndex, Moment, NodeId, Timestamp, WorldId,
+};
+use reprise_wal::{Folder, Owner, RecordBody};
+
+use crate::backup::Backlog;
+use crate::commit::time::{Calendars, WorldClock};
+use crate::commit::writes::Writes;
+use crate::fleet::abandoning::Abandonments;
+use crate::fleet::ending::Deletions;
+use crate::fleet::fullness::Fullness;
+use crate::limits::{MAX_REST, MAX_UNFLUSHED_BYTES};
+use crate::peers::message::{Body, Message};
+use crate::peers::{InFlightKey, Peers};
+
+/// What a node's copies share.
+pub(crate) struct Host {
+    pub process: Arc<Process>,
+    pub directory: DirectorySnapshot,
+    /// The latest that a majority's hashes have confirmed.
+    pub agreed_directory: DirectorySnapshot,
+    pub peers: Peers,
+    pub writes: Writes,
+    pub random: ChaCha12Rng,
+    /// The process is about to exit.
+    pub is_leaving: bool,
+    /// The cluster has two histories, so this process does nothing more but say so.
+    pub has_rival: bool,
+    pub fullness: Fullness,
+    /// The nodes that an operator has told this process are lost.
+    pub declared_lost: Vec<NodeId>,
+    /// Something that decides which links the node needs has changed.
+    pub are_links_stale: bool,
+    /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
+    pub directory_calls: Vec<Input>,
+    pub next_trim_at: Moment,
+    /// Held by each of a world's jobs while it works, so that they can be counted.
+    pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub world_clocks: BTreeMap<WorldId, WorldClock>,
+    pub backlog: Backlog,
+    /// The entries that copies have taken back from the archive.
+    pub borrowed: Backlog,
+    pub deletions: Deletions,
+    pub abandonments: Abandonments,
+}
+
+impl Host {
+    pub(crate) fn is_willing_to_lead(&self) -> bool {
+        !self.is_leaving && !self.writes.is_stalled()
+    }
+
+    pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {
+        match node == self.process.config.node {
+            true => self.writes.is_full(),
+            false => self.peers.is_disk_full(node),
+        }
+    }
+
+    /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
+    pub(crate) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
+        if world == WorldId::DIRECTORY && self.has_lost_the_directory_voters() {
+            let nodes = directory::nodes(self.directory.tables()).map(|it| it.id);
+            return nodes
+                .filter(|it| !self.declared_lost.contains(it))
+                .collect();
+        }
+        if world == WorldId::DIRECTORY {
+            return self.peers.directory_voters().collect();
+        }
+        let placement = directory::placement(self.directory.tables(), world);
+        placement.map(|it| it.seating.voters).unwrap_or_default()
+    }
+
+    /// Whether every voter of the directory has been declared lost. Its learners must then find each other.
+    fn has_lost_the_directory_voters(&self) -> bool {
+        let is_lost =
+            |&node: &NodeId| self.declared_lost.contains(&node) && !self.peers.is_up(node);
+        let placement = || directory::placement(self.directory.tables(), WorldId::DIRECTORY);
+        !self.declared_lost.is_empty()
+            && placement().is_some_and(|it| it.seating.voters.iter().all(is_lost))
+    }
+
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
+        let call = self.own_call(invocation);
+        self.directory_calls.push(call);
+    }
+
+    pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
+        // No process has this boot, so no one is sent the answer.
+        let origin = Origin {
+            node: self.process.config.node,
+            boot: BootId(0),
+            ticket: 0,
+        };
+        Input::Keyed(Box::new(Keyed {
+            origin,
+            caller: Identity::OWNER,
+            key: self.random.random(),
+            action: Action::Invoke(invocation),
+        }))
+    }
+}
+
+pub(crate) struct Context<'a> {
+    pub world: WorldId,
+    /// The copy's, as the turn began.
+    pub configuration: Configuration,
+    pub host: &'a mut Host,
+    pub effects: &'a mut Vec<Effect>,
+    pub clocks: Now,
+    /// The earliest that any part of the copy has asked to be woken.
+    pub alarm: Option<Moment>,
+}
+
+impl Context<'_> {
+    pub(crate) fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    /// This node's calendar, and those of the other voters that are within reach.
+    pub(crate) fn calendars(&self) -> Calendars {
+        let read = |peer| self.host.peers.calendar(peer, self.now());
+        Calendars::of(self.clocks.wall, self.other_voters().filter_map(read))
+    }
+
+    pub(crate) fn world_clock(&mut self) -> &mut WorldClock {
+        self.host.world_clocks.entry(self.world).or_default()
+    }
+
+    /// The time that an entry would be given now.
+    pub(crate) fn world_time(&mut self) -> Timestamp {
+        let (calendars, now) = (self.calendars(), self.now());
+        self.world_clock().read(calendars, now)
+    }
+
+    /// Whether this node has a seat.
+    pub(crate) fn votes(&self) -> bool {
+        self.configuration.names(self.config().node)
+    }
+
+    pub(crate) fn other_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let node = self.config().node;
+        self.configuration
+            .nodes()
+            .filter(move |&voter| voter != node)
+    }
+
+    /// The nodes that have a copy of the world, or are getting one.
+    pub(crate) fn holders(&self) -> Vec<NodeId> {
+        let copies = directory::copies_of(self.host.directory.tables(), self.world);
+        let listed = copies.into_iter().map(|copy| copy.node);
+        let unnamed = listed.filter(|&node| !self.configuration.names(node));
+        self.configuration.nodes().chain(unnamed).collect()
+    }
+
+    pub(crate) fn reaches_majority(&self) -> bool {
+        let voters = self.configuration.voters;
+        let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
+        up.count() >= voters.majority()
+    }
+
+    /// Whether full disks are what keeps a majority from logging.
+    pub(crate) fn is_out_of_room(&self) -> bool {
+        let voters = &self.configuration.voters;
+        let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
+        let with_room = up.clone().filter(|&it| !self.host.is_disk_full(it));
+        with_room.count() < voters.majority() && up.count() >= voters.majority()
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.host.process.config
+    }
+
+    pub(crate) fn tuning(&self) -> &Tuning {
+        &self.config().tuning
+    }
+
+    /// Whether `moment` has come. If it has not, the copy gets another turn when it does.
+    pub(crate) fn has_come(&mut self, moment: Moment) -> bool {
+        let has_come = moment <= self.now();
+        if !has_come {
+            self.wake_at(moment);
+        }
+        has_come
+    }
+
+    /// Asks for a turn after `wait`, and returns when that is.
+    pub(crate) fn wake_after(&mut self, wait: Duration) -> Moment {
+        let moment = self.now() + wait;
+        self.wake_at(moment);
+        moment
+    }
+
+    /// When to go on with background work, so that it takes half of the time. A step that began at `since`
+    /// may only seem long, if the process was frozen meanwhile.
+    pub(crate) fn rest_after(&mut self, since: Moment) -> Moment {
+        self.wake_after(self.now().since(since).min(MAX_REST))
+    }
+
+    /// Asks for another turn straight after this one.
+    pub(crate) fn again(&mut self) {
+        self.wake_at(self.now());
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        self.alarm = Some(self.alarm.map_or(moment, |alarm| alarm.min(moment)));
+    }
+
+    /// Between `wait` and half as much again.
+    pub(crate) fn jitter(&mut self, wait: Duration) -> Duration {
+        wait + wait * self.host.random.random_range(0..512) / 1024
+    }
+
+    pub(crate) fn send(&mut self, peer: NodeId, message: Message) {
+        self.host
+            .peers
+            .send(peer, Body::World(self.world, message), self.effects);
+    }
+
+    /// Sends what may be asked for again before it has come.
+    pub(crate) fn send_keyed(&mut self, peer: NodeId, key: InFlightKey, message: Message) {
+        let (body, now) = (Body::World(self.world, message), self.now());
+        (self.host.peers).send_keyed(peer, (Some(key), body), now, self.effects);
+    }
+
+    /// Whether that is large, and still on its way.
+    pub(crate) fn is_crossing(&self, peer: NodeId, key: InFlightKey) -> bool {
+        self.host.peers.is_crossing(peer, (self.world, key))
+    }
+
+    /// Logs a record, and returns the number of the write that will hold it.
+    pub(crate) fn write(&mut self, body: RecordBody) -> u64 {
+        self.host.writes.push(self.world, body)
+    }
+
+    pub(crate) fn is_flushed(&self, write: u64) -> bool {
+        write <= self.host.writes.flushed()
+    }
+
+    pub(crate) fn folder(&self) -> Arc<dyn Folder> {
+        self.host.process.folder.clone()
+    }
+
+    /// Where to keep a history of this world that ends at `last`.
+    pub(crate) fn aside(&self, last: EntryId) -> Aside {
+        let Config { cluster, node, .. } = *self.config();
+        Aside {
+            folder: self.folder(),
+            owner: Owner { cluster, node },
+            world: self.world,
+            last,
+        }
+    }
+
+    /// Starts a job. The copy gets a turn when it ends.
+    pub(crate) fn spawn<T: Send + 'static>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Pending<T> {
+        let (pending, promise) = Pending::new(self.world);
+        let counted = self.host.jobs.entry(self.world).or_default().clone();
+        self.effects
+            .push(Effect::vital_job(self.world, name, move || {
+                let result = work();
+                drop(counted);
+                promise.keep(result)
+            }));
+        pending
+    }
+
+    pub(crate) fn has_jobs(&self) -> bool {
+        let counted = self.host.jobs.get(&self.world);
+        counted.is_some_and(|counted| Arc::strong_count(counted) > 1)
+    }
+
+    pub(crate) fn discard(&mut self, large: impl Send + 'static) {
+        self.effects.push(Effect::discard(large));
+    }
+
+    pub(crate) fn tell_executor(&mut self, message: ToExecutor) {
+        self.effects
+            .push(Effect::Executor(self.world, ExecutorEvent::Local(message)));
+    }
+
+    pub(crate) fn report(&mut self, report: Report) {
+        self.effects.push(Effect::Report(report));
+    }
+}
+
+impl reprise_replication::Host for Context<'_> {
+    fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        Context::wake_at(self, moment);
+    }
+
+    fn jitter(&mut self, wait: Duration) -> Duration {
+        Context::jitter(self, wait)
+    }
+
+    fn write(&mut self, record: RecordBody) -> u64 {
+        Context::write(self, record)
+    }
+
+    fn is_flushed(&self, write: u64) -> bool {
+        Context::is_flushed(self, write)
+    }
+
+    fn is_disk_backlogged(&self) -> bool {
+        self.host.writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        self.host.writes.is_stalled()
+    }
+
+    fn send(&mut self, node: NodeId, message: reprise_replication::Message) {
+        match message.entries_after() {
+            Some((epoch, index)) => {
+                let key = InFlightKey::Entries(epoch, index);
+                self.send_keyed(node, key, Message::Replication(message))
+            }
+            None => Context::send(self, node, Message::Replication(message)),
+        }
+    }
+
+    fn is_sending(&self, node: NodeId, epoch: Epoch, after: LogIndex) -> bool {
+        self.is_crossing(node, InFlightKey::Entries(epoch, after))
+    }
+
+    fn lag(&self, node: NodeId) -> Duration {
+        self.host.peers.lag(node, self.world, self.now())
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        self.host.peers.is_up(node)
+    }
+
+    fn is_willing_to_lead(&self, node: NodeId) -> bool {
+        self.host.peers.is_willing_to_lead(node)
+    }
+
+    fn likely_voters(&self) -> Vec<NodeId> {
+        self.host.likely_voters(self.world)
+    }
+
+    /// Unlike the likely voters, these never rest on pings, in which a wiped founder claims a seat for ever.
+    fn listed_voters(&self, at: EntryId) -> Vec<NodeId> {
+        let placement = directory::placement(self.host.directory.tables(), self.world);
+        let seating = placement.map(|it| it.seating).filter(|it| it.at() >= at);
+        seating.map(|it| it.voters).unwrap_or_default()
+    }
+
+    fn lost_disks(&self) -> &[DiskId] {
+        self.host.peers.lost()
+    }
+
+    fn declared_lost(&self) -> &[NodeId] {
+        &self.host.declared_lost
+    }
+
+    fn is_lost(&self, node: NodeId) -> bool {
+        let mut seats = self.configuration.lives().filter(|it| it.node == node);
+        self.host.is_lost(node) && seats.all(|it| self.host.is_fenced(it))
+    }
+}

@@ -1,0 +1,79 @@
+//! Telling copies of events, and giving a turn to each that has been woken.
+
+use reprise_actor::{Effect, Now, ToReplicator};
+use reprise_types::WorldId;
+
+use super::Replicator;
+use super::context::Context;
+use crate::copy::WorldCopy;
+
+impl Replicator {
+    pub(crate) fn wake_all(&mut self) {
+        self.woken.extend(self.copies.keys());
+    }
+
+    /// Tells a copy of an event. What follows from it happens in its turn at the next poll.
+    pub(crate) fn with_copy(
+        &mut self,
+        world: WorldId,
+        now: Now,
+        effects: &mut Vec<Effect>,
+        tell: impl FnOnce(&mut WorldCopy, &mut Context<'_>),
+    ) {
+        if self.lend_turn(world, now, effects, tell).is_some() {
+            self.woken.insert(world);
+        }
+    }
+
+    pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        loop {
+            if !self.host.directory_calls.is_empty() {
+                let calls = self.host.directory_calls.drain(..).map(Into::into);
+                let calls = ToReplicator::Propose(calls.collect());
+                self.with_copy(WorldId::DIRECTORY, now, effects, |copy, context| {
+                    copy.on_local(calls, context)
+                });
+            }
+            let Some(world) = self.woken.pop_first() else {
+                return;
+            };
+            self.advance(world, now, effects);
+            self.obey_directory(now, effects);
+        }
+    }
+
+    pub(crate) fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
+        let advanced = self.lend_turn(world, now, effects, |copy, context| {
+            copy.advance(context);
+            (context.alarm, copy.awaits_flush())
+        });
+        let (alarm, awaits_flush) = advanced.expect("only copies are woken");
+        self.alarms.set(world, alarm);
+        if awaits_flush {
+            self.writing.insert(world);
+        }
+        self.forget_if_deleted(world, effects);
+    }
+
+    pub(crate) fn lend_turn<T>(
+        &mut self,
+        world: WorldId,
+        now: Now,
+        effects: &mut Vec<Effect>,
+        act: impl FnOnce(&mut WorldCopy, &mut Context<'_>) -> T,
+    ) -> Option<T> {
+        let copy = self.copies.get_mut(&world)?;
+        let before = (copy.is_held(), copy.configuration().at);
+        let mut context = Context {
+            world,
+            configuration: *copy.configuration(),
+            host: &mut self.host,
+            effects,
+            clocks: now,
+            alarm: None,
+        };
+        let result = act(copy, &mut context);
+        self.host.are_links_stale |= (copy.is_held(), copy.configuration().at) != before;
+        Some(result)
+    }
+}

@@ -1,0 +1,186 @@
+//! An executor has an upgrade make its indexes of visible rows in its steps. If it did not, only the length of the
+//! switch would show it.
+
+mod rig;
+
+use std::sync::Arc;
+
+use reprise_actor::{
+    Actor, Effect, ExecutorEvent, Now, Process, ReplicatorEvent, State, StateGeneration,
+    ToReplicator, Tuning,
+};
+use reprise_executor::Executor;
+use reprise_sandbox::METERING_VERSION;
+use reprise_store::Audit;
+use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
+use reprise_types::upgrade::Stage;
+use reprise_types::*;
+use reprise_wal::Entry;
+use reprise_world::World;
+
+const NOW: Now = Now {
+    steady: Moment(0),
+    wall: Timestamp(0),
+};
+
+/// Its one reducer makes 2,000 ships.
+fn sea(rule: &str) -> Action {
+    let key = Index {
+        name: "by_id".into(),
+        columns: vec![0],
+        unique: true,
+    };
+    let tables = vec![Table {
+        name: "ship".into(),
+        kind: TableKind::Rows,
+        visibility: Visibility::Rule(rule.into()),
+        columns: vec![Field::new("id", Type::U16)],
+        indexes: vec![key],
+        auto_increment: None,
+    }];
+    let reducers = vec![Reducer {
+        name: "fill".into(),
+        trigger: Trigger::Anyone,
+        parameters: Vec::new(),
+        returns: Type::UNIT,
+        budget_us: Some(10_000),
+    }];
+    let schema = wire::encode(&Schema { tables, reducers });
+    let text = format!(
+        r#"(module
+            (import "reprise_v1" "upsert" (func $upsert (param i32 i32 i32) (result i32)))
+            (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
+            (memory 1) (data (i32.const 8) "{}")
+            (func (export "reprise_describe") (call $finish (i32.const 0) (i32.const 8) (i32.const {})))
+            (func (export "reprise_call") (param i32 i32) (local $i i32)
+                (loop (i32.store16 (i32.const 0) (local.get $i))
+                    (drop (call $upsert (i32.const 0) (i32.const 0) (i32.const 2)))
+                    (local.set $i (i32.add (local.get $i) (i32.const 1)))
+                    (br_if 0 (i32.lt_u (local.get $i) (i32.const 2000))))))"#,
+        String::from_iter(schema.iter().map(|it| format!("\\{it:02x}"))),
+        schema.len(),
+    );
+    Action::Publish {
+        module: wat::parse_str(text).unwrap().into(),
+        metering: METERING_VERSION,
+        ceiling_us: None,
+        destroy: Vec::new(),
+    }
+}
+
+struct Rig {
+    process: Arc<Process>,
+    executor: Executor,
+    entries: u64,
+}
+
+impl Rig {
+    fn new(process: Arc<Process>, world: World) -> Self {
+        let state = State {
+            generation: StateGeneration::default().next(),
+            world: Box::new(world),
+            index: LogIndex(0),
+            epoch: Epoch(0),
+            configuration: Default::default(),
+            voters: Default::default(),
+            is_proven: false,
+            suspicion: None,
+        };
+        let mut executor = Executor::new(WorldId(7), process.clone());
+        let restore = ExecutorEvent::Restore(Box::new(state));
+        executor.handle(restore, NOW, &mut Vec::new());
+        Self {
+            process,
+            executor,
+            entries: 0,
+        }
+    }
+
+    /// It has taken the first step towards another rule.
+    fn converting() -> Self {
+        let process = rig::process(Tuning::default(), NOW);
+        let mut rig = Self::new(process.clone(), World::new(process.runtime.clone()));
+        let (node, revision) = (process.config.node, Revision(5));
+        rig.log(Input::Revise(vec![Pledge { node, revision }]));
+        rig.ask(sea("id <> 1"));
+        rig.ask(Action::Invoke(Invocation {
+            reducer: "fill".into(),
+            arguments: Bytes::new(),
+        }));
+        rig.ask(sea("id <> 2"));
+        rig.step();
+        rig
+    }
+
+    fn world(&self) -> &World {
+        self.executor.world().unwrap()
+    }
+
+    fn log(&mut self, input: Input) {
+        self.entries += 1;
+        let data = wire::encode(&Batch::new(NOW.wall, [0; 16], vec![input])).into();
+        let epoch = Epoch(1);
+        let event = ExecutorEvent::Committed {
+            first: LogIndex(self.entries),
+            entries: vec![Entry { epoch, data }],
+            at: NOW.steady,
+        };
+        let mut effects = Vec::new();
+        self.executor.handle(event, NOW, &mut effects);
+        for effect in effects {
+            if let Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Faulted(_, fault))) =
+                effect
+            {
+                panic!("{}", fault.reason);
+            }
+        }
+    }
+
+    fn ask(&mut self, action: Action) {
+        self.log(Input::Keyed(Box::new(Keyed {
+            origin: Origin {
+                node: self.process.config.node,
+                boot: self.process.boot,
+                ticket: 0,
+            },
+            caller: Identity::OWNER,
+            key: self.entries.into(),
+            action,
+        })));
+    }
+
+    fn step(&mut self) {
+        let (upgrade, budget_us) = (self.world().upgrade().unwrap().began, 500);
+        self.log(Input::Upgrade { upgrade, budget_us });
+    }
+
+    /// Each of the four steps adds to the new copies, and the last leaves them as the rows call for.
+    fn assert_makes_copies_to_the_end(&mut self) {
+        let mut made = 0;
+        for _ in 1..4 {
+            let now =
+                self.world().partial_index_bytes() - self.world().tables().partial_index_bytes();
+            assert!(now > made, "the upgrade was given no sieve");
+            made = now;
+            self.step();
+        }
+        let stage = &self.world().upgrade().unwrap().stage;
+        assert!(matches!(stage, Stage::Switched(_)), "{stage:?}");
+        Audit::new(self.world().tables().clone()).finish().unwrap();
+    }
+}
+
+#[test]
+fn an_upgrade_makes_them_from_its_first_step() {
+    Rig::converting().assert_makes_copies_to_the_end();
+}
+
+/// Otherwise its next entry would wait, with players connected, for all that had been converted.
+#[test]
+fn a_copy_that_starts_in_the_middle_of_one_makes_them_before_it_is_given_an_entry() {
+    let mut rig = Rig::converting();
+    let frozen = rig.executor.world_mut().unwrap().freeze();
+    let world = World::restore(rig.process.runtime.clone(), frozen).unwrap();
+
+    Rig::new(rig.process, world).assert_makes_copies_to_the_end();
+}

@@ -1,0 +1,207 @@
+//! What outlives a process that dies without warning: where it aborted, and how far it had come.
+//!
+//! A fatal signal is handled on the thread that caused it, which knows what it was executing. So an
+//! abort is blamed on one input of one world, and a kill on none.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{env, mem, ptr};
+
+use libc::{c_int, c_void, sigaction, siginfo_t};
+use memmap2::{MmapMut, MmapOptions};
+use reprise_directory::IDS_PER_ERA;
+use reprise_node::{CrashRecord, Reach};
+use reprise_types::whereabouts::{self, Place};
+use reprise_types::{LogIndex, Position, WorldId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::limits::{REACH_SLOTS, REACH_SLOTS_BETWEEN_ERAS};
+
+const ABORTS_FILE: &str = "aborts";
+const FATAL_SIGNALS: [c_int; 5] = [
+    libc::SIGABRT,
+    libc::SIGBUS,
+    libc::SIGFPE,
+    libc::SIGILL,
+    libc::SIGSEGV,
+];
+
+/// The build, the world, the entry, and the position or 0.
+type Record = [[u8; 8]; 4];
+
+pub(crate) struct CrumbFiles {
+    aborts: Vec<(WorldId, Place)>,
+    /// In shared memory, where a store never waits for a disk.
+    reach: MmapMut,
+}
+
+/// All that the signal handler needs.
+struct CrashContext {
+    file: File,
+    build: [u8; 8],
+    previous: [sigaction; FATAL_SIGNALS.len()],
+    is_over: AtomicBool,
+}
+
+static CRASH_CONTEXT: OnceLock<CrashContext> = OnceLock::new();
+
+/// Where a node with this mark keeps how far it has executed each world.
+pub fn reach_path(mark: &Path) -> PathBuf {
+    mark.with_extension("reached")
+}
+
+/// Where this binary has aborted while it had this data folder.
+pub(crate) fn read_aborts(data: &Path) -> io::Result<Vec<(WorldId, Place)>> {
+    let bytes = match fs::read(data.join(ABORTS_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        bytes => bytes?,
+    };
+    let build = this_build()?;
+    let records = bytes.as_chunks().0.as_chunks().0.iter();
+    let aborts = records.filter(|it: &&Record| it[0] == build).map(|record| {
+        let [_, world, entry, position] = record.map(u64::from_le_bytes);
+        let (entry, position) = (
+            LogIndex(entry),
+            (position > 0).then_some(Position(position)),
+        );
+        (WorldId(world), Place { entry, position })
+    });
+    Ok(aborts.collect())
+}
+
+/// Reading all of a binary would slow every start, and this errs only towards trying again.
+fn this_build() -> io::Result<[u8; 8]> {
+    let file = fs::metadata("/proc/self/exe").or_else(|_| fs::metadata(env::current_exe()?))?;
+    let facts = [file.size() as i64, file.mtime(), file.mtime_nsec()].map(i64::to_le_bytes);
+    Ok(xxh3_64(facts.as_flattened()).to_le_bytes())
+}
+
+impl CrumbFiles {
+    /// Must come before the WebAssembly runtime starts, whose own handlers pass on to ours whatever
+    /// is not a guest's fault.
+    pub(crate) fn open(data: &Path, mark: Option<&Path>) -> io::Result<Self> {
+        let aborts = match read_aborts(data) {
+            // At worst an input takes the process down again, and is recorded again.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                tracing::error!("the file `{ABORTS_FILE}` is damaged, and is begun again: {error}");
+                fs::remove_file(data.join(ABORTS_FILE))?;
+                Vec::new()
+            }
+            aborts => aborts?,
+        };
+        // A full disk must not stop the node here.
+        if let Err(error) = record_aborts(data, aborts.is_empty()) {
+            tracing::warn!("an abort will not be recorded: {error}");
+        }
+        let reach = map_reach(mark)?;
+        Ok(Self { aborts, reach })
+    }
+}
+
+impl CrashRecord for CrumbFiles {
+    fn aborts(&self) -> &[(WorldId, Place)] {
+        &self.aborts
+    }
+
+    fn reach(&self, world: WorldId) -> &Reach {
+        let slots = self.reach.as_ptr().cast::<Reach>();
+        // SAFETY: the mapping is writable, page-aligned, has that many slots and is used only here.
+        // A slot is two atomic integers, so any bytes make one.
+        unsafe { &*slots.add(slot(world)) }
+    }
+}
+
+/// Each era counts its ids from the start of a range of its own, so its slots begin far from the others'.
+fn slot(world: WorldId) -> usize {
+    let era = world.0 / IDS_PER_ERA;
+    world.0.wrapping_add(era * REACH_SLOTS_BETWEEN_ERAS) as usize % REACH_SLOTS
+}
+
+fn map_reach(mark: Option<&Path>) -> io::Result<MmapMut> {
+    let bytes = REACH_SLOTS * size_of::<Reach>();
+    let Some(mark) = mark else {
+        return MmapMut::map_anon(bytes);
+    };
+    let mut file = open_to_append(&reach_path(mark))?;
+    // Written out, since a store to a hole would be fatal if there were no room for it.
+    let missing = bytes.saturating_sub(file.metadata()?.len() as usize);
+    file.write_all(&vec![0; missing])?;
+    // SAFETY: the mark's lock keeps other processes away from the file.
+    unsafe { MmapOptions::new().len(bytes).map_mut(&file) }
+}
+
+fn open_to_append(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.read(true).append(true).create(true).mode(0o600);
+    options.open(path)
+}
+
+fn record_aborts(data: &Path, afresh: bool) -> io::Result<()> {
+    let file = open_to_append(&data.join(ABORTS_FILE))?;
+    let length = if afresh { 0 } else { file.metadata()?.len() };
+    file.set_len(length - length % size_of::<Record>() as u64)?;
+
+    let build = this_build()?;
+    CRASH_CONTEXT.get_or_init(|| CrashContext {
+        file,
+        build,
+        previous: FATAL_SIGNALS.map(install_handler),
+        is_over: AtomicBool::new(false),
+    });
+    Ok(())
+}
+
+/// Returns the handler that it replaces.
+fn install_handler(signal: c_int) -> sigaction {
+    // SAFETY: all zeros is a valid `sigaction`, and the handler does only what a handler may.
+    unsafe {
+        let (mut ours, mut previous): (sigaction, sigaction) = mem::zeroed();
+        ours.sa_sigaction = on_fatal_signal as *const () as usize;
+        ours.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        sigaction(signal, &ours, &mut previous);
+        previous
+    }
+}
+
+/// Writes down what the thread was executing, and then lets the signal take its usual course.
+extern "C" fn on_fatal_signal(signal: c_int, info: *mut siginfo_t, _context: *mut c_void) {
+    let crash_context = CRASH_CONTEXT.wait();
+    // SAFETY: the kernel passes a valid `info`, which names a sender if a process sent the signal.
+    let sender = unsafe { ((*info).si_code <= 0).then(|| (*info).si_pid()) };
+
+    if !crash_context.is_over.swap(true, Ordering::Relaxed)
+        && sender.is_none_or(|sender| sender as u32 == std::process::id())
+        && let Some((world, Place { entry, position })) = whereabouts::leave()
+    {
+        let numbers = [world.0, entry.0, position.unwrap_or_default().0];
+        let [world, entry, position] = numbers.map(u64::to_le_bytes);
+        let record: Record = [crash_context.build, world, entry, position];
+        _ = (&crash_context.file).write(record.as_flattened());
+    }
+
+    let mut handlers = FATAL_SIGNALS.iter().zip(&crash_context.previous);
+    if let Some((_, previous)) = handlers.find(|(it, _)| **it == signal) {
+        // SAFETY: both calls are allowed in a handler. A fault repeats by itself when this returns.
+        unsafe {
+            sigaction(signal, previous, ptr::null_mut());
+            sender.inspect(|_| _ = libc::raise(signal));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_worlds_of_a_few_eras_share_no_slot() {
+        let ids = (0..8).flat_map(|era| (0..1000).map(move |it| era * IDS_PER_ERA + it));
+        assert_eq!(BTreeSet::from_iter(ids.map(WorldId).map(slot)).len(), 8000);
+    }
+}

@@ -1,0 +1,112 @@
+//! What a caller can ask for over HTTP, and what each answer must be like.
+
+use reprise_node::{Publication, RequestKind, Until};
+use reprise_types::input::Invocation;
+use reprise_types::{Bytes, Identity, Position, Type, json};
+
+use super::{choose_call, choose_query};
+use crate::checks::{Asked, History};
+use crate::dice::Dice;
+
+/// One thing to get done, in however many attempts.
+#[derive(Clone)]
+pub(super) enum Goal {
+    /// Gets a guest's token.
+    SignUp,
+    /// A module, the number that is its idempotency key, and when to be answered.
+    Publish(Bytes, u64, Until),
+    Call {
+        invocation: Invocation,
+        /// The same by name. Every attempt sends just this, whatever module is live by then.
+        arguments: serde_json::Value,
+        /// Without one, there is only one attempt.
+        key: Option<String>,
+        seen_before: Position,
+    },
+    Query(Asked),
+    Status,
+    Logs,
+    Failover,
+    SetQuota(Option<u64>),
+}
+
+impl Goal {
+    pub(super) fn choose(caller: Identity, history: &History, dice: &mut Dice) -> Self {
+        let is_owner = caller == Identity::OWNER;
+        match dice.within(0..40) {
+            0 if is_owner => Self::Failover,
+            1..3 if is_owner => Self::Logs,
+            3..5 if is_owner => Self::Status,
+            5 if is_owner && history.model().game.bears_a_quota() && dice.one_in(3) => {
+                Self::set_quota(history, dice)
+            }
+            5..9 if is_owner && history.model().game.is_large() => Self::set_quota(history, dice),
+            5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
+            _ => Self::call(choose_call(caller, history, dice), history, dice),
+        }
+    }
+
+    /// Mostly one that the world is about to reach, or is past already.
+    fn set_quota(history: &History, dice: &mut Dice) -> Self {
+        let model = history.model();
+        let step = if model.game.is_large() { 400 } else { 1 };
+        let near = model.used_bytes(&model.state) + step * dice.within(0..400);
+        let near = near.saturating_sub(step * 100);
+        Self::SetQuota((!dice.one_in(4)).then_some(near))
+    }
+
+    pub(super) fn call(invocation: Invocation, history: &History, dice: &mut Dice) -> Self {
+        Self::Call {
+            arguments: arguments_in_json(&invocation, history),
+            invocation,
+            key: Some(format!("{:x}", dice.number())),
+            seen_before: history.seen,
+        }
+    }
+
+    /// Whether it has to be tried until its outcome is known.
+    pub(super) fn must_settle(&self) -> bool {
+        matches!(self, Self::SignUp | Self::Publish(..) | Self::Call { .. })
+    }
+
+    pub(super) fn request(&self, history: &History) -> RequestKind {
+        match self.clone() {
+            Self::SignUp => RequestKind::Guest,
+            Self::Publish(module, key, until) => RequestKind::Publish(Publication {
+                until,
+                key: Some(key.to_string()),
+                module,
+                destroy: history.model().game.losses(),
+                ceiling_us: None,
+            }),
+            Self::Call {
+                invocation,
+                arguments,
+                key,
+                ..
+            } => RequestKind::Call {
+                arguments: arguments.to_string().into(),
+                reducer: invocation.name().to_owned(),
+                key,
+            },
+            Self::Query(asked) => RequestKind::Sql {
+                arguments: Vec::new(),
+                sql: asked.question.sql,
+                freshness: asked.freshness,
+            },
+            Self::Status => RequestKind::Status,
+            Self::Logs => RequestKind::Logs { after: Position(0) },
+            Self::SetQuota(bytes) => RequestKind::SetQuota { bytes },
+            Self::Failover => RequestKind::Failover,
+        }
+    }
+}
+
+fn arguments_in_json(invocation: &Invocation, history: &History) -> serde_json::Value {
+    let schema = history.model().state.schema();
+    let arguments = schema.reducer_id(invocation.name()).and_then(|id| {
+        let parameters = Type::Struct(schema.reducer(id).parameters.clone());
+        json::from_packed(&parameters, &invocation.arguments).ok()
+    });
+    arguments.unwrap_or_default()
+}
