@@ -43,7 +43,7 @@ fn replay(recording: Arc<dyn Recording>, runtime: &Arc<Runtime>) -> Vec<(Origin,
         };
         let state = (past.state_at(Point::End))
             .unwrap_or_else(|error| panic!("from {origin:?}: {error:#}"));
-        (origin, state.borne_out.unwrap_or(origin.position))
+        (origin, state.confirmed_at.unwrap_or(origin.position))
     };
     let origins = recording.origins().unwrap();
     origins.into_iter().map(replay).collect()
