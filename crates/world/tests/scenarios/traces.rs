@@ -1,7 +1,7 @@
 //! Two copies that have told their clients different things, and have come to the same state.
 
 use reprise_types::input::{Call, Input, Invocation};
-use reprise_types::{Digest, Revision, Sequence};
+use reprise_types::{Digest, Features, Revision, Sequence};
 use reprise_world::{Hashes, World};
 
 use crate::revisions::revise;
@@ -39,7 +39,8 @@ fn assert_told_apart<const N: usize>(calls: impl Fn(u64) -> [Invocation; N]) {
     assert_ne!(right, wrong);
     assert!(right.agree_but_for_trace(wrong) && wrong.agree_but_for_trace(right));
 
-    let [right, wrong] = [8, 9].map(|it| hashes_after(newest - 1, calls(it)));
+    let [right, wrong] =
+        [8, 9].map(|it| hashes_after(Features::SINCE.hash_covers_history.0 - 1, calls(it)));
     assert_eq!(right, wrong);
 }
 
