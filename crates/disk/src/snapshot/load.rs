@@ -233,7 +233,11 @@ impl Snapshot {
     /// Reads the world's clock, rules and sessions, and none of its rows.
     pub fn read_header(&self, folder: &dyn Folder) -> Result<Header> {
         let mut reader = BlockReader::new(folder, self.label().world);
-        let header = Header::decode(&reader.raw(&self.manifest.header)?);
+        let bytes = reader.raw(&self.manifest.header)?;
+        let header = match self.manifest.version {
+            super::manifest::UNTAGGED_VERSION => Header::decode_format_4(&bytes),
+            _ => Header::decode(&bytes),
+        };
         header.map_err(|problem| self.inconsistent(problem))
     }
 }

@@ -12,10 +12,15 @@ use super::limits::{MAX_BLOCK_BYTES, MAX_EXPANSION, MAX_LAYERS, MAX_STORED_BYTES
 use super::{Label, Result, SnapshotError};
 
 const MAGIC: &[u8; 8] = b"RPRSSNAP";
-const VERSION: u32 = 4;
+pub(super) const VERSION: u32 = 5;
+/// The manifest of this format is like the present one, but its header has no version or sections.
+pub(super) const UNTAGGED_VERSION: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
+    /// The snapshot's format, which the envelope holds.
+    #[serde(skip)]
+    pub(super) version: u32,
     pub(super) revision: Revision,
     pub(super) label: Label,
     pub(super) position: Position,
@@ -60,7 +65,7 @@ pub(super) struct Shard {
 
 impl Manifest {
     pub(super) fn encode(&self) -> Bytes {
-        let mut bytes = [&MAGIC[..], &VERSION.to_be_bytes()].concat();
+        let mut bytes = [&MAGIC[..], &self.version.to_be_bytes()].concat();
         wire::write(&mut bytes, self);
         bytes.extend(xxh3_128(&bytes).to_be_bytes());
         bytes.into()
@@ -69,11 +74,14 @@ impl Manifest {
     pub(super) fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         let damaged = |problem| SnapshotError::damaged(name, problem);
         let (version, body) = unwrap(bytes).map_err(damaged)?;
-        if version != VERSION {
+        if !(UNTAGGED_VERSION..=VERSION).contains(&version) {
             let file = name.into();
             return Err(SnapshotError::OtherFormat { file, version });
         }
-        let manifest: Self = wire::decode(body).map_err(damaged)?;
+        let manifest = Self {
+            version,
+            ..wire::decode(body).map_err(damaged)?
+        };
         match manifest.is_sound() {
             true => Ok(manifest),
             false => Err(damaged(Malformed("it contradicts itself"))),
@@ -170,6 +178,7 @@ mod tests {
             tables: Vec::new(),
         };
         let manifest = Manifest {
+            version: VERSION,
             revision: Revision::FIRST,
             label: Label {
                 world: WorldId(1),

@@ -213,6 +213,7 @@ fn outline(label: Label, header: &Header, module: &[u8], stores: &[Tables; 2]) -
         }
     };
     Manifest {
+        version: super::manifest::VERSION,
         revision: header.revision,
         label,
         position: header.position,

@@ -1,6 +1,8 @@
-//! A snapshot that an earlier build wrote, which every later one with the same format must read.
+//! Snapshots that earlier builds wrote, which every later one must read: format 4 in its earlier and its
+//! later form, and format 5.
 //!
-//! If a change makes this fail, raise the manifest's version, and then write the files anew:
+//! If a change makes this fail, raise the manifest's version and keep a reader for the old one. Then name a
+//! new folder in `NEWEST`, and write its files:
 //!
 //!     cargo test -p reprise-disk --test snapshot -- --ignored write_the_fixture
 
@@ -23,8 +25,10 @@ pub(crate) const ORIGIN: Origin = Origin {
     ticket: 1,
 };
 
-fn fixture() -> PathBuf {
-    [env!("CARGO_MANIFEST_DIR"), "tests/snapshot/fixture"]
+const NEWEST: &str = "fixture-5";
+
+fn fixture(name: &str) -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "tests/snapshot", name]
         .iter()
         .collect()
 }
@@ -58,8 +62,14 @@ fn notes(world: &World) -> u64 {
 
 #[test]
 fn a_snapshot_from_an_earlier_build_loads_to_the_same_hashes_and_plays_on() {
+    for name in ["fixture", "fixture-4-later", NEWEST] {
+        load_and_play_on(name);
+    }
+}
+
+fn load_and_play_on(name: &str) {
     let disk = Disk::default();
-    for entry in fs::read_dir(fixture()).unwrap().map(Result::unwrap) {
+    for entry in fs::read_dir(fixture(name)).unwrap().map(Result::unwrap) {
         let file = disk.create(entry.file_name().to_str().unwrap()).unwrap();
         file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
     }
@@ -142,11 +152,11 @@ fn write_the_fixture() {
         .unwrap();
     remove_unused(&disk, WORLD, &[second]).unwrap();
 
-    fs::remove_dir_all(fixture()).ok();
-    fs::create_dir(fixture()).unwrap();
+    fs::remove_dir_all(fixture(NEWEST)).ok();
+    fs::create_dir(fixture(NEWEST)).unwrap();
     for (name, size) in disk.files("snapshot-") {
         let mut bytes = vec![0; size];
         disk.open(&name).unwrap().read_at(0, &mut bytes).unwrap();
-        fs::write(fixture().join(name), bytes).unwrap();
+        fs::write(fixture(NEWEST).join(name), bytes).unwrap();
     }
 }

@@ -255,11 +255,13 @@ fn has_unknown_past(stage: &mut Stage, attach: Input) -> bool {
 /// Takes the world through a snapshot's header, of this release or the last.
 fn reload(stage: &mut Stage, is_older: bool) {
     let mut frozen = stage.world.freeze();
-    let bytes = match is_older {
-        true => reprise_types::wire::encode(&frozen.header),
-        false => frozen.header.encode(),
+    let header = match is_older {
+        true => {
+            reprise_world::Header::decode_format_4(&reprise_types::wire::encode(&frozen.header))
+        }
+        false => reprise_world::Header::decode(&frozen.header.encode()),
     };
-    frozen.header = reprise_world::Header::decode(&bytes).unwrap();
+    frozen.header = header.unwrap();
     stage.world = reprise_world::World::restore(runtime(), frozen).unwrap();
 }
 

@@ -1,20 +1,25 @@
 //! A whole world at one position: what a snapshot writes, and what it reads back.
 
+mod legacy;
+mod sections;
+
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, Runtime};
 use reprise_store::Tables;
-use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
 use reprise_types::{Bytes, Malformed, Position, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
+use self::sections::Sections;
 use crate::clock::Clock;
-use crate::game::{FormerReducers, FrozenRules, FrozenUpgrades, Game, Limits, Relapses, Trace};
+use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
 use crate::inputs::known;
 use crate::keys::Keys;
-use crate::service::Service;
 use crate::sessions::{Session, Sessions};
 use crate::{Checksums, Hashes, World};
+
+/// A header begins with this. It rises only if the fixed part changes, since new state goes in [`Sections`].
+const HEADER_VERSION: u32 = 1;
 
 /// It shares its memory with the living world, and may be read on another thread.
 #[derive(Clone)]
@@ -48,50 +53,38 @@ pub struct Header {
     #[serde(skip)]
     pub checksums: Option<Checksums>,
     #[serde(skip)]
-    additions: Additions,
-}
-
-/// What follows the rest of a header, unless that was written beside a log of format 4.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Additions {
-    era: u64,
-    cap_bytes: Option<u64>,
-    upgrade_room: Option<crate::game::DraftRoom>,
-    receipt_loan_bytes: u64,
-    is_carrying: bool,
-    session_offset: u64,
-    service: Service,
-    relapses: Relapses,
-    former: Arc<FormerReducers>,
-    allowance_bytes: u64,
-    trace: Trace,
+    pub(crate) sections: Sections,
 }
 
 impl Header {
-    /// As a snapshot holds it.
+    /// As a snapshot holds it: its version, its fixed part, and its tagged sections.
     pub fn encode(&self) -> Vec<u8> {
-        let may_be_second = Vec::from_iter(self.sessions.iter().map(|it| it.may_be_second));
-        wire::encode(&(self, &self.additions, may_be_second))
+        let mut bytes = wire::encode(&(HEADER_VERSION, self));
+        let sections = Sections {
+            may_be_second: self.sessions.iter().map(|it| it.may_be_second).collect(),
+            ..self.sections.clone()
+        };
+        sections.write(&mut bytes);
+        bytes
     }
 
-    /// Reads what [`encode`](Self::encode) wrote, in this release or an earlier one.
+    /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let mut header: Self = wire::take(&mut bytes)?;
-        // An earlier release kept only the latest attempt, which is no earlier than the one that opened.
-        let guess = |it: &Session| {
-            it.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION && !it.receipts.show_a_run()
-        };
-        let mut may_be_second = Vec::from_iter(header.sessions.iter().map(|it| guess(it)));
-        if !bytes.is_empty() {
-            (header.additions, may_be_second) = wire::decode(bytes)?;
+        if wire::take::<u32>(&mut bytes)? != HEADER_VERSION {
+            return Err(Malformed("its header is from a later release"));
         }
-        if may_be_second.len() != header.sessions.len() {
+        wire::take::<Self>(&mut bytes)?.with_sections(Sections::decode(bytes)?)
+    }
+
+    fn with_sections(mut self, mut sections: Sections) -> Result<Self, Malformed> {
+        let may_be_second = std::mem::take(&mut sections.may_be_second);
+        if may_be_second.len() != self.sessions.len() {
             return Err(Malformed("a header does not say how each session began"));
         }
-        for (session, it) in header.sessions.iter_mut().zip(may_be_second) {
+        for (session, it) in self.sessions.iter_mut().zip(may_be_second) {
             triomphe::Arc::make_mut(session).may_be_second = it;
         }
-        Ok(header)
+        Ok(Self { sections, ..self })
     }
 }
 
@@ -132,13 +125,15 @@ impl World {
             limits: self.game.limits.clone(),
             upgrades: self.game.upgrades.freeze(),
             checksums: None,
-            additions: Additions {
+            sections: Sections {
                 era: self.era(),
                 cap_bytes: self.cap_bytes(),
                 upgrade_room: self.game.upgrades.room(),
                 receipt_loan_bytes: self.receipt_loan_bytes(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
+                // Each session has its own flag, which `encode` gathers.
+                may_be_second: Vec::new(),
                 service: self.service.clone(),
                 relapses: self.game.relapses.clone(),
                 former: self.game.former.clone(),
@@ -173,18 +168,18 @@ impl World {
             sessions: Sessions::restore(header.sessions),
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
-            service: header.additions.service,
-            is_carrying: header.additions.is_carrying,
+            service: header.sections.service,
+            is_carrying: header.sections.is_carrying,
         };
-        world.game.relapses = header.additions.relapses;
-        world.game.former = header.additions.former;
-        world.game.limits.allowance_bytes = header.additions.allowance_bytes;
-        world.game.trace = header.additions.trace;
-        (world.game.upgrades).set_room(header.additions.upgrade_room);
-        world.game.limits.receipt_loan_bytes = header.additions.receipt_loan_bytes;
-        world.clock.era = header.additions.era;
-        world.clock.session_offset = header.additions.session_offset;
-        world.game.limits.cap_bytes = header.additions.cap_bytes;
+        world.game.relapses = header.sections.relapses;
+        world.game.former = header.sections.former;
+        world.game.limits.allowance_bytes = header.sections.allowance_bytes;
+        world.game.trace = header.sections.trace;
+        (world.game.upgrades).set_room(header.sections.upgrade_room);
+        world.game.limits.receipt_loan_bytes = header.sections.receipt_loan_bytes;
+        world.clock.era = header.sections.era;
+        world.clock.session_offset = header.sections.session_offset;
+        world.game.limits.cap_bytes = header.sections.cap_bytes;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(
