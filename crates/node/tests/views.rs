@@ -14,7 +14,7 @@ use reprise_actor::{
     Incarnation, Now, Party, Pending, Process, Purpose, ReplicatorEvent, Room, State, Ticket,
     ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
-use reprise_disk::Entry;
+use reprise_directory::{Duty, Newcomer, calls};
 use reprise_executor::Executor;
 use reprise_query::{Catalog, FeedId};
 use reprise_sandbox::METERING_VERSION;
@@ -24,8 +24,8 @@ use reprise_types::{
     WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
+use reprise_wal::Entry;
 use reprise_world::World;
-use reprise_world::directory::{Duty, Newcomer, calls};
 
 use self::rig::process;
 
@@ -347,8 +347,6 @@ impl Rig {
             recipient: AWAITED.recipient(),
             queries: queries.iter().map(plan).collect(),
             resume_from,
-            needs_rows: false,
-            may_be_lost: false,
             purpose: Purpose::FirstView,
         })));
     }

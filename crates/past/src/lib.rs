@@ -2,7 +2,7 @@
 //!
 //! The log holds no changes and no outcomes. They are worked out afresh, by the code that a node
 //! runs, and checked against the hashes that the copies logged at the time. That is also why the same
-//! inputs can be given to another module. `docs/TIME-TRAVEL.md` is the user's side of this.
+//! inputs can be given to another module. `docs/guide/time-travel.md` is the user's side of this.
 
 mod abridging;
 mod bisect;
@@ -20,8 +20,8 @@ mod witness;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use reprise_disk::snapshot::{Load, ShardJob, ShardRead, SnapshotError};
 use reprise_sandbox::Runtime;
+use reprise_snapshot::{Load, ShardJob, ShardRead, SnapshotError};
 use reprise_types::{Position, Timestamp};
 use reprise_world::World;
 

@@ -1,5 +1,5 @@
-//! The numbered sets of rules that worlds run under. `docs/OPERATIONS.md` says how a cluster goes
-//! from one to the next, and `docs/FORMATS.md` what one may change.
+//! The numbered sets of rules that worlds run under. `docs/operate/operations.md` says how a cluster goes
+//! from one to the next, and `docs/internals/formats.md` what one may change.
 
 use std::fmt;
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_disk::{Record, Recovered};
+use reprise_auth::Authenticator;
 use reprise_node::*;
 use reprise_types::membership::Life;
 use reprise_types::whereabouts::Place;
 use reprise_types::{
     ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
 };
+use reprise_wal::{Record, Recovered};
 use serde_json::Value as Json;
 
 use super::folder::Memory;
@@ -217,11 +218,13 @@ impl Process {
                 memory_bytes: 1 << 30,
                 revision: Revision::NEWEST,
             },
-            secret: [1; 32],
-            also_accepted: None,
+            auth: Authenticator {
+                secret: [1; 32],
+                also_accepted: None,
+                admin_token: ADMIN_TOKEN.into(),
+                sign_in: Default::default(),
+            },
             contacts: Vec::new(),
-            admin_token: ADMIN_TOKEN.into(),
-            sign_in: Default::default(),
             gateways: 1,
             view_actors: 1,
             archiving: None,

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use reprise_types::limits::FIRST_ATTEMPT_AT_A_SECOND_SESSION;
 use reprise_types::{Malformed, wire};
 use serde::Deserialize;
 
-use super::{Header, Sections};
+use super::Header;
 use crate::game::{DraftRoom, FormerReducers, Relapses, Trace};
 use crate::service::Service;
-use crate::sessions::Session;
 
 /// What follows the fixed part in the later form of format 4. The earlier form has nothing there.
 #[derive(Deserialize)]
@@ -25,18 +23,16 @@ struct Additions {
     former: Arc<FormerReducers>,
     allowance_bytes: u64,
     trace: Trace,
-    may_be_second: Vec<bool>,
+    /// A flag for each session, which nothing uses.
+    _flags: Vec<bool>,
 }
 
 impl Header {
     /// Reads the header of a snapshot of format 4, in either of its forms.
     pub fn decode_format_4(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let header: Self = wire::take(&mut bytes)?;
-        let mut sections = Sections::default();
-        if bytes.is_empty() {
-            let guesses = header.sessions.iter().map(|it| guess_if_second(it));
-            sections.may_be_second = guesses.collect();
-        } else {
+        let mut header: Self = wire::take(&mut bytes)?;
+        if !bytes.is_empty() {
+            let sections = &mut header.sections;
             Additions {
                 era: sections.era,
                 cap_bytes: sections.cap_bytes,
@@ -49,15 +45,9 @@ impl Header {
                 former: sections.former,
                 allowance_bytes: sections.allowance_bytes,
                 trace: sections.trace,
-                may_be_second: sections.may_be_second,
+                _flags: _,
             } = wire::decode(bytes)?;
         }
-        header.with_sections(sections)
+        Ok(header)
     }
-}
-
-/// The earlier form has only a session's latest attempt to connect, which is no earlier than the one that
-/// opened it.
-fn guess_if_second(session: &Session) -> bool {
-    session.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION && !session.receipts.show_a_run()
 }

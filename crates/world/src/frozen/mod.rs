@@ -60,11 +60,7 @@ impl Header {
     /// As a snapshot holds it: its version, its fixed part, and its tagged sections.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = wire::encode(&(HEADER_VERSION, self));
-        let sections = Sections {
-            may_be_second: self.sessions.iter().map(|it| it.may_be_second).collect(),
-            ..self.sections.clone()
-        };
-        sections.write(&mut bytes);
+        self.sections.write(&mut bytes);
         bytes
     }
 
@@ -73,18 +69,9 @@ impl Header {
         if wire::take::<u32>(&mut bytes)? != HEADER_VERSION {
             return Err(Malformed("its header is from a later release"));
         }
-        wire::take::<Self>(&mut bytes)?.with_sections(Sections::decode(bytes)?)
-    }
-
-    fn with_sections(mut self, mut sections: Sections) -> Result<Self, Malformed> {
-        let may_be_second = std::mem::take(&mut sections.may_be_second);
-        if may_be_second.len() != self.sessions.len() {
-            return Err(Malformed("a header does not say how each session began"));
-        }
-        for (session, it) in self.sessions.iter_mut().zip(may_be_second) {
-            triomphe::Arc::make_mut(session).may_be_second = it;
-        }
-        Ok(Self { sections, ..self })
+        let mut header: Self = wire::take(&mut bytes)?;
+        header.sections = Sections::decode(bytes)?;
+        Ok(header)
     }
 }
 
@@ -132,8 +119,6 @@ impl World {
                 receipt_loan_bytes: self.receipt_loan_bytes(),
                 is_carrying: self.is_carrying,
                 session_offset: self.clock.session_offset,
-                // Each session has its own flag, which `encode` gathers.
-                may_be_second: Vec::new(),
                 service: self.service.clone(),
                 relapses: self.game.relapses.clone(),
                 former: self.game.former.clone(),

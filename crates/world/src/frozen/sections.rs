@@ -63,8 +63,6 @@ sections! {
 
     /// What is added to a position to make a session's id.
     "session-offset" => session_offset: u64,
-    /// For each session, whether its client may have had another before it.
-    "second-sessions" => may_be_second: Vec<bool>,
 
     /// The memory that the pending upgrade has been given.
     "upgrade-room" => upgrade_room: Option<DraftRoom>,

@@ -1,0 +1,393 @@
+//! Turns an HTTP request into what it asks of a gateway.
+
+use std::str::FromStr;
+
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use reprise_auth::Need;
+use reprise_node::{
+    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
+    Until,
+};
+use reprise_sandbox::DEFAULT_CEILING_US;
+use reprise_types::input::Staging;
+use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
+use reprise_types::membership::EntryId;
+use reprise_types::protocol::Freshness;
+use reprise_types::{
+    Bytes, DiskId, Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId,
+    WorldNonce,
+};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use tokio::time::{Instant, timeout_at};
+
+use super::HttpRequest;
+use super::bodies::{Collector, put_off};
+use super::restoration::restoration;
+use crate::limits::{
+    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
+};
+
+/// What anyone may ask for, with no token.
+pub(super) enum Open {
+    /// A WebSocket to this world.
+    Connect(String),
+    Ask(RequestKind),
+}
+
+pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
+    Some(
+        match (http.method().as_str(), &steps(http.uri().path())[..]) {
+            ("GET", ["v1", "health"]) => Open::Ask(RequestKind::Health),
+            ("POST", ["v1", "guest"]) => Open::Ask(RequestKind::Guest),
+            ("GET", &["v1", "worlds", world, "connect"]) => Open::Connect(world.to_owned()),
+            _ => return None,
+        },
+    )
+}
+
+/// The world that a request names and what it needs there, if its body may be large or is to be decoded.
+pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
+    let is_small =
+        (http.body().size_hint().upper()).is_some_and(|it| it <= SMALL_BODY_BYTES as u64);
+    match steps(http.uri().path())[..] {
+        ["v1", "worlds", world, "restore"] => Some((world.to_owned(), Need::Manage)),
+        _ if is_small => None,
+        ["v1", "worlds", world, "publish" | "import", ..] => Some((world.to_owned(), Need::Manage)),
+        ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Act)),
+        ["v1", "nodes" | "tokens", _] => Some((String::new(), Need::Own)),
+        _ => None,
+    }
+}
+
+/// Returns the world that the request names, if any, and what it asks.
+pub(super) async fn read(
+    http: &mut HttpRequest,
+    caller: Identity,
+) -> Result<(String, RequestKind), Error> {
+    let path = http.uri().path().to_owned();
+    Ok(match steps(&path)[..] {
+        ["v1", "worlds", world, ref steps @ ..] => {
+            (world.to_owned(), of_world(http, steps, caller).await?)
+        }
+        ["v1", ref steps @ ..] => (String::new(), of_cluster(http, steps).await?),
+        _ => return Err(unknown_path(http)),
+    })
+}
+
+async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKind, Error> {
+    Ok(match (http.method().clone().as_str(), steps) {
+        ("GET", ["nodes"]) => RequestKind::Fleet(FleetRequest::Nodes),
+        ("PUT", &["nodes", node]) => {
+            let newcomer = newcomer(node, &body(http, MAX_JSON_BYTES).await?)?;
+            RequestKind::Fleet(FleetRequest::Join(
+                newcomer,
+                parameter(http, "retirements")?,
+            ))
+        }
+        ("DELETE", &["nodes", node]) => RequestKind::Fleet(match parameter(http, "id")? {
+            Some(id) => FleetRequest::RetireById(NodeId(id)),
+            None => FleetRequest::Retire(node.to_owned()),
+        }),
+        (method @ ("PUT" | "DELETE"), &["nodes", node, "drain"]) => {
+            RequestKind::Fleet(match parameter(http, "id")? {
+                Some(id) => FleetRequest::DrainById(NodeId(id), method == "PUT"),
+                None => FleetRequest::Drain(node.to_owned(), method == "PUT"),
+            })
+        }
+        ("PUT", &["nodes", node, "lost"]) => RequestKind::Recover(RecoveryRequest::Lost {
+            name: node.to_owned(),
+            id: parameter(http, "id")?.map(NodeId),
+            disks: disks(http)?,
+        }),
+        ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
+        ("POST", ["accept-loss"]) => {
+            let (world, last) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last))
+        }
+        ("POST", ["cut-back"]) => {
+            let (world, last) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::CutBack(world, last))
+        }
+        ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
+        ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
+        ("POST", &["tokens", name]) => {
+            let grant = grant(name, &body(http, MAX_JSON_BYTES).await?)?;
+            RequestKind::Tokens(TokenRequest::Issue(grant))
+        }
+        ("DELETE", &["tokens", name]) => RequestKind::Tokens(TokenRequest::Revoke(name.to_owned())),
+        _ => return Err(unknown_path(http)),
+    })
+}
+
+fn disks(http: &HttpRequest) -> Result<Option<Vec<DiskId>>, Error> {
+    let read = |text: String| {
+        let disks = text.split_terminator(',').map(|it| it.parse().map(DiskId));
+        let disks = disks.collect::<Result<_, _>>();
+        disks.map_err(|_| malformed("`disks` must be numbers, separated by commas"))
+    };
+    parameter(http, "disks")?.map(read).transpose()
+}
+
+fn surveyed_log(http: &HttpRequest) -> Result<(WorldId, EntryId), Error> {
+    let advice =
+        || malformed("every node must be surveyed first; use `reprise recover --accept-loss`");
+    let number = |name| parameter(http, name)?.ok_or_else(advice);
+    let (epoch, index) = (Epoch(number("epoch")?), LogIndex(number("index")?));
+    let world = WorldId(number("world")?);
+    Ok((world, EntryId { epoch, index }))
+}
+
+async fn of_world(
+    http: &mut HttpRequest,
+    steps: &[&str],
+    caller: Identity,
+) -> Result<RequestKind, Error> {
+    Ok(match (http.method().clone().as_str(), steps) {
+        ("PUT", []) => creation(http)?,
+        ("DELETE", []) => deletion(http)?,
+        ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
+        ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
+        ("DELETE", &["copies", node]) => {
+            RequestKind::Fleet(FleetRequest::RemoveCopy(node.to_owned()))
+        }
+        ("GET", ["status"]) => RequestKind::Status,
+        ("GET", ["schema"]) => RequestKind::Schema,
+        ("GET", ["logs"]) => RequestKind::Logs {
+            after: Position(parameter(http, "after")?.unwrap_or(0)),
+        },
+        ("POST", ["call", reducer]) => RequestKind::Call {
+            reducer: (*reducer).to_owned(),
+            arguments: arguments(body(http, MAX_JSON_BYTES).await?)?,
+            key: header(http, "Idempotency-Key")?.map(str::to_owned),
+        },
+        ("POST", ["sql"]) => RequestKind::Sql {
+            sql: String::from_utf8(body(http, MAX_SQL_BYTES).await?)
+                .map_err(|_| malformed("the query is not UTF-8"))?,
+            arguments: Vec::new(),
+            freshness: freshness(http)?,
+        },
+        ("POST", ["publish"]) => {
+            // Only an administrator may make the node hold a module. The gateway refuses a player.
+            let is_owner = caller.is_owner();
+            let module = match body(http, if is_owner { MAX_MODULE_BYTES } else { 0 }).await {
+                Err(_) if !is_owner => Vec::new(),
+                module => module?,
+            };
+            let destroy = parameter::<String>(http, "destroy")?.unwrap_or_default();
+            RequestKind::Publish(Publication {
+                module: module.into(),
+                ceiling_us: parameter(http, "ceiling_us")?,
+                destroy: destroy.split_terminator(',').map(str::to_owned).collect(),
+                key: header(http, "Idempotency-Key")?.map(str::to_owned),
+                until: until(http)?,
+            })
+        }
+        ("POST", ["restore" | "import", ..]) if !caller.is_owner() => {
+            return Err(ErrorCode::Forbidden.because("that needs an admin token"));
+        }
+        ("POST", ["restore"]) => RequestKind::Restore {
+            step: restoration(&body(http, MAX_RESTORE_BYTES).await?)?,
+            key: header(http, "Idempotency-Key")?.map(str::to_owned),
+        },
+        ("POST", &["import", table]) => import(http, table, None).await?,
+        ("POST", &["import", table, step]) => {
+            import(http, table, Some(staging(http, step)?)).await?
+        }
+        ("PUT", ["quota"]) => RequestKind::SetQuota {
+            bytes: Some(
+                parameter(http, "bytes")?
+                    .ok_or_else(|| malformed("say how much, as in `?bytes=1000000`"))?,
+            ),
+        },
+        ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
+        (method @ ("PUT" | "DELETE"), ["fence"]) => {
+            RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
+        }
+        ("POST", ["failover"]) => RequestKind::Failover,
+        _ => return Err(unknown_path(http)),
+    })
+}
+
+async fn import(
+    http: &mut HttpRequest,
+    table: &str,
+    staged: Option<(u128, Staging)>,
+) -> Result<RequestKind, Error> {
+    Ok(RequestKind::Import {
+        table: table.to_owned(),
+        rows: body(http, MAX_JSON_BYTES).await?.into(),
+        is_whole: parameter(http, "replace")?.unwrap_or(false),
+        staged,
+        key: header(http, "Idempotency-Key")?.map(str::to_owned),
+    })
+}
+
+fn staging(http: &HttpRequest, step: &str) -> Result<(u128, Staging), Error> {
+    let incomplete = || malformed("say which import and which step, as in `?id=7&after=0`");
+    let before = || parameter(http, "after")?.ok_or_else(incomplete);
+    let step = match step {
+        "part" => Staging::Part(before()?),
+        "apply" => Staging::Apply(before()?),
+        "discard" => Staging::Discard,
+        _ => return Err(unknown_path(http)),
+    };
+    Ok((parameter(http, "id")?.ok_or_else(incomplete)?, step))
+}
+
+fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
+    let is_forced = parameter(http, "force")?.unwrap_or(false);
+    Ok(RequestKind::Fleet(match parameter(http, "bytes")? {
+        bytes if is_forced => FleetRequest::ForceWorld(bytes.unwrap_or(0)),
+        Some(bytes) => FleetRequest::CreateWorldFor(bytes),
+        None => FleetRequest::CreateWorld,
+    }))
+}
+
+fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {
+    let is_forced = parameter(http, "force")?.unwrap_or(false);
+    let idle_at = parameter(http, "idle_at")?.map(Position);
+    Ok(RequestKind::Fleet(FleetRequest::DeleteWorld {
+        is_forced,
+        idle_at,
+    }))
+}
+
+fn steps(path: &str) -> Vec<&str> {
+    path.trim_matches('/').splitn(6, '/').collect()
+}
+
+fn unknown_path(http: &HttpRequest) -> Error {
+    let (method, path) = (http.method(), http.uri().path());
+    ErrorCode::UnknownPath.because(format!(
+        "there is no `{method} {path}`; see docs/reference/http.md"
+    ))
+}
+
+fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {
+    let text = http.headers().get(name).map(|value| value.to_str());
+    (text.transpose()).map_err(|_| malformed(format!("the {name} header is not ASCII")))
+}
+
+pub(super) fn nonce(http: &HttpRequest) -> Result<Option<WorldNonce>, Error> {
+    let nonce = header(http, WorldNonce::HEADER)?.map(str::parse);
+    nonce.transpose().map_err(malformed)
+}
+
+pub(super) fn bearer_token(http: &HttpRequest) -> Result<&str, Error> {
+    match header(http, "Authorization")?.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
+        _ => Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`")),
+    }
+}
+
+pub(super) fn parameter<T: FromStr>(http: &HttpRequest, name: &str) -> Result<Option<T>, Error> {
+    let mut pairs = form_urlencoded::parse(http.uri().query().unwrap_or("").as_bytes());
+    let Some((_, text)) = pairs.find(|(key, _)| key == name) else {
+        return Ok(None);
+    };
+    let invalid = |_| malformed(format!("`{text}` is not a valid `{name}`"));
+    text.parse().map(Some).map_err(invalid)
+}
+
+fn freshness(http: &HttpRequest) -> Result<Freshness, Error> {
+    match parameter::<String>(http, "freshness")?.as_deref() {
+        None | Some("latest") => Ok(Freshness::Latest),
+        Some("local") => Ok(Freshness::Local),
+        Some(_) => Err(malformed("`freshness` must be `latest` or `local`")),
+    }
+}
+
+fn until(http: &HttpRequest) -> Result<Until, Error> {
+    match parameter::<String>(http, "until")?.as_deref() {
+        None | Some("live") => Ok(Until::Live),
+        Some("begun") => Ok(Until::Begun),
+        Some("planned") => Ok(Until::Planned),
+        Some(_) => Err(malformed("`until` must be `planned`, `begun` or `live`")),
+    }
+}
+
+/// They stay text until a gateway has checked the token, and knows their types.
+fn arguments(body: Vec<u8>) -> Result<Bytes, Error> {
+    match serde_json::from_slice::<IgnoredAny>(&body) {
+        Err(error) if !body.trim_ascii().is_empty() => {
+            Err(ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}")))
+        }
+        _ => Ok(body.into()),
+    }
+}
+
+fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
+    #[derive(Deserialize)]
+    struct Body {
+        url: String,
+        peer: String,
+        #[serde(default)]
+        duty: Duty,
+    }
+    let body: Body = serde_json::from_slice(body)
+        .map_err(|error| malformed(format!("that does not describe a node: {error}")))?;
+    Ok(Newcomer {
+        name: name.to_owned(),
+        url: body.url,
+        peer: body.peer,
+        duty: body.duty,
+    })
+}
+
+fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Body {
+        worlds: Vec<String>,
+        #[serde(default)]
+        write: bool,
+        ceiling_us: Option<u32>,
+        quota_bytes: Option<u64>,
+        max_worlds: Option<u32>,
+    }
+    let body: Body = serde_json::from_slice(body)
+        .map_err(|error| malformed(format!("that does not describe a token: {error}")))?;
+    Ok(Grant {
+        name: name.to_owned(),
+        worlds: body.worlds,
+        may_write: body.write,
+        ceiling_us: body.ceiling_us.unwrap_or(DEFAULT_CEILING_US),
+        quota_bytes: body.quota_bytes,
+        max_worlds: body.max_worlds.unwrap_or(DEFAULT_TOKEN_WORLDS),
+    })
+}
+
+/// What is over the limit is still read, and thrown away: a client that is cut off while it sends
+/// never sees the reason.
+pub(super) async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>, Error> {
+    let (mut kept, mut length) = (Collector::new(http.extensions().get().cloned()), 0);
+    let mut deadline = Instant::now() + BODY_TIMEOUT;
+    let ended = loop {
+        let data = match timeout_at(deadline, http.body_mut().frame()).await {
+            Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
+            Ok(Some(Err(error))) => break Err(format!("the body cannot be read: {error}")),
+            Ok(None) => break Ok(()),
+            Err(_) => break Err("the body took too long to arrive".to_owned()),
+        };
+        length += data.len();
+        if length <= limit {
+            kept.push(&data);
+            deadline = put_off(deadline, data.len(), Instant::now());
+        } else if Instant::now() >= deadline {
+            break Ok(());
+        }
+    };
+    match ended {
+        _ if length > limit => {
+            Err(ErrorCode::TooLarge.because(format!("this body may have at most {limit} bytes")))
+        }
+        Ok(()) => kept.finish(),
+        Err(problem) => Err(malformed(problem)),
+    }
+}
+
+fn malformed(message: impl Into<String>) -> Error {
+    ErrorCode::Malformed.because(message)
+}
