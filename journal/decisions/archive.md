@@ -69,3 +69,32 @@ bytes each. At that rate a week of a full busy world, about 3 billion transactio
 - **A world's id was to name its folder.** A cluster founded again with the same secrets counts from 1 again, and
   that is precisely the disaster that backups are for. A *life* is a hash of the id and of the boot ids that the
   directory recorded at the world's birth.
+
+## The alarm in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+Play never waits for it. A copy whose requests fail, or hang for 30 s, logs `the archive is failing`, shows
+the reason as `archive.alarm` in its status, and raises [`ArchiveFailing`](../../docs/operate/monitoring.md#alerts). It keeps
+trying, and keeps its log meanwhile, so an outage normally costs nothing.
+
+The same alarm rings whenever the archive could not restore the world, whatever the reason:
+
+- Every twelfth time that a copy sends or looks, and once more when the world has fallen idle (on a replica, once for each primary), it checks that the newest snapshot and the log after it lead to all that it has sent.
+  That snapshot must have all its pieces, and what the copy found the last time must still be there, unless it has expired. It keeps that in its log, so this holds across a restart, and a move to an empty archive rings too.
+  If files have gone it sends them again. An archive that is turned on for an old world rings until its first snapshot is there.
+- A copy counts nothing as archived until it has compared the last entries there with its own.
+- On the primary, an entry that cannot be restored 30 s after its interval rings it. A replica allows eight intervals.
+
+It goes by the files' names, and reads only the last of the log and the newest manifests. [Drills](../../docs/operate/backups.md#drills) find damage within the others.
+
+If a node's backlog fills, or its disk, it trims its log all the same and raises `ArchiveGap`. If all three
+had to, the archive has a *gap*: once it works again it is sent a snapshot, and only the moments in between
+cannot be restored. `reprise backups` shows the two parts.
+
+A world is [deleted](../../docs/operate/fleet.md#worlds) only once the archive has all of its log, and a fresh look shows that it could be restored, unless that is forced.
+
+A failover leaves no gap. The primary sends the log, but every voter looks for itself before it drops an
+entry, even one from before a hole that damage has left, and sends what is missing. So a gap needs all three to have lost the same entries unarchived: for
+want of room, with a disk, or by skipping ahead to a peer's snapshot. A copy that is moved away stays until the archive has what it owes,
+so leave a drained node running while the archive is failing. A primary that finds the archive to end before its own log begins raises `ArchiveGap`.

@@ -50,3 +50,48 @@ tables and the range but not the position.
 The first remedy is the copy's own last agreed snapshot and its own log, which cures a flipped bit
 without sending 20 GB. If that fails at the same place, the cause is in this node, and it waits for a
 peer's snapshot from beyond that place. All the while it still logs and votes: its log is sound.
+
+## What is caught, in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+While a world is changing, its copies compare hashes through the log four times a second. These cover its state, and its *trace*:
+a running hash of every write, event and result since it came to revision 5. The odd one out, even the primary, stops serving and rebuilds from its last agreed snapshot and its log:
+
+    ERROR world 1: rebuilding: at position 3 this copy differs from the majority in table `note`; they last agreed at 2
+    ERROR world 1: this copy first differed at position 3, in table `note`
+
+It leaves `evidence-WORLD-N.txt` in its data folder. If the replay goes wrong at the same place, the
+copy shows `stopped` until it has fetched a peer's snapshot from beyond it. After 16 rebuilds in one
+process it stays stopped: suspect the machine's memory. All the while it still logs and votes. When its log
+grows long it stores a peer's proven snapshot, without running it, and trims up to that. So does a copy whose binary is too old.
+
+### Wrong answers
+
+Replies do not wait for a comparison, so **a copy that has gone wrong can answer wrongly until it is
+caught**. Its replies are not taken back, and what the other two hold is what happened. Views are: once a copy is
+caught, a *doubt* is logged, and every view that may have come from it is loaded again, wherever its client is by then.
+If its process ends before the primary has heard of it, that waits until the node is back. A copy that ends before it is caught is never doubted, so our clients load a resumed view again, usually within half a minute, and [other clients](../../docs/reference/protocol.md#minor-versions) are sent their rows afresh.
+If it is a copy of the directory, its node's gateways go back to what a majority last agreed on until it has been rebuilt.
+
+| What went wrong | Caught by | Within |
+|---|---|---|
+| A transaction wrote, sent or returned something different, even if nothing is left of it | The next comparison | About a quarter of a second |
+| A bit flipped in a row, an index, the module, its schema, a session or a receipt | The audit, which recomputes the hashes from them; or sooner by a write or a snapshot | Five minutes, plus the time that a pass takes |
+| A bit flipped in a view actor's own copy of a row | A comparison with the world's rows: at each audit, and before that copy is replaced or dropped | The same |
+| A bit flipped in a live query's plan, or in a visibility rule | A checksum: at each audit, a little before each batch of changes, and as the query ends | The same |
+| A bit flipped in an index of live queries, a live total, or a gateway's list of a query's watchers | A second index, or a checksum. The copy is rebuilt, or the process exits | Before it is used |
+| A bit flipped in an input that was waiting for the log | Its checksum. The primary drops it, and its gateway or its client repeats it | Before it is logged |
+| A bit flipped in a log entry in memory | Its [seal](../../docs/internals/formats.md#an-entrys-seal), or the log's note of what it put in that place. The process exits, and reads the entry from its disk when it starts again | Before it is run, sent, written or archived |
+| A bit flipped in the world's time, in its archive's name, or in a change that is kept for resuming views | A second copy, or a checksum. The copy is rebuilt, or the process exits | Before it is used |
+| A bit flipped in a copy's vote, its commit index, or its counts of votes and acknowledgements | A second count of what its peers have said. The process exits | Before it commits, leads or votes by it |
+| A bit flipped in a request before it was admitted, or in a message to a client | Nothing | |
+
+Use ECC memory.
+
+### No majority
+
+If no two copies agree, or two differ while the third is down, none can be trusted. All show `stopped`
+and refuse calls and queries. Bring back the third, or restart the nodes one at a time: a restart
+replays the log, and once two agree the other is rebuilt. If they still differ, the replay itself is
+at fault. Check that the nodes run the same binary, and run `reprise verify` on each.

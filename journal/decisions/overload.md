@@ -74,3 +74,28 @@ denied, which is cheap. The second is harsh for the same reason. That is why the
 A release build with 5,000 players, at a load average of 90 to 130, showed a flaw in the benchmark. One slow step
 ended the search at 33,000 a second, and the "overload" then answered 1.72 times that. The search now takes
 three such steps in a row.
+
+## The rules in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+A gateway times how long committed entries take to be executed and to reach it. Once that has been over
+50 ms for half a second, it keeps only as many calls in flight as the world answers in 50 ms plus the
+time to commit, and refuses the rest. A session with nothing in flight may go up to twice as far as one
+with a great deal. Replies then wait for the connection's next write. It ends
+half a second after the last refusal that was made while entries were late. An owner who is alone on a gateway is never refused in this way.
+
+**A deep pipeline waits before it is refused.** When a session has had 16 calls in flight within the last second, a call that would be `overloaded`
+waits instead, and the gateway reads nothing more from that socket until an answer makes room. This goes for the bounds on a
+session's and a gateway's calls too. A session is refused only once it has been held to fewer than 16 for a second.
+
+Well before any of that, once the primary's thread is 5 ms behind, accounts that have lately used over 30 ms may log only seven
+eighths of the work that they have just had done, until it has caught up.
+
+| Who is behind | What happens |
+|---|---|
+| One copy or its gateway, by 40 ms for 160 ms | Its peers [invite its players](../../docs/reference/limits.md#keeping-players-spread), if they are prompt themselves |
+| One replica, by 480 ms | It takes no new clients, and closes the connections that remain one by one, over 4 s at most, until it has caught up. At 960 ms it closes them all. If it loses 65,536 more entries, it skips to a peer's snapshot |
+| Most voters, by 320 ms | They keep their clients. While they are also 256 entries behind, and not replaying, every gateway refuses calls |
+| A gateway, by half a second in two turns running | It closes the connections that make up the costliest quarter of its output, with `overloaded` |
+| A client, by a second or by a full socket | Its updates are held and merged, and each write waits until it has read the last. It is closed with `too_slow` at 4 MiB behind a full socket, beside one change of view and the rows of one query or 4 MiB, or after 20 s without a sign of reading. Its other queries are run again as it reads |

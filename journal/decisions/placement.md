@@ -97,3 +97,55 @@ All of this is extrapolated, for 40,000 worlds. Nothing was run at this size.
    `reprise world list` would need pages.
 
 A node's own pings, its repairs and the time that they take stay as they are at 100.
+
+## The rules in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+### When a copy makes no headway
+
+A node whose disk is stalled or full counts as away: it is given nothing, is listed as not up, and after the grace period its copies are made elsewhere.
+So are those of a node whose copy of the directory is stuck.
+
+One voter or joiner is replaced, if another node can take it, once its world has served for a grace period while it has not served and has come no further.
+That covers a copy that has hung, has stopped for good, keeps falling behind, or cannot reach its primary. Its node is then the last choice for that world, for twenty grace periods.
+
+- A slow rebuild is left alone. Each piece that is fetched, shard that is read and entry that is run is headway, and any one step has a second more for each 10 MB of the world.
+- A world that does not serve is left alone, so [a poison input](../../docs/operate/recovery.md#a-poison-input) moves nothing. So is one with four stuck copies.
+- A joiner that cannot reach the primary first asks a voter that it does reach to take over. A primary that no longer hears from the directory is taken over from.
+
+
+### Worlds
+
+`reprise publish` creates a world that is new, and so does `reprise world create`. `reprise world
+delete` asks you to type the name, unless it is given `--yes`. The world first commits an *end* in its own log, after
+which no copy runs anything, and sends its archive all that came before. Only then is its name freed, and each node
+removes its files when it hears. The name can be used again at once, for a new and empty world, whose positions begin beyond the old one's.
+
+If the world has no primary, or its archive is failing or has been given to other voters but not to the primary, the command says so and changes nothing. `--force` needs neither,
+and the archive may then lack writes. If no end can be committed, it has each voter *abandon* the world, by a record in its own log. All but one must do so or
+have been [declared lost](../../docs/operate/recovery.md#a-machine-that-is-gone-for-good), since two could go on serving it. If one has a new disk that is not yet seated, all must, since its old machine could be the second. Otherwise the command names them, and changes nothing. A deletion
+that is cut short after the end is finished by the world itself, or by running the command again. A world that has stopped,
+or is in a long call, is deleted like any other.
+
+Each world has a random *nonce*, which its status shows. A command that deletes, overwrites or copies a world looks that up first, and
+[sends it with every request](../../docs/reference/http.md#which-world). So a request that arrives late does nothing to a later world of the name.
+
+A world is placed on the nodes with the least load: their copies, their worlds' memory, and their
+reducers' work, each evened out by itself. One copy weighs as much as 1% of a machine's memory or of a
+core. So worlds that turn out hot or large are moved apart, and the quiet ones make up the numbers.
+Whether a node has room is judged by [all that its copies take](../../docs/reference/limits.md), and not by their rows alone.
+The work of sockets and views is not weighed. Nothing moves for balance while a repair or a drain is
+waiting, or a node is in its grace period. Primaries are evened out by hand-overs, among the nodes
+that have been up for ten seconds, so a `reprise failover` may later be undone.
+
+
+### Limits
+
+- A world that is created in the seconds before the directory learns of a machine's loss may be placed
+  on it. If another of its voters then reboots before the repair, it waits for `reprise node lost`. If two
+  of its machines were lost it cannot start, and its creation is not acknowledged. Declare them lost, delete it with `--force`, and create it again.
+- A node keeps its epoch and its vote in each world that it has once held, until that is deleted. Of deleted worlds, it and the directory keep only the runs of their ids.
+- No one has the address of a node that was retired before revision 5, or that was listed only in what an
+  [accepted loss](../../docs/operate/recovery.md) gave up. It hears if it knows a voter of the directory, or its `--join` names a running node. Otherwise stop it.
+- [What would break first at 1,000 machines](placement.md#at-1000-machines).

@@ -142,3 +142,73 @@ a node's record of how far it has run were not caught in 1,708. All three are no
 On a busy 32-core machine, in a debug build, one run each: from sending a call that one copy runs
 differently to that copy's report took 107 ms on a replica and 156 ms on the primary. Both were serving
 again 10 ms later, in a world of two rows. Rounds are 250 ms apart.
+
+## The rewind in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+A reducer that panics or loops only fails its own call. A poison input is one that trips a fault in
+Reprise itself, and so stops every copy at the same place.
+
+- **A panic** stops that world once a replay has panicked there too.
+- **An abort**, a segmentation fault or a stack overflow takes the process down. After the second at one
+  position, the same binary does not try again: the world is *quarantined*. Run nodes under something
+  that restarts them. A kill, even for lack of memory, is never blamed on an input.
+
+The node and its other worlds keep running. The status has the input's position as `stopped_at`. A
+stopped copy still logs and votes, and if any voter has got past the input, it takes that one's
+snapshot and carries on by itself. Otherwise there are two ways out.
+
+**A fixed binary.** Install it on any one voter and restart that node. It runs the input, and the
+others take its snapshot. Nothing is lost, but no one checks that voter's state, so install it on all three
+if you can. (Any change to the binary's file lifts the quarantine, and
+so does removing `aborts` from the data folder.)
+
+**A rewind.** On the machine of any one voter, which can keep running, and with the cluster's own admin token:
+
+    $ reprise rewind --world meadow --data /var/lib/reprise
+    meadow is as it was at position 1206, and is paused until you publish to it
+    $ reprise publish --world meadow        # a module that avoids the fault
+
+The command replays that voter's data folder to the position before the input, so it needs no archive, but
+does need the memory for the world. It [restores](../../docs/operate/backups.md#restoring) that state as a *spare* world, named
+`rewind-ID-POSITION`, and only then deletes the stopped world. It restores the state again under the old name, with
+the same quota and read copies, and deletes the spare. So the state is on three machines throughout, and the
+cluster needs room to hold the world twice. For a world of over 1 MiB it makes sure of that before it deletes, by filling a third world, `rewind-ID-POSITION-trial`.
+If a live world has either name, and is not paused in that very state, the rewind is refused. One that is written or published to meanwhile is not deleted.
+So a rewind that lacks room is refused with nothing changed, and after the deletion nothing is refused for want of room. The input is dropped, and so is all that was
+logged after it. As after any restore, sessions are forgotten, so a call in one whose outcome
+a client never learned may or may not have run. A call with an idempotency key can be repeated safely.
+
+The new world is *paused*: it answers queries and takes imports, but runs no reducer and fires no timer, and
+it refuses calls and connections with `unavailable`. Otherwise an overdue timer, or a client that tries
+again, would stop it at once in the same way. Any publish ends the pause, even one of the same module.
+
+Nothing that a client has seen is lost, provided that no copy has ever run the input. So the command asks
+every copy, and **stops unless you add `--accept-loss`** if one of them:
+
+- cannot be asked, or has not stopped at that input;
+- ran further before it stopped, as when a new binary cannot replay what the old one ran. Going back to the
+  old binary is then the better cure;
+- cannot be sure, because it has not served the world since its machine was rebooted (or, with
+  `--no-mark`, since it was restarted).
+
+It also stops if a copy has been removed, and the world has not been seen to serve since that copy went, which takes some seconds. From then on
+that copy is sent none of the log until its node has heard of the removal. And it refuses a folder that holds another world of the name, such as another cluster's. If the stopped world cannot be
+[deleted](../../docs/operate/fleet.md#worlds) without `--force`, that too takes `--accept-loss`.
+
+Just before it deletes the world, the command *fences* it and asks again. A fence is an entry in the world's log that
+no copy runs, so no copy can catch up and serve, whatever binary it is given. If the command stops there, the world
+says `fenced`. Run the command again, or lift the fence with `reprise rewind --world meadow --cancel`.
+
+The command also saves the state as `rewind-NAME` in the data folder. If it is cut short, run it again with the
+same folder, and publish nothing until it has finished. If that machine is lost after the stopped world was
+deleted, restore the spare from any of its voters' folders, and then delete it:
+
+    reprise restore --world rewind-3-1206 --as meadow --data /var/lib/reprise
+
+That world is not paused, and you must give it its quota and read copies yourself. The stopped world's log goes
+with it, so copy the data folder first if you want to report the fault.
+
+A rewind does not help if the fault lies outside any transaction, when `stopped_at` is null, nor in the
+directory of worlds. Those need a fixed binary.

@@ -78,3 +78,31 @@ of its blocks is mended, so it exists again only when the whole transfer is dura
 **A forged snapshot** could decompress to any size. A cap on the total would have been a cap on worlds, so the bound is a ratio: no block
 may grow more than 64 times, the writer pads those that would, and no two blocks overlap. We had assumed that none ever did. The
 simulator found 31 seeds in 2,000 where they do: a table with two identical indexes used the same blocks for both.
+
+## The rules in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+A copy takes a snapshot when its log would take about ten seconds to replay (`--snapshot-replay-ms`)
+or has grown large (`--snapshot-log-bytes`), while play goes on. It writes only a state whose hashes a
+majority has logged at that very position, reads the snapshot back, and then trims the log. While two copies
+of three are down, or disagree, the log therefore grows.
+
+A copy also *scrubs* its snapshot: it reads it through once an hour (`--snapshot-scrub-ms`), at most a megabyte at a time.
+If it finds damage it logs `snapshot failed`, and writes a whole new snapshot from memory. The reads go through the
+operating system's cache, so damage on the device is seen only once the file has left that cache.
+
+A copy that is too far behind, or whose snapshot is damaged, fetches one from a peer, and resumes if it
+is interrupted. Do not remove files from a data folder to make room: snapshots share their packs.
+
+A copy takes from a peer only a *proven* snapshot, one that a majority has borne out, and runs the rest of
+the log itself. So a copy that has gone wrong cannot pass its state on. If the peer's is older than the copy's
+own log, the entries between come too: one sound copy is always enough to rebuild another.
+
+If no peer has one, a voter takes [the archive's](../../docs/operate/backups.md), and the log since, as far as it has itself found the archive to have its history.
+Up to `--archive-backlog-bytes` of that log is held in memory until the next snapshot. If there is more, the copy runs it a segment at a time, and saves the
+first state from there on that a majority bore out. A primary with no memory for that beside its own state lets go of its own meanwhile, if the world cannot go on anyway.
+
+The world waits in one case: a copy is behind, the one peer within reach has lost its proven snapshot and can take none from the archive, and the
+third is away. That peer may have a newer snapshot, but no one can check it. If the third is gone for good, 
+declare it lost, and the peer's state is taken to be right.

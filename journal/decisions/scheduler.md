@@ -86,3 +86,49 @@ can earn a window that loops then spend. A rule in the world that skips a sessio
 
 Timers are still held back inside the world, by a pause for each reducer, because a tick does not say which timers it will fire.
 They have since been given [a share of the thread](timers-share.md).
+
+## The rules in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+One call is stopped by its budget: 1 ms of [metered work](../../docs/reference/metering.md), or what its reducer declares. Only
+that can make a call fail. Real time decides the order of calls, before they are logged.
+
+The primary times every call, and charges its *cost* to the caller's *account*. Each reducer has a queue that
+earns one second of credit each second. The account that has lately used least goes first, as soon as the
+queue can pay the *price* of its call: what that reducer usually costs, plus the call's bytes, plus whatever the
+account's earlier calls to it cost beyond their prices. So cheap calls do not wait, a burst is queued, and one
+caller's debt delays no one who has used less. A call is `throttled` if the calls ahead of it come to over a second, or
+once it has waited a second, of which half went on other calls or on timers. Waiting for the log, or for a stalled machine, throttles no one.
+
+| What | Costs |
+|---|---|
+| A call that takes the time *t* | *t* + *t*² / 0.4 ms. The second part stands for the waiting that it causes to others. So 1 ms costs 3.5 ms, and 10 ms costs 260 ms |
+| One that uses up its budget | Four times that, but at most 4 s the first time. An account that has done so within 100 s pays twice as much again for each other reducer in which anyone has within 2 s, up to 2 s in all. It pays the same on top of such a reducer's usual cost |
+| A `disconnect` that uses up its budget | The same as a call. It always runs, so this is added to the next `connect` of that player, and of a guest's address |
+| Arguments | 0.2 µs for each byte beyond the first 200 or so, which comes to 5 MB a second |
+| The owner's calls | Nothing, unless they use up their budget |
+| An issued token's calls | Just *t*, unless they use up their budget |
+
+- **Time** is what the thread spent running, and at most 100 times the call's metered work.
+- **An account** belongs to an identity, however many sessions it has. Identities are free, so the guests of one address
+  share an account for HTTP calls, for `connect`, and until they have played for 30 s without being throttled. The primary remembers that for 100 s
+  after their last call, so they have their own account when they reconnect, to whichever node, and for `connect` too. Addresses in
+  [`--trusted-networks`](../../docs/operate/security.md) speak for many, and have no account.
+- **The usual cost** of a reducer is the least that several accounts in a row have cost: three can show 1 ms, and it takes
+  nine to show the most, 2 s. One cheap call brings it down.
+- **Recovery needs nothing.** Use and debts halve every 10 s, and a debt also shrinks by 20 ms each second. A publish forgives
+  every debt, and so does a change of primary.
+- **A logged call cannot be stopped,** so an account may have only one in the log at first, and again after any that costs 2 ms. Each
+  cheap call earns it one more, up to 128 ms of budgets, or 1 s for an issued token and 8 s for the owner. A reducer whose last call cost 2 ms also has one in the log at a time.
+- **A session's calls keep their order,** so one that waits holds up the rest. If its queue is refusing others, it is
+  refused when its caller calls another reducer, unless it can be paid for within 5 ms, with all that are ahead of it.
+- **A refusal is logged** in the call's place, in a few bytes. The session's gateway then refuses calls to that reducer by itself
+  until `retry_after_ms` has passed.
+
+**Timers** are never refused. They are fired by *ticks*, inputs that the primary logs, each of which fires at most 256 timers, or 1 ms of
+metered work. A timer counts as at least a nanosecond for each byte that it changes, in its own row too. Ticks are timed as calls are, and may fill the thread up to 80% with the time that calls leave. However many calls there are, ordinary
+timers may have half of the thread. [Background](../../docs/guide/modules.md#timers) timers have ticks of their own, which get what the ordinary ones leave too, and
+at least a tenth. While the thread is 5 ms behind, or most voters are swamped, each kind gets only its least. Within each kind, timers fire in the order in which they are due. A timer that uses up its budget
+pauses its reducer's timers for 50 times its metered work, and those of other reducers pass them. So does one that is *breeding*:
+it fires over 1 s late and leaves more timers than it found, or sets one in its own table for no later than it was due itself, or closes a circle of timers in several tables that gets no further. The least pause is 5 ms, and nothing is deleted.

@@ -66,3 +66,21 @@ not all get in to the old nodes. They got in to the new ones, which stayed under
 primary and then a paused replica gave 245 and 224 ms in the one quiet run, and 340 and 410 in another. The old code, in four busy runs, gave 435
 to 496 and 341 to 377. A run of eight faults in a row gave 886 ms against the old code's 384, with the longer patience still in; its victims had some four
 times as many players to lose, since players now come back to them. It needs a quiet machine.
+
+## The rules in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+Every copy of a world knows how many players each node has, since sessions are part of the world's state. A copy
+that has been serving and prompt for a second *invites* players from the peer that can best spare them:
+
+- one that has more than it does, by over an eighth and eight players besides; or
+- one that has said it is slow, because changes have kept reaching its gateways over 40 ms late, or its executor is 160 ms behind.
+
+It asks for at most one in 64 of the world's players every 160 ms. The peer passes the invitation on to at most that many of its players, drawn
+at random from those who have been there for a second, and each reconnects and resumes its view. So a node that comes back empty has its share within about five seconds, no one
+is sent to a copy that is down or behind, and while every copy is slow no one moves. A read copy invites from the voters, and they from it.
+A node that is too weak for an even share does not settle at a smaller one: it gives players up while it is slow, and invites them back once it is not.
+
+An invitation closes no connection. A client that is too old to know of invitations, or that was told to use only one node, stays where it is.
+A node that is stopping closes its connections one by one, over a second at most. One that is cut off, or whose disk has stalled, closes them all at once.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With views off the world's thread, [10,000 players hold](../../docs/reference/performance.md#the-latest-figures). With 15,000, every action is answered, but reply p99 is 15 to 20 ms
+With views off the world's thread, [10,000 players hold](figures-before-revision-6.md#the-latest-figures). With 15,000, every action is answered, but reply p99 is 15 to 20 ms
 against a limit of 10. An action takes 7.9 µs on the world's thread, against a target of 7. All figures here are single runs of `dd53b22`, with 0.2 GB
 for 10 s, on a 32-core EPYC virtual machine.
 

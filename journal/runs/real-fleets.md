@@ -1,6 +1,6 @@
 # Fleets on real machines
 
-The figures are in [PERFORMANCE.md](../../docs/reference/performance.md#the-fleet). This is what went wrong on the way to them. Everything
+The figures are in [PERFORMANCE.md](figures-before-revision-6.md#the-fleet). This is what went wrong on the way to them. Everything
 here was run, on virtual machines whose speeds differ by up to two times, unless it says otherwise.
 
 ## The first full run never ended

@@ -1,6 +1,6 @@
 # Trying to refute the limits
 
-The README lists [limits that may have no fix](../../README.md#limits-that-may-have-no-fix). Someone who wrote none of the code took each in turn. An argument stood if it showed two runs that a node
+The README lists [limits that may have no fix](../../docs/reference/guarantees.md#their-limits). Someone who wrote none of the code took each in turn. An argument stood if it showed two runs that a node
 cannot tell apart and that need different answers, or another promise that a fix would break. That a fix would be slow, or much work, was not enough.
 
 **These fell,** and are bugs.

@@ -197,7 +197,7 @@ pub const TWO_HISTORIES: &str = "the cluster has two histories, since its founde
     data folders of the other, and start the nodes that are kept; the rest can then join on empty folders";
 /// Why a copy has stopped, if the directory has only one history.
 pub const WORLD_HAS_TWO_HISTORIES: &str = "this world has two histories, since its first voter was put back to when it was \
-    alone, or a reader of it has been broken into. Other worlds go on, so read `Two histories` in RECOVERY.md before \
+    alone, or a reader of it has been broken into. Other worlds go on, so read `Two histories` in docs/operate/recovery.md before \
     you move any folder";
 const OUTGROWN: &str =
     "this disk is from when the cluster had one node; setting it aside, and starting again";

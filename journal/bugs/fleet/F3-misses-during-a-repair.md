@@ -3,7 +3,7 @@
 **This is open. One fix was tried, and failed.**
 
 **How it showed.** PERFORMANCE.md had one run of `fleet`, with no miss. On another idle machine of 32 cores, `dce1050` missed 17,141 and 20,799 calls after the loss of a node.
-[It now has more runs](../../../docs/reference/performance.md#the-full-sizes-again): 0 and 3,672 misses at `dce1050`, and 639 to 12,504 at `a8dd1ed`. That spread is too wide to say which is worse. No answer was wrong.
+[It now has more runs](../../runs/figures-before-revision-6.md#the-full-sizes-again): 0 and 3,672 misses at `dce1050`, and 639 to 12,504 at `a8dd1ed`. That spread is too wide to say which is worse. No answer was wrong.
 
 **Cause.** Twelve nodes and their players take about 26 of the 32 cores, and the reply p99 is over 120 ms before any loss. When the 30 s of grace end, about 100 copies are made again, up to four at a time on each node,
 and they replay on the threads that serve the players. In the four runs whose logs we timed, the executors then took about two cores more, and every report of an overloaded gateway or a lagging copy came in the next 12 s.

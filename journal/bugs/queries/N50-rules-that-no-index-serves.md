@@ -36,3 +36,33 @@ A first binding need read nothing if the load, which has found the same plain qu
 
 **The tests of what is left** are expected to fail: `an_index_is_used_under_any_rule` and `a_crowd_keeps_joins_of_many_rows_to_one_under_a_rule_with_exceptions` in `fog.rs`,
 `a_crowd_keeps_its_joins_by_a_column_that_is_not_unique_under_a_personal_rule` in `many_to_one.rs`, and `a_crowd_keeps_long_limits_that_it_opens_all_at_once` in `crowds.rs`.
+
+## The rules in full
+
+This is the manual's text at efa92482. The manual now gives only what a user acts on.
+
+The rule is tried first, so none of a player's own conditions is ever tried on a hidden row, and a change to one is not charged to the live queries that it would match. Nor do those conditions
+ever choose an index that could lead to hidden rows, so a query costs the same whatever it guesses about them. To that end the node keeps a copy of each of the table's indexes for the rows that the
+rule shows to everyone. **For the part of a rule that differs from player to player, give the table an index:**
+
+| With the rule | Index |
+|---|---|
+| `NOT is_cloaked`, or `cloak <> 1` | None is needed, for up to 16 comparisons with no pattern, on columns that follow no list of texts or structs |
+| `owner = :caller`, or `party IN (…)`, alone or as in `cloak <> 1 OR owner = :caller` | `owner`, or `party` |
+| `owner <> :caller`, or `owner NOT IN (…)`, alone or after `AND` | `owner`. Each read pays for all the rows that this hides from its player |
+| `level <= (SELECT …)`, with levels below 128, and queries by `x` and `y` | `(level, x, y)` |
+
+A unique key can always be looked up, and costs the same whether or not a hidden row has it. Any other query reads all that the rule alone leads to, which may be the whole table, even with a `LIMIT`.
+`EXPLAIN` says so. The hidden rows among those count as 32, or as the next power of two. Under the last two kinds of rule, a join by a column that is not unique reads all the visible rows that pass its other conditions.
+If the rule has a pattern, or tests a column that follows a list of anything but numbers, each key that is looked up pays for trying it on the longest row that there could be, until the whole table has
+been paid for. So put the columns that a rule tests first.
+
+A live join stays one if each table that has a rule is joined by a unique column, one table is narrowed by `=`, `IN` or a range with two ends, and any rule on the other is like `cloak <> 1` or
+`cloak <> 1 OR owner = :caller`. That rule may also have `owner <> :caller` or `owner NOT IN (…)`, if both join columns are unique and `owner` is not optional.
+A rule like `cloak <> 1`, even with `OR :caller IN (SELECT …)`, counts as none in all this. Any other join is followed as a
+[subquery](../../../docs/guide/sql.md#cost) is, though it may find about 25,000 values.
+
+An index [should be used](../../../docs/guide/sql.md#cost) under any rule, and a live join should serve a crowd under any. Where this section says otherwise, that is the [known issue](../../../KNOWN-ISSUES.md) N50.
+
+The values that a rule's subquery finds for a player are not secret from that player: costs can show which parties they are in, and how many rows were read to find that out. That is the [known issue](../../../KNOWN-ISSUES.md) N40.
+`EXPLAIN` does not run a rule's subqueries, and shows a player the plan for an example of what they might find.

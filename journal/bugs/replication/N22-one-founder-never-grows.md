@@ -38,3 +38,21 @@ Each message about a log has one more byte.
   until the flush it commits nothing and names the epoch to no one (`lone::a_lone_voter_names_no_epoch_that_it_may_yet_forget`). The check has no exception now, since the next life draws another epoch ([N56](N56-learner-keeps-twin-entries.md)).
 - *A learner kept following a deposed primary.* That was the harness. A machine that is off there sees no link go down, and the harness did not report the gap in its primary's messages, as a node does.
   `a_learner_that_sleeps_through_a_change_of_primary_goes_by_the_gap` has it both ways. Nor does a learner that is behind find a primary that neither its log nor the harness's directory names.
+
+## The rules in full
+
+This is the manual's text at efa92482.
+
+A configuration of *one* seat has no second node to remember anything. So a lone voter that has rebooted waits half a second to be called before it stands,
+and says in each message that it is alone. A copy that knows of two seats takes nothing from it, and has it start again (`lone.rs`), as it does a learner that has followed it.
+The voter does not wait to be told, once any message has named a growth of its era.
+A change that a lone voter has flushed counts as committed when it starts. A lone founder whose directory is not the one that it founded learns the voters from the log, like a node that has joined.
+A copy that knows of no seat puts its primary's growth (see below) on disk before any entry, and then applies no configuration from the time alone.
+Nor does a copy that knows of a growth apply one of one seat from an era before its own.
+
+No one remembers for a lone voter which epochs it has led. So each new life draws the one that it stands for from the next two million or so, forced or not, and an entry's id still names one entry.
+
+If the founder seats another node before it is called, there are two histories. So each configuration names its *growth*, the change that first gave the world two seats.
+Messages carry their world's, and pings the directory's. A copy that meets another of the same era [stops](../../../docs/operate/recovery.md#two-histories), and tells the other copies.
+If it is the directory's, its whole node stops, and so does every node that it pings (`rivals.rs`).
+An offer of a snapshot also names its sender's growth, and says whether it is alone. A copy ignores one from a peer whose entries it would refuse. One that knows of the growth and of no seat ignores any from a copy that has yet to come to the growth.

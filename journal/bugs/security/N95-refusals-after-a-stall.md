@@ -7,7 +7,7 @@
 
 **Cause.** Shown in the tests' model of a world, and not in that run. The stall leaves about 60,000 calls, which commit together. Each then waits longer than the one before, though the queue is shrinking fast,
 and a gateway begins to limit calls once entries have been late for half a second (`gateway/src/admission.rs`). The rule is as old as `dce1050`, which stayed just inside it. The corrections made an action
-[17% dearer](../../../docs/reference/performance.md#what-the-corrections-cost). In the model no call is refused at 10 or 11 µs an action, 966 are at 12.3, and 17,640 at 16.3.
+[17% dearer](../../runs/figures-before-revision-6.md#what-the-corrections-cost). In the model no call is refused at 10 or 11 µs an action, 966 are at 12.3, and 17,640 at 16.3.
 
 **Tried.** Not beginning to limit calls while those in flight are below a straight line from their peak to none, 2 s after entries became late. In the model, none of those calls was then refused. But:
 

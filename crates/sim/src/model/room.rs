@@ -4,7 +4,7 @@ use reprise_types::{Features, IndexId, Reducer, Revision, Table, TableId, Trigge
 
 use super::{Model, State};
 
-/// What a world's indexes may take before they count, by LIMITS.md.
+/// What a world's indexes may take before they count, by docs/reference/limits.md.
 const FREE_INDEX_BYTES: u64 = 1 << 20;
 /// Counted for each entry of each index, the primary key's too.
 const ENTRY_BYTES: usize = 4;

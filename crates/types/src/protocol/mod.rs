@@ -23,7 +23,7 @@ use crate::{
 /// The version that this build speaks.
 pub const VERSION: u32 = 1;
 
-/// What a client gives as `minor` in its URL, if it does all that PROTOCOL.md asks under that number.
+/// What a client gives as `minor` in its URL, if it does all that the protocol asks under that number.
 /// A client that gives none is told to update at the first point where that matters.
 pub const MINOR: u32 = 1;
 

@@ -58,7 +58,7 @@ const COMPARISONS: [(&str, Accepts); 6] = [
 #[derive(Clone)]
 pub(super) struct Condition {
     pub(super) sql: String,
-    /// As LIMITS.md counts them.
+    /// As docs/reference/limits.md counts them.
     pub(super) comparisons: usize,
     meaning: Arc<Meaning>,
 }

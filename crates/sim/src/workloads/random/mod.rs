@@ -32,7 +32,7 @@ pub(super) use values::any_value;
 const DESIGNS: usize = 32;
 /// One game in so many is a hoard instead.
 const HOARD_ODDS: u32 = 8;
-/// In one player's view, by LIMITS.md.
+/// In one player's view, by docs/reference/limits.md.
 const MAX_UNINDEXED_COMPARISONS: usize = 32;
 
 /// Games with generated schemas. Each design is made when a seed first draws it.
