@@ -72,6 +72,12 @@ trait Dialect {
     /// What something that the module calls `name` is called in this role.
     fn identifier(&self, name: &str, role: Role) -> String;
 
+    /// What a table, a reducer or a look-up is called if its usual identifier would be another's too.
+    /// This keeps more of the module's spelling.
+    fn literal_identifier(&self, name: &str) -> String {
+        self.identifier(name, Role::Variant)
+    }
+
     fn type_name(&self, ty: &Type, names: &TypeNames) -> String;
 
     /// The same, as it is written inside an enum.
@@ -98,6 +104,19 @@ enum Role {
 }
 
 impl File {
+    /// Whether `existing` is this file as it was generated earlier, so that replacing it loses nothing.
+    ///
+    /// It must begin with one of this file's first two lines. The first names the generator. In a file
+    /// of the C# client, the second is the source's own first line, which its older copies begin with.
+    pub fn may_replace(&self, existing: &[u8]) -> bool {
+        let existing = String::from_utf8_lossy(existing);
+        let Some(first) = existing.trim_start_matches('\u{feff}').lines().next() else {
+            return true;
+        };
+        let mut comments = (self.text.lines().take(2)).filter(|line| line.starts_with("//"));
+        comments.any(|line| line == first)
+    }
+
     fn fixed(path: &str, text: &str) -> Self {
         let (path, text) = (path.to_owned(), text.to_owned());
         Self { path, text }

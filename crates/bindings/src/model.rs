@@ -1,5 +1,7 @@
 //! What a template is given: the part of a schema that its audience may use, in its language's words.
 
+use std::collections::BTreeMap;
+
 use reprise_types::{Field, Index, Reducer, Schema, Table, TableKind, Trigger, Type, Visibility};
 use serde::Serialize;
 
@@ -85,9 +87,10 @@ impl Model {
         let (names, rows) = name_types(&tables, &reducers, dialect);
         let mut speller = Speller { dialect, names };
 
-        let tables = tables.iter().zip(rows);
-        let tables = tables.map(|(table, row)| (table, speller.table(table, row)));
-        let (events, tables): (Vec<_>, _) = tables.partition(|it| it.0.kind == TableKind::Events);
+        let (events, tables): (Vec<_>, _) =
+            (tables.into_iter().zip(rows)).partition(|it| it.0.kind == TableKind::Events);
+        let (tables, events) = (speller.tables(tables), speller.tables(events));
+        let identifiers = speller.methods(reducers.iter().map(|it| &it.name));
         let named = speller.names.named.clone();
         let mut shapes = |wanted: fn(&Type) -> bool| {
             let named = named.iter().filter(|it| wanted(&it.ty));
@@ -96,9 +99,11 @@ impl Model {
         Self {
             structs: shapes(|ty| matches!(ty, Type::Struct(_))),
             enums: shapes(|ty| matches!(ty, Type::Enum(_))),
-            tables: tables.into_iter().map(|(_, table)| table).collect(),
-            events: events.into_iter().map(|(_, table)| table).collect(),
-            reducers: reducers.iter().map(|it| speller.reducer(it)).collect(),
+            tables,
+            events,
+            reducers: (reducers.iter().zip(identifiers))
+                .map(|(it, identifier)| speller.reducer(it, identifier))
+                .collect(),
         }
     }
 }
@@ -175,35 +180,46 @@ impl Speller<'_> {
         }
     }
 
-    fn table(&mut self, table: &Table, row: String) -> TableModel {
+    /// Takes each table with the name of its row.
+    fn tables(&mut self, tables: Vec<(&Table, String)>) -> Vec<TableModel> {
+        let identifiers = self.methods(tables.iter().map(|it| &it.0.name));
+        let named = tables.into_iter().zip(identifiers);
+        Vec::from_iter(named.map(|((table, row), identifier)| self.table(table, row, identifier)))
+    }
+
+    fn table(&mut self, table: &Table, row: String, identifier: String) -> TableModel {
         self.names.reducer = None;
         let title = pascal_case(&table.name);
         let columns = self.members(&table.columns, Role::Field, &row);
         let parameters = self.members(&table.columns, Role::Parameter, "");
-        let lookup = |(place, index): (usize, &Index)| {
-            let name = match place {
+        let names = table
+            .indexes
+            .iter()
+            .enumerate()
+            .map(|(place, index)| match place {
                 0 => "get".to_owned(),
                 _ => format!("by_{}", index.name),
-            };
+            });
+        let lookup = |(index, identifier): (&Index, String)| {
             let pick = |members: &[Member]| {
                 let places = index.columns.iter().map(|&it| usize::from(it));
                 places.map(|place| members[place].clone()).collect()
             };
             Lookup {
-                identifier: self.method(&name),
+                identifier,
                 is_unique: index.unique,
                 parameters: pick(&parameters),
                 columns: pick(&columns),
             }
         };
         let key = table.key_columns().map(|it| format!("\"{}\"", it.name));
-        let lookups = Vec::from_iter(table.indexes.iter().enumerate().map(lookup));
+        let lookups = Vec::from_iter(table.indexes.iter().zip(self.methods(names)).map(lookup));
         let methods = Vec::from_iter(lookups.iter().map(|it| &it.identifier));
         let fields = Vec::from_iter(columns.iter().map(|it| &it.identifier));
         TableModel {
             name: table.name.clone(),
             key: Vec::from_iter(key).join(", "),
-            identifier: self.method(&table.name),
+            identifier,
             handle: self.class(format!("{title}Table"), &methods),
             columns_type: self.class(format!("{title}Columns"), &fields),
             lookups,
@@ -212,12 +228,12 @@ impl Speller<'_> {
         }
     }
 
-    fn reducer(&mut self, reducer: &Reducer) -> ReducerModel {
+    fn reducer(&mut self, reducer: &Reducer, identifier: String) -> ReducerModel {
         self.names.reducer = Some(reducer.name.clone());
         let returns = Field::new("value", reducer.returns.clone());
         ReducerModel {
             name: reducer.name.clone(),
-            identifier: self.method(&reducer.name),
+            identifier,
             parameters: self.members(&reducer.parameters, Role::Parameter, ""),
             returns: self.member(&returns, Role::Field, returns.name.clone()),
             signature: reducer.signature(),
@@ -234,9 +250,23 @@ impl Speller<'_> {
         }
     }
 
-    fn method(&self, name: &str) -> String {
-        let identifier = self.dialect.identifier(name, Role::Method);
-        Scope::without(self.dialect.reserved_members()).claim(identifier)
+    /// Distinct identifiers for the tables, the reducers or the look-ups of one class.
+    ///
+    /// If two names would have one identifier, both keep the module's spelling. Were it given to the
+    /// first, a new reducer could take it over, and a game's calls would silently go to that one.
+    fn methods(&self, names: impl Iterator<Item = impl AsRef<str>>) -> Vec<String> {
+        let names = Vec::from_iter(names);
+        let usual = |name: &str| self.dialect.identifier(name, Role::Method);
+        let mut uses = BTreeMap::<_, usize>::new();
+        for name in &names {
+            *uses.entry(usual(name.as_ref())).or_default() += 1;
+        }
+        let mut scope = Scope::without(self.dialect.reserved_members());
+        let identifier = |name: &str| match uses[&usual(name)] {
+            1 => usual(name),
+            _ => self.dialect.literal_identifier(name),
+        };
+        Vec::from_iter(names.iter().map(|it| scope.claim(identifier(it.as_ref()))))
     }
 
     /// C# lets no member of a class share the name of its `owner`, and two names may differ only in case.

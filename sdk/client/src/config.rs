@@ -12,7 +12,7 @@ pub struct Config {
     pub nodes: Vec<String>,
     /// Whether to use the other nodes that they name, too.
     pub discover: bool,
-    /// An admin token, a player's, or the studio's JWT. Without one, the client becomes a new guest.
+    /// An admin token, a player's, or the studio's JWT. If it is missing or empty, the client is a new guest.
     pub token: Option<String>,
     /// A PEM file of the authorities that may vouch for an `https` node, in place of the system's.
     pub authority: Option<PathBuf>,

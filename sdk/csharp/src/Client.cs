@@ -105,8 +105,8 @@ namespace Reprise
         public Task SetView(params Query[] queries) => ChangeView(queries, sql => false);
 
         /// <summary>
-        /// The rows of a live query that names columns or totals, by its text. What this returns is
-        /// kept, with its callbacks, for as long as the client.
+        /// The rows of one live query, by its text. Only here are those of a query that names columns or
+        /// totals. What this returns is kept, with its callbacks, for as long as the client.
         /// </summary>
         public LiveResult Result(string sql) => cache.Result(sql).CallingBackThrough(callbacks);
 
@@ -135,7 +135,7 @@ namespace Reprise
             var call = new Call<T>(callbacks);
             session.Calls.Add(new Invocation
             {
-                HasBrokenText = arguments.HasBrokenText,
+                Problem = arguments.Problem,
                 Reducer = reducer,
                 Signature = signature,
                 Arguments = arguments.ToArray(),

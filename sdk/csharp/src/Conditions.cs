@@ -12,15 +12,31 @@ namespace Reprise
         /// <summary>Takes the name that the query gives the row's table.</summary>
         internal readonly Func<string, string> Sql;
 
-        internal Condition(Func<string, string> sql) { Sql = sql; }
+        /// <summary>The operator that joins its outermost parts, if it has several.</summary>
+        private readonly string joiner;
 
-        public static Condition operator &(Condition left, Condition right) =>
-            new Condition(alias => $"({left.Sql(alias)} AND {right.Sql(alias)})");
+        internal Condition(Func<string, string> sql, string joiner = null)
+        {
+            Sql = sql;
+            this.joiner = joiner;
+        }
 
-        public static Condition operator |(Condition left, Condition right) =>
-            new Condition(alias => $"({left.Sql(alias)} OR {right.Sql(alias)})");
+        public static Condition operator &(Condition left, Condition right) => Join(left, "AND", right);
 
-        public static Condition operator !(Condition inner) => new Condition(alias => $"NOT ({inner.Sql(alias)})");
+        public static Condition operator |(Condition left, Condition right) => Join(left, "OR", right);
+
+        public static Condition operator !(Condition inner) =>
+            new Condition(alias => inner.joiner == null ? $"NOT ({inner.Sql(alias)})" : $"NOT {inner.Sql(alias)}");
+
+        /// <summary>A chain of one operator is written flat, since a node limits how deeply brackets nest.</summary>
+        private static Condition Join(Condition left, string joiner, Condition right) =>
+            new Condition(alias => $"({left.PartOf(joiner, alias)} {joiner} {right.PartOf(joiner, alias)})", joiner);
+
+        private string PartOf(string outerJoiner, string alias)
+        {
+            var sql = Sql(alias);
+            return joiner == outerJoiner ? sql.Substring(1, sql.Length - 2) : sql;
+        }
     }
 
     public sealed class Column<T>
@@ -29,23 +45,38 @@ namespace Reprise
 
         public Column(string name) { Name = name; }
 
-        public Condition Eq(T value) => Is($"= {Literal(value)}");
-        public Condition Ne(T value) => Is($"<> {Literal(value)}");
+        /// <summary>With null, it is <see cref="IsNull"/>.</summary>
+        public Condition Eq(T value) => value == null ? IsNull() : Is($"= {Literal(value)}");
+
+        /// <summary>With null, it keeps the rows that have a value.</summary>
+        public Condition Ne(T value) => value == null ? Is("IS NOT NULL") : Is($"<> {Literal(value)}");
+
         public Condition Lt(T value) => Is($"< {Literal(value)}");
         public Condition Le(T value) => Is($"<= {Literal(value)}");
         public Condition Gt(T value) => Is($"> {Literal(value)}");
         public Condition Ge(T value) => Is($">= {Literal(value)}");
-        public Condition In(params T[] values) => Is($"IN ({string.Join(", ", values.Select(it => Literal(it)))})");
         public Condition IsNull() => Is("IS NULL");
+
+        /// <summary>Whether it equals one of these. With none, it holds for no row.</summary>
+        public Condition In(params T[] values)
+        {
+            if (values == null) throw new ArgumentNullException(Name, "the list of values is null");
+            // SQL has no empty list. The node sees that no row can match this, and reads none.
+            if (values.Length == 0) return IsNull() & Is("IS NOT NULL");
+            var present = values.Where(it => it != null).Select(it => Literal(it)).ToList();
+            if (present.Count == 0) return IsNull();
+            var listed = Is($"IN ({string.Join(", ", present)})");
+            return present.Count < values.Length ? IsNull() | listed : listed;
+        }
 
         /// <summary>For a column of identities: whether it is that of whoever is asking.</summary>
         public Condition IsCaller() => Is("= :caller");
 
         private Condition Is(string test) => new Condition(alias => $"{alias}.\"{Name}\" {test}");
 
-        private static string Literal(object value)
+        private string Literal(object value)
         {
-            if (value == null) throw new ArgumentNullException(nameof(value), "use IsNull instead");
+            if (value == null) throw new ArgumentNullException(Name, "no value is above or below null");
             if (value is Timestamp) return Literal(((Timestamp)value).Microseconds);
             if (value is Duration) return Literal(((Duration)value).Microseconds);
             if (value is byte[]) return $"X'{BitConverter.ToString((byte[])value).Replace("-", "")}'";

@@ -20,7 +20,7 @@ namespace Reprise
         public string World { get; }
         public IReadOnlyList<string> Nodes { get; }
 
-        /// <summary>A player's token, or an administrator's. Without one, the client becomes a new guest.</summary>
+        /// <summary>A player's token, or an administrator's. If it is null or empty, the client is a new guest.</summary>
         public string Token { get; set; }
 
         /// <summary>Whether to use the other nodes that these name, too.</summary>

@@ -45,7 +45,7 @@ namespace Reprise
     }
 
     /// <summary>
-    /// The rows of a live query that names columns or totals. Each is its values by column, as in
+    /// The rows of one live query. Each is its values by column, as in
     /// <see cref="Reprise.Rows"/>. They are there while the query is in the view.
     /// </summary>
     public sealed class LiveResult

@@ -1,6 +1,7 @@
 // The values that a module has and C# lacks.
 
 using System;
+using System.Globalization;
 
 namespace Reprise
 {
@@ -37,6 +38,9 @@ namespace Reprise
             new Timestamp((time.ToUniversalTime() - Epoch).Ticks / 10);
 
         public DateTime ToDateTime() => Epoch.AddTicks(checked(Microseconds * 10));
+
+        /// <summary>The microseconds, as SQL takes them.</summary>
+        public override string ToString() => Microseconds.ToString(CultureInfo.InvariantCulture);
     }
 
     /// <summary>A span of time, in microseconds.</summary>
@@ -50,6 +54,9 @@ namespace Reprise
             new Duration(checked((ulong)span.Ticks) / 10);
 
         public TimeSpan ToTimeSpan() => TimeSpan.FromTicks(checked((long)Microseconds * 10));
+
+        /// <summary>The microseconds, as SQL takes them.</summary>
+        public override string ToString() => Microseconds.ToString(CultureInfo.InvariantCulture);
     }
 
     /// <summary>Nothing at all: what most reducers return.</summary>

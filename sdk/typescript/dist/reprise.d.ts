@@ -69,75 +69,6 @@ export declare class CallError extends RepriseError {
 	readonly outcome: "failed" | "refused" | "unknown";
 	constructor(outcome: CallError["outcome"], error: RepriseError);
 }
-/** Stands for the identity of whoever is asking. */
-export declare const CALLER: unique symbol;
-type Constant<T> = T extends {
-	tag: infer Tag;
-} ? Tag : T extends string ? T | typeof CALLER : T extends bigint ? bigint | number : T extends boolean | number | Uint8Array ? T : never;
-/** Something that is true of some rows. */
-export declare class Condition {
-	/** Takes the name that the query gives the row's table. */
-	readonly sql: (alias: string) => string;
-	constructor(sql: (alias: string) => string);
-	and(other: Condition): Condition;
-	or(other: Condition): Condition;
-	not(): Condition;
-}
-export declare class Column<T> {
-	#private;
-	readonly name: string;
-	constructor(name: string);
-	eq: (value: Constant<T>) => Condition;
-	ne: (value: Constant<T>) => Condition;
-	lt: (value: Constant<T>) => Condition;
-	le: (value: Constant<T>) => Condition;
-	gt: (value: Constant<T>) => Condition;
-	ge: (value: Constant<T>) => Condition;
-	in: (values: Constant<T>[]) => Condition;
-	isNull: () => Condition;
-}
-export type Columns<Row> = {
-	readonly [Name in keyof Row]: Column<Row[Name]>;
-};
-interface Parts {
-	conditions: Condition[];
-	join?: {
-		table: string;
-		on: string;
-		conditions: Condition[];
-	};
-	order: string[];
-	limit?: number;
-}
-/** Whole rows of one table. A query never changes: each method returns another. */
-export declare class Query<Row> {
-	#private;
-	readonly table: string;
-	constructor(table: string, parts?: Parts);
-	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
-	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Row[]>): Promise<Row[]>;
-	/** Keeps the rows for which a condition holds. */
-	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
-	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
-	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
-		Column<T>,
-		Column<T>
-	]): Query<Row>;
-	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
-	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
-	/** Keeps only the first rows. In a view, they are kept up to date. */
-	limit(rows: number): Query<Row>;
-	/** The SQL. */
-	toString(): string;
-}
-/** Removes the callback that it came from. */
-export type Unsubscribe = () => void;
-declare class Signal<Arguments extends unknown[]> {
-	#private;
-	add(callback: (...values: Arguments) => void): Unsubscribe;
-	/** What a callback throws is thrown again later, as from any event handler. */
-	emit(...values: Arguments): void;
-}
 declare const SCALARS: readonly [
 	"bool",
 	"u8",
@@ -207,6 +138,50 @@ export interface Schema {
 }
 /** The text by which bindings name a type, such as `list<{x: u32, y: u32}>`. */
 export declare function describe(type: Type): string;
+/** Stands for the identity of whoever is asking. */
+export declare const CALLER: unique symbol;
+type Constant<T> = T extends {
+	tag: infer Tag;
+} ? Tag : T extends string ? T | typeof CALLER : T extends bigint ? bigint | number : T extends boolean | number | Uint8Array ? T : never;
+type ConstantOrNull<T> = Constant<T> | Extract<T, null>;
+type Operator = "AND" | "OR";
+/** Something that is true of some rows. */
+export declare class Condition {
+	#private;
+	/** Takes the name that the query gives the row's table. */
+	readonly sql: (alias: string) => string;
+	constructor(sql: (alias: string) => string, operator?: Operator);
+	/** Throws `bad_arguments` for anything but a condition, such as the result of `===`. */
+	static check(value: unknown): Condition;
+	and(other: Condition): Condition;
+	or(other: Condition): Condition;
+	not(): Condition;
+}
+export declare class Column<T> {
+	#private;
+	readonly name: string;
+	/** The type is unknown if the world has no such column. */
+	constructor(name: string, type: Type | undefined);
+	/** With `null`, it is `isNull`. */
+	eq: (value: ConstantOrNull<T>) => Condition;
+	/** With `null`, it keeps the rows that have a value. */
+	ne: (value: ConstantOrNull<T>) => Condition;
+	lt: (value: Constant<T>) => Condition;
+	le: (value: Constant<T>) => Condition;
+	gt: (value: Constant<T>) => Condition;
+	ge: (value: Constant<T>) => Condition;
+	isNull: () => Condition;
+	/** Whether it equals one of these. With none, it holds for no row. */
+	in: (values: readonly ConstantOrNull<T>[]) => Condition;
+}
+/** Removes the callback that it came from. */
+export type Unsubscribe = () => void;
+declare class Signal<Arguments extends unknown[]> {
+	#private;
+	add(callback: (...values: Arguments) => void): Unsubscribe;
+	/** What a callback throws is thrown again later, as from any event handler. */
+	emit(...values: Arguments): void;
+}
 /** A row, a struct, or a call's arguments. */
 export type Fields = Record<string, unknown>;
 declare class RowSet {
@@ -236,6 +211,9 @@ declare class RowSet {
 		event: Fields
 	]>;
 	constructor(name: string);
+	/** What the rows follow, if the world has such a table or the view has such a query. */
+	get schema(): TableSchema | undefined;
+	set schema(schema: TableSchema | undefined);
 	/** Throws unless rows with these columns have all that the bindings promise. */
 	checkFit(columns: Field[]): void;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
@@ -251,6 +229,40 @@ export interface Rows<Row = Fields> {
 	position: number;
 	columns: Field[];
 	rows: Row[];
+}
+export type Columns<Row> = {
+	readonly [Name in keyof Row]: Column<Row[Name]>;
+};
+interface Parts {
+	conditions: Condition[];
+	join?: {
+		table: string;
+		on: string;
+		conditions: Condition[];
+	};
+	order: string[];
+	limit?: number;
+}
+/** Whole rows of one table. A query never changes: each method returns another. */
+export declare class Query<Row> {
+	#private;
+	readonly table: string;
+	constructor(rows: RowSet, parts?: Parts);
+	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
+	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Rows>): Promise<Row[]>;
+	/** Keeps the rows for which a condition holds. */
+	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
+	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
+	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
+		Column<T>,
+		Column<T>
+	]): Query<Row>;
+	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
+	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
+	/** Keeps only the first rows. In a view, they are kept up to date. */
+	limit(rows: number): Query<Row>;
+	/** The SQL. */
+	toString(): string;
 }
 /** The view has moved, and every row's callback has been called. */
 export interface Update {
@@ -283,8 +295,8 @@ export interface Options {
 	/** The URLs of one or more nodes. The first connection goes to one of them at random. */
 	nodes: string[];
 	world: string;
-	/** A player's token, or an administrator's. Without one, the client becomes a new guest. */
-	token?: string | undefined;
+	/** A player's token, or an administrator's. If it is missing or empty, the client is a new guest. */
+	token?: string | null | undefined;
 	/** Whether to use the other nodes that these name, too. It does unless told not to. */
 	discover?: boolean;
 	patience?: Partial<Patience>;
@@ -298,6 +310,8 @@ export interface Options {
 export declare class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
 	#private;
 	constructor(rows: RowSet);
+	/** The columns and the key that the rows have now, once the client knows them. */
+	get schema(): TableSchema | undefined;
 	get size(): number;
 	/** In no particular order. */
 	[Symbol.iterator](): Iterator<Row>;
@@ -312,8 +326,8 @@ export declare class Table<Row = Fields> extends Query<Row> implements Iterable<
 	/** A row went out of view. */
 	onDelete(callback: (row: Row) => void): Unsubscribe;
 }
-/** The rows of a live query that names columns or totals. They are read as a table's are. */
-export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
+/** The rows of one live query. They are read as a table's are. */
+export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "schema" | "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
 /** A stream of events, which are not kept. */
 export declare class Events<Row = Fields> extends Query<Row> {
 	#private;
@@ -368,8 +382,9 @@ export declare class Client {
 	/** A table by name, for a program without bindings. */
 	table(name: string): Table;
 	/**
-	 * The rows of a live query that names columns or totals, by its text. They are there while the
-	 * query is in the view. What this returns is kept, with its callbacks, for as long as the client.
+	 * The rows of one live query, by its text. Only here are those of a query that names columns or
+	 * totals. They are there while the query is in the view. What this returns is kept, with its
+	 * callbacks, for as long as the client.
 	 */
 	result<Row = Fields>(sql: string): LiveResult<Row>;
 	/** A stream of events by name, for a program without bindings. */

@@ -15,9 +15,12 @@ import { type Fields, isSame, packKey, setField, unpack, unpackFields } from "./
 interface Source {
   table: TableSchema;
   rows: Map<string, Fields>;
+  sql: string;
+  /** Where its rows are shown: in their table, or in its result if it names columns or totals. */
   shown: RowSet;
-  /** Set if it names columns or totals. Its rows then belong to no table. */
-  sql?: string;
+  hasOwnResult: boolean;
+  /** For a query of whole rows, its result, once the game has asked for that. */
+  result?: RowSet | undefined;
 }
 
 /** One row's net change, or an event. */
@@ -44,26 +47,49 @@ const UNDESCRIBED: TableSchema = {
 };
 
 export class Cache {
-  /** The schema that the rows follow. */
-  schema: Schema = { tables: [], reducers: [] };
+  #schema: Schema = { tables: [], reducers: [] };
   readonly #tables = new Map<string, RowSet>();
   /** The results that the game has asked for, by their queries. */
   readonly #results = new Map<string, RowSet>();
   readonly #sources = new Map<number, Source>();
   #notes: Note[] = [];
 
+  /** The schema that the rows follow. */
+  get schema(): Schema {
+    return this.#schema;
+  }
+
+  set schema(schema: Schema) {
+    this.#schema = schema;
+    this.#tables.forEach((table) => this.#followSchema(table));
+  }
+
   /** The rows of a table, whether or not it exists yet. */
   table(name: string): RowSet {
-    const table = this.#tables.get(name) ?? new RowSet(name);
+    const table = this.#tables.get(name) ?? this.#followSchema(new RowSet(name));
     this.#tables.set(name, table);
     return table;
   }
 
-  /** The rows of a query that names columns or totals, whether or not it is in the view yet. */
+  #followSchema(table: RowSet): RowSet {
+    table.schema = this.#schema.tables.find(({ name }) => name === table.name);
+    return table;
+  }
+
+  /** The rows of one query, whether or not it is in the view yet. */
   result(sql: string): RowSet {
+    const known = this.#results.get(sql);
+    if (known) return known;
     const held = [...this.#sources.values()].find((source) => source.sql === sql);
-    const result = this.#results.get(sql) ?? held?.shown ?? new RowSet(sql);
+    const result = held?.hasOwnResult ? held.shown : new RowSet(sql);
     this.#results.set(sql, result);
+    if (held && !held.hasOwnResult) {
+      [held.result, result.schema] = [result, held.table];
+      for (const [key, row] of held.rows) {
+        result.holders.set(key, new Set([held.rows]));
+        result.replace(key, row);
+      }
+    }
     return result;
   }
 
@@ -75,7 +101,7 @@ export class Cache {
     for (const query of dropped) this.#drop(query);
     for (const [query, table, sql] of added) {
       if (table === OWN_RESULT) this.#addResult(query, sql);
-      else this.#add(query, table);
+      else this.#add(query, table, sql);
     }
 
     for (const reader = new Reader(delta); reader.remaining > 0;) {
@@ -90,10 +116,10 @@ export class Cache {
   /** Moves every query's rows to a new schema. */
   carryOver(schema: Schema, kept: ColumnSource[][]): void {
     this.schema = schema;
-    for (const [query, { table: old, sql }] of this.#sources) {
-      if (sql !== undefined) continue;
+    for (const [query, { table: old, sql, hasOwnResult }] of this.#sources) {
+      if (hasOwnResult) continue;
       const id = schema.tables.findIndex(({ name }) => name === old.name);
-      const source = this.#add(query, id);
+      const source = this.#add(query, id, sql);
       if (!kept[id]?.length) continue;
       for (const [key, row] of source.rows) {
         this.#write(source, key, convert(row, old, source.table, kept[id]));
@@ -119,13 +145,16 @@ export class Cache {
     this.#sources.delete(query);
   }
 
-  #add(query: number, id: number): Source {
+  #add(query: number, id: number, sql: string): Source {
     const table = this.schema.tables[id];
     if (!table) throw malformed("a query reads a table that the schema lacks");
     const shown = this.table(table.name);
     shown.checkFit(table.columns);
     shown.checkKey(table.indexes[0]?.columns ?? []);
-    const source = { table, shown, rows: this.#sources.get(query)?.rows ?? new Map() };
+    const result = this.#results.get(sql);
+    if (result) result.schema = table;
+    const rows = this.#sources.get(query)?.rows ?? new Map<string, Fields>();
+    const source = { table, rows, sql, shown, hasOwnResult: false, result };
     this.#sources.set(query, source);
     return source;
   }
@@ -134,7 +163,8 @@ export class Cache {
   #addResult(query: number, sql: string): void {
     if (this.#sources.has(query)) return;
     const shown = this.#results.get(sql) ?? new RowSet(sql);
-    this.#sources.set(query, { table: UNDESCRIBED, rows: new Map(), shown, sql });
+    const source = { table: UNDESCRIBED, rows: new Map(), sql, shown, hasOwnResult: true };
+    this.#sources.set(query, source);
   }
 
   #apply(source: Source, operations: Reader): void {
@@ -142,7 +172,7 @@ export class Cache {
     const [kind, bytes] = [head % 4, operations.take(Math.floor(head / 4))];
     if (kind === REMOVE) return this.#write(source, keyText(bytes), undefined);
     if (kind === PATCH) return this.#patch(source, keyText(bytes), operations);
-    if (kind === EVENT && source.sql !== undefined) return describe(source, new Reader(bytes));
+    if (kind === EVENT && source.hasOwnResult) return describe(source, new Reader(bytes));
 
     const { columns, indexes } = source.table;
     const row = unpackFields(new Reader(bytes), columns);
@@ -164,16 +194,19 @@ export class Cache {
     this.#write(source, key, row);
   }
 
-  #write({ rows, shown }: Source, key: string, row: Fields | undefined): void {
+  #write({ rows, shown, result }: Source, key: string, row: Fields | undefined): void {
+    if (row) rows.set(key, row);
+    else rows.delete(key);
+    this.#touch(shown, key, rows);
+    if (result) this.#touch(result, key, rows);
+  }
+
+  /** Notes whether the query with these rows now has the key. */
+  #touch(shown: RowSet, key: string, rows: Source["rows"]): void {
     const holders = shown.holders.get(key) ?? new Set();
     shown.holders.set(key, holders);
-    if (row) {
-      rows.set(key, row);
-      holders.add(rows);
-    } else {
-      rows.delete(key);
-      holders.delete(rows);
-    }
+    if (rows.has(key)) holders.add(rows);
+    else holders.delete(rows);
     if (!shown.touched.has(key)) this.#notes.push({ shown, key });
     shown.touched.add(key);
   }
@@ -184,6 +217,7 @@ function describe(source: Source, reader: Reader): void {
   const columns = readFields(reader);
   const key = { name: "", columns: reader.list(() => reader.oneOf(columns)), unique: true };
   source.table = { ...UNDESCRIBED, columns, indexes: [key] };
+  source.shown.schema = source.table;
 }
 
 /** Shows what a touched row has become. One that is as it was stays the same object. */

@@ -118,9 +118,9 @@ export class Client {
   /** Runs a query once. It sees every write that was acknowledged before, unless it is `local`. */
   query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
     return Query.fetch(query, async (sql) => {
-      const { columns, rows } = await this.sql(sql, freshness);
-      this.#cache.table(query.table).checkFit(columns);
-      return rows as Row[];
+      const found = await this.sql(sql, freshness);
+      this.#cache.table(query.table).checkFit(found.columns);
+      return found;
     });
   }
 
@@ -136,11 +136,12 @@ export class Client {
   }
 
   /**
-   * The rows of a live query that names columns or totals, by its text. They are there while the
-   * query is in the view. What this returns is kept, with its callbacks, for as long as the client.
+   * The rows of one live query, by its text. Only here are those of a query that names columns or
+   * totals. They are there while the query is in the view. What this returns is kept, with its
+   * callbacks, for as long as the client.
    */
   result<Row = Fields>(sql: string): LiveResult<Row> {
-    return new Table<Row>(this.#cache.result(sql));
+    return new Table<Row>(this.#cache.result(String(sql)));
   }
 
   /** A stream of events by name, for a program without bindings. */
@@ -261,7 +262,8 @@ function readResult(
 function packArguments(reducer: ReducerSchema, values: unknown): Uint8Array | RepriseError {
   const writer = new Writer();
   try {
-    pack(writer, { kind: "struct", fields: reducer.parameters }, values, reducer.name);
+    // A reducer that has only optional parameters may be called with nothing.
+    pack(writer, { kind: "struct", fields: reducer.parameters }, values ?? {}, reducer.name);
   } catch (error) {
     if (error instanceof RepriseError) return error;
     throw error;

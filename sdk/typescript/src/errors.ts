@@ -2,6 +2,9 @@
 
 import { REFUSAL_PAUSE_MS } from "./limits.js";
 
+/** How much of a text an error quotes. */
+const MENTIONED_CHARACTERS = 64;
+
 /** In the order of their numbers in the protocol. */
 export const ERROR_CODES = [
   "malformed",
@@ -66,6 +69,18 @@ export class RepriseError extends Error {
 /** How long to wait before repeating something that was refused. */
 export function pauseAfter(error: RepriseError): number {
   return error.retryAfterMs ?? REFUSAL_PAUSE_MS;
+}
+
+export function badArguments(problem: string): RepriseError {
+  return new RepriseError("bad_arguments", problem);
+}
+
+/** A value that was refused, in a few words. It runs none of the value's own code. */
+export function mention(value: unknown): string {
+  if (typeof value === "string") return JSON.stringify(value.slice(0, MENTIONED_CHARACTERS));
+  if (typeof value === "function") return "a function";
+  if (typeof value !== "object" || value === null) return String(value);
+  return Array.isArray(value) ? "a list" : "an object";
 }
 
 export function malformed(problem: string): RepriseError {

@@ -1,8 +1,9 @@
 // The TypeScript client for Reprise, for browsers and Node. docs/CLIENTS.md shows how to use it.
 
 export { type CallOptions, Client, type LiveQuery, type Reducer } from "./client.js";
+export { CALLER, type Column, type Condition } from "./conditions.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
-export { CALLER, type Column, type Columns, type Condition, type Query } from "./query.js";
+export type { Columns, Query } from "./query.js";
 export type { Socket, SocketClass } from "./session/link.js";
 export type { Options } from "./session/session.js";
 export type { Update } from "./session/view.js";

@@ -1,17 +1,17 @@
 // One table's rows as the game sees them: each once, as of one position, with indexes and callbacks.
 
-import { RepriseError } from "./errors.js";
-import { valueText } from "./query.js";
+import { badArguments, mention, RepriseError } from "./errors.js";
+import { valueText } from "./matching.js";
 import { Signal } from "./signal.js";
-import { describe, type Field } from "./wire/schema.js";
-import type { Fields } from "./wire/values.js";
+import { describe, type Field, type TableSchema } from "./wire/schema.js";
+import { type Fields, isRecord, isSame } from "./wire/values.js";
 
 /** The rows by their values in some columns. */
 class Index {
-  readonly #columns: string[];
+  readonly #columns: Field[];
   readonly #groups = new Map<string, Set<Fields>>();
 
-  constructor(columns: string[], rows: Iterable<Fields>) {
+  constructor(columns: Field[], rows: Iterable<Fields>) {
     this.#columns = columns;
     for (const row of rows) this.add(row);
   }
@@ -32,7 +32,7 @@ class Index {
   }
 
   #key(values: Fields): string {
-    return this.#columns.map((column) => valueText(values[column])).join();
+    return this.#columns.map(({ name, type }) => valueText(type, values[name], name)).join();
   }
 }
 
@@ -56,8 +56,20 @@ export class RowSet {
   /** Each is built when it is first used, and kept up from then on. */
   readonly #indexes = new Map<string, Index>();
 
+  #schema: TableSchema | undefined;
+
   constructor(name: string) {
     this.name = name;
+  }
+
+  /** What the rows follow, if the world has such a table or the view has such a query. */
+  get schema(): TableSchema | undefined {
+    return this.#schema;
+  }
+
+  set schema(schema: TableSchema | undefined) {
+    if (!isSame(schema?.columns, this.#schema?.columns)) this.#indexes.clear();
+    this.#schema = schema;
   }
 
   /** Throws unless rows with these columns have all that the bindings promise. */
@@ -79,9 +91,19 @@ export class RowSet {
 
   /** The rows that have these values. */
   matching(values: Fields): Iterable<Fields> {
-    const columns = Object.keys(values);
-    const index = this.#indexes.get(columns.join()) ?? new Index(columns, this.rows.values());
-    this.#indexes.set(columns.join(), index);
+    if (!this.#schema) return [];
+    if (!isRecord(values)) {
+      throw badArguments(`rows are found by an object of their values, not ${mention(values)}`);
+    }
+    const { columns } = this.#schema;
+    const find = (name: string) => {
+      const column = columns.find((it) => it.name === name);
+      if (!column) throw badArguments(`\`${this.name}\` has no column ${mention(name)}`);
+      return column;
+    };
+    const names = Object.keys(values);
+    const index = this.#indexes.get(names.join()) ?? new Index(names.map(find), this.rows.values());
+    this.#indexes.set(names.join(), index);
     return index.get(values);
   }
 

@@ -3,6 +3,7 @@
 import { Query } from "./query.js";
 import type { RowSet } from "./rows.js";
 import type { Unsubscribe } from "./signal.js";
+import type { TableSchema } from "./wire/schema.js";
 import type { Fields } from "./wire/values.js";
 
 /**
@@ -13,8 +14,13 @@ export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
   readonly #rows: RowSet;
 
   constructor(rows: RowSet) {
-    super(rows.name);
+    super(rows);
     this.#rows = rows;
+  }
+
+  /** The columns and the key that the rows have now, once the client knows them. */
+  get schema(): TableSchema | undefined {
+    return this.#rows.schema;
   }
 
   get size(): number {
@@ -53,16 +59,16 @@ export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
   }
 }
 
-/** The rows of a live query that names columns or totals. They are read as a table's are. */
+/** The rows of one live query. They are read as a table's are. */
 export type LiveResult<Row = Fields> = Iterable<Row> &
-  Pick<Table<Row>, "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
+  Pick<Table<Row>, "schema" | "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
 
 /** A stream of events, which are not kept. */
 export class Events<Row = Fields> extends Query<Row> {
   readonly #rows: RowSet;
 
   constructor(rows: RowSet) {
-    super(rows.name);
+    super(rows);
     this.#rows = rows;
   }
 

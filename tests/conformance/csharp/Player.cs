@@ -95,6 +95,11 @@ internal static class Player
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
             case "garble": return await Garble();
+            case "edges": return await Edges();
+            case "misuse": return await Misuse();
+            case "rows":
+                var rows = world.Result(Query(words[0]).ToString()).Rows.OrderBy(row => row["tag"]);
+                return rows.Select(row => $"{row["tag"]}/{row["zone"]}/{row["worth"]}");
             case "seed": break;
             case "sulk":
                 world.Tables.Piece.Inserted += row => { throw new NotSupportedException("a sulk"); };
@@ -120,7 +125,7 @@ internal static class Player
 
     private static async Task<string[]> Connect(string urls, string name, string token, bool isPatient)
     {
-        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token, Discover = !isConfined };
+        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token == "empty" ? "" : token, Discover = !isConfined };
         if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600000;
         world = new World(options);
         var welcome = new TaskCompletionSource<string>();
@@ -204,6 +209,40 @@ internal static class Player
         try { await world.Query(world.Tables.Sample.Where(it => it.Type.Eq("\udfee"))); }
         catch (RepriseException error) { asked = Code(error); }
         return new[] { Describe(verdict.Outcome, verdict.Error), asked };
+    }
+
+    private static async Task<IEnumerable<string>> Edges()
+    {
+        var sample = world.Tables.Sample;
+        var evens = Enumerable.Range(0, 100).Select(half => (uint)half * 2);
+        var queries = new[]
+        {
+            sample.Where(it => it.Maybe.In()),
+            sample.Where(it => !it.Maybe.In()),
+            sample.Where(it => it.Maybe.Eq(null)),
+            sample.Where(it => it.Maybe.Ne(null)),
+            sample.Where(it => it.Maybe.In(null, 0)),
+            sample.Where(it => evens.Select(it.Id.Eq).Aggregate((all, one) => all | one)),
+            sample.Where(it => !((it.Id.Eq(1) | it.Id.Eq(2)) & it.Class.Eq(false))),
+            sample.Where(it => it.Type.In("\\", "' OR ''='", Invention.Type)),
+        };
+        await world.Subscribe(queries);
+        var found = new List<string>();
+        foreach (var query in queries)
+        {
+            var rows = await world.Query(query.OrderBy(it => it.Id));
+            found.Add(rows.Count == 0 ? "-" : string.Join("+", rows.Select(it => it.Id)));
+        }
+        return found;
+    }
+
+    private static async Task<string[]> Misuse()
+    {
+        var alike = await world.Sql($"SELECT id FROM sample WHERE time = {Invention.Time} AND span = {Invention.Span}");
+        var noText = await world.Reducers.Stumble(null).Verdict;
+        var noSample = await world.Reducers.Store(9, null).Verdict;
+        var casts = new[] { await world.Reducers.Cast_1_2(3), await world.Reducers.Cast_12(null) };
+        return new[] { $"{alike.Count} {casts[0]} {casts[1]};", $"{noText.Error.Message};", noSample.Error.Message };
     }
 
     private static async Task Copy(uint from, uint to)

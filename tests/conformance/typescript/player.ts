@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import WebSocket from "ws";
 import { CALLER, CallError, type Piece, RepriseError, type Sample, World } from "bindings/world.js";
+import { misuse } from "./misuse.js";
 
 const PATIENT = { pingAfterMs: 600_000, leaveAfterMs: 600_000, idleMs: 600_000 };
 
@@ -53,7 +54,7 @@ async function connect(urls: string, name: string, token: string, patience: stri
   world = await World.connect({
     nodes: urls.split(","),
     world: name,
-    token: token === "-" ? undefined : token,
+    token: token === "-" ? null : token.replace(/^empty$/, ""),
     patience: patience === "patient" ? PATIENT : {},
     discover,
     WebSocket: TrustingSocket,
@@ -151,6 +152,24 @@ async function garble() {
   return [...new Set(await Promise.all(calls)), asked];
 }
 
+async function edges() {
+  const { sample } = world.tables;
+  const evens = Array.from({ length: 100 }, (_, half) => half * 2);
+  const queries = [
+    sample.where((it) => it.maybe.in([])),
+    sample.where((it) => it.maybe.in([]).not()),
+    sample.where((it) => it.maybe.eq(null)),
+    sample.where((it) => it.maybe.ne(null)),
+    sample.where((it) => it.maybe.in([null, 0])),
+    sample.where((it) => evens.map(it.id.eq).reduce((all, one) => all.or(one))),
+    sample.where((it) => it.id.eq(1).or(it.id.eq(2)).and(it.class.eq(false)).not()),
+    sample.where((it) => it.type.in(["\\", "' OR ''='", INVENTION.type])),
+  ];
+  await world.subscribe(...queries);
+  const found = await Promise.all(queries.map((it) => world.query(it.orderBy("id"))));
+  return found.map((rows) => rows.map((it) => it.id).join("+") || "-");
+}
+
 function sift(id: number) {
   const { pair, figure, grid } = structuredClone(world.tables.sample.get(id)!);
   const ids = (values: Partial<Sample>) => world.tables.sample.filter(values).map((it) => it.id);
@@ -194,6 +213,12 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return match(first);
     case "garble":
       return garble();
+    case "edges":
+      return edges();
+    case "misuse":
+      return misuse(world, INVENTION);
+    case "rows":
+      return byTag(world.result<Piece>(String(query(words[0]!)))).map(show);
     case "sift":
       return sift(first);
     case "slot":

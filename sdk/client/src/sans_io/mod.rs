@@ -93,7 +93,10 @@ impl Core {
             queries: Queries::default(),
             requests: RequestId(0),
             outbox: Outbox::default(),
-            config,
+            config: Config {
+                token: config.token.filter(|token| !token.is_empty()),
+                ..config
+            },
             random,
         }
     }

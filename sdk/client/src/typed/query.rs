@@ -9,10 +9,18 @@ use reprise_types::{Blob, Identity, Timestamp};
 
 use super::Row;
 
+const IS_NULL: &str = "IS NULL";
+const IS_NOT_NULL: &str = "IS NOT NULL";
+
 /// A value that a column can be compared with.
 pub trait Literal {
     /// How SQL writes it.
     fn sql(&self) -> String;
+
+    /// Whether it is an empty option, which SQL tests for and does not compare with.
+    fn is_null(&self) -> bool {
+        false
+    }
 }
 
 macro_rules! literals {
@@ -34,12 +42,17 @@ literals! {
     Blob => |it| format!("X'{}'", hex::encode(&it.0));
     Identity => |it| format!("'{it}'");
     Timestamp => |it| it.0.to_string();
-    Duration => |it| it.as_micros().to_string();
+    // A call stores a longer span as the longest that a column holds, and the same span must find it.
+    Duration => |it| it.as_micros().min(u64::MAX.into()).to_string();
 }
 
 impl<T: Literal> Literal for Option<T> {
     fn sql(&self) -> String {
         self.as_ref().map_or_else(|| "NULL".to_owned(), T::sql)
+    }
+
+    fn is_null(&self) -> bool {
+        self.is_none()
     }
 }
 
@@ -65,30 +78,54 @@ impl<R, T: Literal> Column<R, T> {
         Self { name, types }
     }
 
-    comparisons! { eq "=" ne "<>" lt "<" le "<=" gt ">" ge ">=" }
-
-    /// Whether it is one of these.
-    pub fn among(self, values: impl IntoIterator<Item = T>) -> Condition<R> {
-        let values: Vec<_> = values.into_iter().map(|value| value.sql()).collect();
-        self.is(format!("IN ({})", values.join(", ")))
+    /// `column = value`. With `None`, it is [`is_null`](Self::is_null).
+    pub fn eq(self, value: T) -> Condition<R> {
+        match value.is_null() {
+            true => self.is(IS_NULL),
+            false => self.is(format!("= {}", value.sql())),
+        }
     }
 
-    fn is(self, test: String) -> Condition<R> {
-        Condition::of(Test::Column(self.name, test))
+    /// `column <> value`. With `None`, it keeps the rows that have a value.
+    pub fn ne(self, value: T) -> Condition<R> {
+        match value.is_null() {
+            true => self.is(IS_NOT_NULL),
+            false => self.is(format!("<> {}", value.sql())),
+        }
+    }
+
+    comparisons! { lt "<" le "<=" gt ">" ge ">=" }
+
+    /// Whether it is one of these. With none, it holds for no row.
+    pub fn among(self, values: impl IntoIterator<Item = T>) -> Condition<R> {
+        let (nulls, present): (Vec<_>, Vec<_>) = values.into_iter().partition(T::is_null);
+        let present = Vec::from_iter(present.iter().map(T::sql));
+        let listed = self.is(format!("IN ({})", present.join(", ")));
+        match (nulls.is_empty(), present.is_empty()) {
+            // SQL has no empty list. The node sees that no row can match this, and reads none.
+            (true, true) => self.is(IS_NULL).and(self.is(IS_NOT_NULL)),
+            (true, false) => listed,
+            (false, true) => self.is(IS_NULL),
+            (false, false) => self.is(IS_NULL).or(listed),
+        }
+    }
+
+    fn is(&self, test: impl Into<String>) -> Condition<R> {
+        Condition::of(Test::Column(self.name, test.into()))
     }
 }
 
 impl<R, T: Literal> Column<R, Option<T>> {
     /// Whether it is empty.
     pub fn is_null(self) -> Condition<R> {
-        self.is("IS NULL".to_owned())
+        self.is(IS_NULL)
     }
 }
 
 impl<R> Column<R, Identity> {
     /// Whether it is the identity of whoever is asking.
     pub fn is_caller(self) -> Condition<R> {
-        self.is("= :caller".to_owned())
+        self.is("= :caller")
     }
 }
 
@@ -100,7 +137,8 @@ pub struct Condition<R>(Test, PhantomData<fn(R)>);
 enum Test {
     /// A column's name, and what follows it.
     Column(&'static str, String),
-    Joined(Box<Test>, &'static str, Box<Test>),
+    /// An operator, and the two or more parts that it joins.
+    Joined(&'static str, Vec<Test>),
     Not(Box<Test>),
 }
 
@@ -109,11 +147,26 @@ impl Test {
     fn sql(&self, alias: char) -> String {
         match self {
             Self::Column(name, test) => format!("{alias}.\"{name}\" {test}"),
-            Self::Joined(left, word, right) => {
-                format!("({} {word} {})", left.sql(alias), right.sql(alias))
+            Self::Joined(word, parts) => {
+                let parts = Vec::from_iter(parts.iter().map(|part| part.sql(alias)));
+                format!("({})", parts.join(&format!(" {word} ")))
             }
-            Self::Not(inner) => format!("NOT ({})", inner.sql(alias)),
+            Self::Not(inner) => match **inner {
+                Self::Joined(..) => format!("NOT {}", inner.sql(alias)),
+                _ => format!("NOT ({})", inner.sql(alias)),
+            },
         }
+    }
+
+    /// A chain of one operator is kept flat, since a node limits how deeply brackets nest.
+    fn join(self, word: &'static str, other: Self) -> Self {
+        let parts_of = |test| match test {
+            Self::Joined(inner, parts) if inner == word => parts,
+            whole => vec![whole],
+        };
+        let mut parts = parts_of(self);
+        parts.extend(parts_of(other));
+        Self::Joined(word, parts)
     }
 }
 
@@ -124,12 +177,12 @@ impl<R> Condition<R> {
 
     /// Both.
     pub fn and(self, other: Self) -> Self {
-        Self::of(Test::Joined(self.0.into(), "AND", other.0.into()))
+        Self::of(self.0.join("AND", other.0))
     }
 
     /// Either.
     pub fn or(self, other: Self) -> Self {
-        Self::of(Test::Joined(self.0.into(), "OR", other.0.into()))
+        Self::of(self.0.join("OR", other.0))
     }
 }
 

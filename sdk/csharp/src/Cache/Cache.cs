@@ -15,11 +15,15 @@ namespace Reprise
     {
         public readonly Dictionary<Slice, Slice[]> Rows = new Dictionary<Slice, Slice[]>();
         public TableSchema Table;
-        /// <summary>Null if the bindings lack the table, so that the game could not read its rows.</summary>
+        public string Sql;
+        /// <summary>Whether it names columns or totals. Its rows then belong to no table.</summary>
+        public bool HasOwnResult;
+        /// <summary>Its table's rows as the game sees them. Null if it has no table, or the bindings lack it.</summary>
         public Mirror Mirror;
         public Layout Layout;
-        /// <summary>Set if it names columns or totals. Its rows then belong to no table.</summary>
+        /// <summary>Its own rows. A query of whole rows has this only once the game has asked for it.</summary>
         public LiveResult Result;
+        public Layout WholeLayout;
     }
 
     internal sealed class Cache
@@ -44,19 +48,29 @@ namespace Reprise
         public LiveResult Result(string sql)
         {
             if (results.TryGetValue(sql, out var result)) return result;
-            var held = sources.Values.FirstOrDefault(source => source.Result?.Sql == sql);
-            return results[sql] = held?.Result ?? new LiveResult(sql);
+            var held = sources.Values.FirstOrDefault(source => source.Sql == sql);
+            results[sql] = result = held?.Result ?? new LiveResult(sql);
+            if (held == null || held.Result != null) return result;
+
+            held.Result = result;
+            DescribeResult(held);
+            foreach (var key in held.Rows.Keys)
+            {
+                result.Mirror.Touch(key, held, true);
+                result.Mirror.Show(key);
+            }
+            return result;
         }
 
         public void Add(int query, int table, string sql)
         {
-            if (!sources.TryGetValue(query, out var source)) sources[query] = source = new Source();
-            if (table != OwnResult) Point(source, table);
-            else if (source.Result == null)
+            if (!sources.TryGetValue(query, out var source))
             {
-                source.Result = results.TryGetValue(sql, out var result) ? result : new LiveResult(sql);
-                source.Mirror = source.Result.Mirror;
+                sources[query] = source = new Source { Sql = sql, HasOwnResult = table == OwnResult };
+                var isAskedFor = results.TryGetValue(sql, out source.Result);
+                if (!isAskedFor && source.HasOwnResult) source.Result = new LiveResult(sql);
             }
+            if (!source.HasOwnResult) Point(source, table);
         }
 
         private void Point(Source source, int table)
@@ -65,6 +79,7 @@ namespace Reprise
             mirrors.TryGetValue(source.Table.Name, out source.Mirror);
             source.Layout = source.Mirror?.Shape.Within(source.Table.Columns);
             source.Mirror?.Shape.CheckKey(source.Table);
+            if (source.Result != null) DescribeResult(source);
         }
 
         public void Drop(int query)
@@ -80,7 +95,7 @@ namespace Reprise
             {
                 var source = sources[reader.Int()];
                 var operations = new Reader(reader.Sized());
-                while (source.Mirror != null && !operations.IsAtEnd) Apply(source, operations);
+                while (!operations.IsAtEnd) Apply(source, operations);
             }
         }
 
@@ -96,7 +111,7 @@ namespace Reprise
         {
             Schema = upgrade.Schema;
             var names = Schema.Tables.Select(table => table.Name).ToList();
-            foreach (var source in sources.Values.Where(source => source.Result == null))
+            foreach (var source in sources.Values.Where(source => !source.HasOwnResult))
             {
                 var table = names.IndexOf(source.Table.Name);
                 Point(source, table);
@@ -114,7 +129,7 @@ namespace Reprise
             var head = operations.Uint();
             var bytes = new Slice(operations.Take(head >> 2).ToArray());
             var operation = (Operation)(head & 3);
-            if (operation == Operation.Event && source.Result != null)
+            if (operation == Operation.Event && source.HasOwnResult)
             {
                 Describe(source, new Reader(bytes));
                 return;
@@ -132,6 +147,7 @@ namespace Reprise
                     Write(source, bytes, null);
                     break;
                 default:
+                    if (source.Mirror == null) break;
                     var happened = source.Layout.Project(Layout.Split(source.Table.Columns, bytes));
                     showings.Add(() => source.Mirror.Happen(happened));
                     break;
@@ -143,7 +159,13 @@ namespace Reprise
         {
             var columns = Field.ReadAll(reader);
             source.Table = new TableSchema { Columns = columns, Key = reader.List(it => it.Int()) };
-            source.Layout = new Layout(Enumerable.Range(0, columns.Count).ToArray());
+            DescribeResult(source);
+        }
+
+        private static void DescribeResult(Source source)
+        {
+            var columns = source.Table.Columns;
+            source.WholeLayout = new Layout(Enumerable.Range(0, columns.Count).ToArray());
             var type = DataType.StructOf(columns);
             source.Result.Mirror.Read = row => (IReadOnlyDictionary<string, object>)type.Unpack(row);
         }
@@ -170,8 +192,13 @@ namespace Reprise
         {
             if (row == null) source.Rows.Remove(key);
             else source.Rows[key] = row;
-            var mirror = source.Mirror;
-            if (mirror.Touch(key, source, row != null)) showings.Add(() => mirror.Show(key));
+            Touch(source.Mirror, source, key, row != null);
+            Touch(source.Result?.Mirror, source, key, row != null);
+        }
+
+        private void Touch(Mirror mirror, Source source, Slice key, bool isHeld)
+        {
+            if (mirror != null && mirror.Touch(key, source, isHeld)) showings.Add(() => mirror.Show(key));
         }
     }
 }

@@ -9,6 +9,7 @@ namespace Reprise
     /// <summary>What the cache needs of a table, whatever the class of its rows.</summary>
     internal abstract class Mirror
     {
+        /// <summary>Null for a result, which shows every column that its query has.</summary>
         public Shape Shape;
 
         /// <summary>Notes whether a query now has a row. True if this is the update's first word of it.</summary>
@@ -66,7 +67,8 @@ namespace Reprise
             var holder = entry.Holders.FirstOrDefault();
             if (holder == null) entries.Remove(key);
 
-            var packed = holder?.Layout.Project(holder.Rows[key]) ?? default(Slice);
+            var layout = Shape == null ? holder?.WholeLayout : holder?.Layout;
+            var packed = layout?.Project(holder.Rows[key]) ?? default(Slice);
             if (packed.Equals(entry.Packed)) return;
             var before = entry.Row;
             entry.Packed = packed;
@@ -87,7 +89,7 @@ namespace Reprise
         public RowIndex(Func<Writer, TRow, Writer> writeKey) { this.writeKey = writeKey; }
 
         public IReadOnlyList<TRow> Get(Writer key) =>
-            !key.HasBrokenText && groups.TryGetValue(new Slice(key.ToArray()), out var group)
+            key.Problem == null && groups.TryGetValue(new Slice(key.ToArray()), out var group)
                 ? group.ToArray()
                 : new TRow[0];
 

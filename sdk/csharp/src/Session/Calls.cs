@@ -19,7 +19,8 @@ namespace Reprise
         /// <summary>What the reducer took and returned when the arguments were packed.</summary>
         public string Signature;
         public byte[] Arguments;
-        public bool HasBrokenText;
+        /// <summary>Why the arguments could not be packed, or null.</summary>
+        public string Problem;
         /// <summary>When to stop trying.</summary>
         public double Deadline;
         public Action<Verdict<byte[]>> Settle;
@@ -69,10 +70,7 @@ namespace Reprise
 
         private RepriseException Refusal(Invocation call)
         {
-            if (call.HasBrokenText)
-            {
-                return new RepriseException(ErrorCode.BadArguments, "an argument has half of a surrogate pair");
-            }
+            if (call.Problem != null) return new RepriseException(ErrorCode.BadArguments, call.Problem);
             if (call.Arguments.Length > Limits.MaxArgumentBytes)
             {
                 var message = $"a call's arguments may be {Limits.MaxArgumentBytes} bytes at most";

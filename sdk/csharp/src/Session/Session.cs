@@ -54,7 +54,7 @@ namespace Reprise
             nodes = new Nodes(options.Nodes);
             watch = new Watch(options);
             View = new View(cache);
-            Token = options.Token;
+            Token = string.IsNullOrEmpty(options.Token) ? null : options.Token;
         }
 
         public Identity? Identity { get; private set; }

@@ -11,6 +11,7 @@ namespace Reprise
     public sealed class Writer
     {
         private readonly MemoryStream bytes = new MemoryStream();
+        private string argument;
 
         public Writer Bool(bool value) => BigEndian(value ? 1UL : 0UL, 1);
         public Writer U8(byte value) => BigEndian(value, 1);
@@ -23,7 +24,7 @@ namespace Reprise
         public Writer I64(long value) => U64(unchecked((ulong)(value ^ long.MinValue)));
         public Writer F32(float value) => U32(BitConverter.ToUInt32(BitConverter.GetBytes(value), 0));
         public Writer F64(double value) => U64(unchecked((ulong)BitConverter.DoubleToInt64Bits(value)));
-        public Writer Bytes(byte[] value) => Uint(value.Length).Raw(new Slice(value));
+        public Writer Bytes(byte[] value) => value == null ? Null() : Uint(value.Length).Raw(new Slice(value));
         public Writer Identity(Identity value) => U64(value.High).U64(value.Low);
         public Writer Timestamp(Timestamp value) => I64(value.Microseconds);
         public Writer Duration(Duration value) => U64(value.Microseconds);
@@ -31,7 +32,8 @@ namespace Reprise
 
         public Writer String(string value)
         {
-            HasBrokenText |= IsBroken(value);
+            if (value == null) return Null();
+            if (IsBroken(value)) return Refuse("has half of a surrogate pair");
             return Bytes(Encoding.UTF8.GetBytes(value));
         }
 
@@ -43,13 +45,30 @@ namespace Reprise
 
         public Writer List<T>(IReadOnlyCollection<T> items, Func<Writer, T, Writer> write)
         {
+            if (items == null) return Null();
             Uint(items.Count);
             foreach (var item in items) write(this, item);
             return this;
         }
 
-        /// <summary>Whether some text could not be written as it was given.</summary>
-        internal bool HasBrokenText { get; private set; }
+        /// <summary>Says which argument the next values belong to, so that a refusal can name it.</summary>
+        public Writer Argument(string name)
+        {
+            argument = name;
+            return this;
+        }
+
+        /// <summary>Notes a null where the type is not optional.</summary>
+        public Writer Null() => Refuse("has a null where a value is needed");
+
+        /// <summary>Why the first value that could not be written was refused, or null if none was.</summary>
+        internal string Problem { get; private set; }
+
+        private Writer Refuse(string problem)
+        {
+            Problem = Problem ?? (argument == null ? $"an argument {problem}" : $"`{argument}` {problem}");
+            return this;
+        }
 
         /// <summary>Whether it has half of a surrogate pair, which UTF-8 cannot hold.</summary>
         internal static bool IsBroken(string text)

@@ -26,8 +26,8 @@ export interface Options {
   /** The URLs of one or more nodes. The first connection goes to one of them at random. */
   nodes: string[];
   world: string;
-  /** A player's token, or an administrator's. Without one, the client becomes a new guest. */
-  token?: string | undefined;
+  /** A player's token, or an administrator's. If it is missing or empty, the client is a new guest. */
+  token?: string | null | undefined;
   /** Whether to use the other nodes that these name, too. It does unless told not to. */
   discover?: boolean;
   patience?: Partial<Patience>;
@@ -73,7 +73,7 @@ export class Session {
     this.#options = options;
     this.#nodes = new Nodes(options.nodes);
     this.#watch = new Watch(options.patience);
-    this.token = options.token;
+    this.token = options.token || undefined;
     this.view = new View(cache);
     this.wake();
   }

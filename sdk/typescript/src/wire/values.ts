@@ -3,7 +3,7 @@
 // Integers of 64 bits, timestamps and durations are `bigint`, an identity is 32 hexadecimal digits,
 // and an empty option is `null`. A variant is its name, or `{ tag, value }` if its enum has payloads.
 
-import { RepriseError } from "../errors.js";
+import { badArguments, mention, RepriseError } from "../errors.js";
 import { hex, isBroken, type Reader, utf8, Writer } from "./bytes.js";
 import { describe, type Field, isUnit, type Type } from "./schema.js";
 
@@ -93,8 +93,7 @@ function isPlain(variants: Field[]): boolean {
 /** Throws `bad_arguments`, naming `path`, if the value is not of the type. */
 export function pack(writer: Writer, type: Type, value: unknown, path: string): void {
   if (!tryPack(writer, type, value, path)) {
-    const message = `\`${path}\` must be ${describe(type)}, not ${String(value)}`;
-    throw new RepriseError("bad_arguments", message);
+    throw badArguments(`\`${path}\` must be ${describe(type)}, not ${mention(value)}`);
   }
 }
 
@@ -113,9 +112,7 @@ function tryPack(writer: Writer, type: Type, value: unknown, path: string): bool
       return true;
     case "string":
       if (typeof value !== "string") return false;
-      if (isBroken(value)) {
-        throw new RepriseError("bad_arguments", `\`${path}\` has half of a surrogate pair`);
-      }
+      if (isBroken(value)) throw badArguments(`\`${path}\` has half of a surrogate pair`);
       writer.string(value);
       return true;
     case "bytes":
@@ -132,11 +129,14 @@ function tryPack(writer: Writer, type: Type, value: unknown, path: string): bool
       if (!Array.isArray(value)) return false;
       writer.list(value, (item) => pack(writer, type.inner, item, `${path}[]`));
       return true;
-    case "struct":
+    case "struct": {
+      const given = isUnit(type) ? (value ?? {}) : value;
+      if (!isFieldsOf(type.fields, given, path)) return false;
       for (const { name, type: part } of type.fields) {
-        pack(writer, part, (value as Fields | undefined)?.[name], `${path}.${name}`);
+        pack(writer, part, fieldOf(given, name), `${path}.${name}`);
       }
       return true;
+    }
     case "enum":
       return packVariant(writer, type.fields, value, path);
     default:
@@ -155,12 +155,54 @@ function packInteger(writer: Writer, { bytes, bias }: Integer, value: unknown): 
 }
 
 function packVariant(writer: Writer, variants: Field[], value: unknown, path: string): boolean {
-  const given = (typeof value === "string" ? { tag: value } : value) as Fields | undefined;
-  const variant = variants.find(({ name }) => name === given?.["tag"]);
+  const [variant, payload] = variantOf(variants, value, path) ?? [];
   if (variant === undefined) return false;
   writer.byte(variants.indexOf(variant));
-  pack(writer, variant.type, given?.["value"], `${path}.value`);
+  pack(writer, variant.type, payload, `${path}.value`);
   return true;
+}
+
+/**
+ * Whether a value is an object with named fields, or an array for a tuple. If it has a field that is
+ * not among these, it throws `bad_arguments`, since a misspelt optional field would be left empty.
+ */
+export function isFieldsOf(
+  fields: readonly { name: string }[],
+  value: unknown,
+  path: string,
+): value is Fields {
+  const isTuple = Array.isArray(value) && fields[0]?.name === "0";
+  if (!isTuple && !isRecord(value)) return false;
+  for (const [name, part] of Object.entries(value as Fields)) {
+    if (part === undefined || fields.some((field) => field.name === name)) continue;
+    const known = fields.map((field) => `\`${field.name}\``).join(", ") || "nothing";
+    throw badArguments(`${mention(name)} is not expected in \`${path}\`, which takes ${known}`);
+  }
+  return true;
+}
+
+/** An array, a `Map` or a promise is an object too, but does not hold its contents as fields. */
+export function isRecord(value: unknown): value is Fields {
+  return Object.prototype.toString.call(value) === "[object Object]";
+}
+
+/** What every object inherits, such as `constructor`, is not a field that was given. */
+export function fieldOf(fields: Fields, name: string): unknown {
+  return name in Object.prototype && !Object.hasOwn(fields, name) ? undefined : fields[name];
+}
+
+const VARIANT_FIELDS = [{ name: "tag" }, { name: "value" }];
+
+/** The variant that a name or a `{ tag, value }` stands for, and its payload. */
+export function variantOf(
+  variants: Field[],
+  value: unknown,
+  path: string,
+): [Field, unknown] | undefined {
+  const given = typeof value === "string" ? { tag: value } : value;
+  if (!isFieldsOf(VARIANT_FIELDS, given, path)) return undefined;
+  const variant = variants.find(({ name }) => name === given["tag"]);
+  return variant && [variant, given["value"]];
 }
 
 /** A row's key as deltas give it: packed, except that text and bytes are escaped and ended. */

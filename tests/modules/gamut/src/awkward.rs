@@ -83,3 +83,31 @@ struct Slot {
     __proto__: u32,
     slot_columns: Cargo,
 }
+
+/// This table and the next have one name in C#, and so have its two indexes.
+#[table(public, name = "tier_1_1")]
+struct LowTier {
+    #[key]
+    id: u8,
+    #[index]
+    slot_1: u8,
+    #[index]
+    slot1: u8,
+}
+
+#[table(public, name = "tier_11")]
+struct HighTier {
+    #[key]
+    id: u8,
+}
+
+/// This reducer and the next have one name in C#.
+#[reducer]
+fn cast_1_2(_tx: &mut Tx, r#await: u8) -> Result<u8> {
+    Ok(r#await)
+}
+
+#[reducer]
+fn cast_12(_tx: &mut Tx, constructor: Option<u8>) -> Result<u8> {
+    Ok(constructor.unwrap_or(12))
+}

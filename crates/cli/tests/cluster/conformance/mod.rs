@@ -5,6 +5,7 @@
 mod builds;
 mod failover;
 mod lost_refusal;
+mod meaning;
 mod player;
 mod races;
 mod refreshing;

@@ -78,7 +78,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
 
 fn config(urls: &str, token: &str, patience: &str) -> Config {
     let mut config = Config::new(urls.split(','));
-    config.token = (token != "-").then(|| token.to_owned());
+    config.token = (token != "-").then(|| if token == "empty" { "" } else { token }.to_owned());
     if patience == "patient" {
         let long = Duration::from_secs(600);
         let [ping_after, leave_after, idle] = [long; 3];
@@ -183,6 +183,7 @@ impl Player {
                     other => other.to_string(),
                 }]);
             }
+            "edges" => return self.edges().await,
             "sulk" => {
                 let say = self.say.clone();
                 world.on::<Piece>(|_, _| panic!("a sulk"));
@@ -240,6 +241,30 @@ impl Player {
                 Err(error) => format!("fetched {}", error.code.name()),
             });
         });
+    }
+
+    async fn edges(&self) -> Answer {
+        let evens = (0..100).map(|half| Sample::ID.eq(half * 2));
+        let texts = ["\\".into(), "' OR ''='".into(), invention().r#type];
+        let conditions = [
+            Sample::MAYBE.among([]),
+            !Sample::MAYBE.among([]),
+            Sample::MAYBE.eq(None),
+            Sample::MAYBE.ne(None),
+            Sample::MAYBE.among([None, Some(0)]),
+            evens.reduce(|all, one| all.or(one)).unwrap(),
+            !(Sample::ID.eq(1).or(Sample::ID.eq(2))).and(Sample::CLASS.eq(false)),
+            Sample::TYPE.among(texts),
+        ];
+        let queries = conditions.map(|it| Sample::all().filter(it));
+        self.world.subscribe(queries.clone()).await?;
+        let mut found = Vec::new();
+        for query in queries {
+            let rows = self.world.fetch(query.order_by(Sample::ID)).await?;
+            let ids = Vec::from_iter(rows.iter().map(|it| it.id.to_string())).join("+");
+            found.push(if ids.is_empty() { "-".into() } else { ids });
+        }
+        Ok(found)
     }
 
     async fn alike(&self, row: Sample) -> Answer {

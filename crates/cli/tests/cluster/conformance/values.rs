@@ -17,7 +17,7 @@ pub(super) fn invention() -> Json {
     })
 }
 
-fn extremes() -> Json {
+pub(super) fn extremes() -> Json {
     json!({
         "id": 2, "class": false, "byte": u8::MAX, "short": u16::MAX, "long": u64::MAX,
         "tiny": i8::MIN, "small": i16::MAX, "int": i32::MIN, "large": i64::MIN,

@@ -17,6 +17,8 @@ pub struct Tables {
     pub slot: SlotTable,
     pub tables: TablesTable,
     pub tally: TallyTable,
+    pub tier_11: Tier11Table,
+    pub tier_1_1: Tier11Table_,
     pub world: WorldTable,
 }
 
@@ -32,12 +34,16 @@ impl typed::Bindings for Tables {
             <Slot as typed::Row>::SHAPE,
             <Tables_ as typed::Row>::SHAPE,
             <Tally as typed::Row>::SHAPE,
+            <Tier11 as typed::Row>::SHAPE,
+            <Tier11_ as typed::Row>::SHAPE,
             <World_ as typed::Row>::SHAPE,
             <Packing as typed::Row>::SHAPE,
             <Tick as typed::Row>::SHAPE,
         ],
         reducers: &[
             ("bump", "{} -> u64"),
+            ("cast_12", "{constructor: option<u8>} -> u8"),
+            ("cast_1_2", "{await: u8} -> u8"),
             ("dig", "{} -> {finds: list<{weight: u16}>}"),
             ("fish", "{} -> {finds: list<{weight: u16}>}"),
             ("place", "{tag: u32, zone: u32, worth: i64} -> {}"),
@@ -55,6 +61,8 @@ impl typed::Bindings for Tables {
         update.write_to(&mut self.slot.0);
         update.write_to(&mut self.tables.0);
         update.write_to(&mut self.tally.0);
+        update.write_to(&mut self.tier_11.0);
+        update.write_to(&mut self.tier_1_1.0);
         update.write_to(&mut self.world.0);
         update.note_events::<Packing>();
         update.note_events::<Tick>();
@@ -73,6 +81,14 @@ impl std::convert::From<typed::Caller> for Reducers {
 impl Reducers {
     pub fn bump(&self) -> typed::Call<u64> {
         self.0.call("bump", &[])
+    }
+
+    pub fn cast_12(&self, constructor: Option<u8>) -> typed::Call<u8> {
+        self.0.call("cast_12", &[&constructor])
+    }
+
+    pub fn cast_1_2(&self, r#await: u8) -> typed::Call<u8> {
+        self.0.call("cast_1_2", &[&r#await])
     }
 
     pub fn dig(&self) -> typed::Call<DigResult> {
@@ -224,6 +240,48 @@ impl std::ops::Deref for TallyTable {
 impl TallyTable {
     pub fn get(&self, owner: types::Identity) -> Option<&Tally> {
         self.0.matching(0, typed::key(&[&owner])).next()
+    }
+}
+
+#[derive(Default)]
+pub struct Tier11Table(typed::Table<Tier11>);
+
+impl std::ops::Deref for Tier11Table {
+    type Target = typed::Table<Tier11>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl Tier11Table {
+    pub fn get(&self, id: u8) -> Option<&Tier11> {
+        self.0.matching(0, typed::key(&[&id])).next()
+    }
+}
+
+#[derive(Default)]
+pub struct Tier11Table_(typed::Table<Tier11_>);
+
+impl std::ops::Deref for Tier11Table_ {
+    type Target = typed::Table<Tier11_>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl Tier11Table_ {
+    pub fn get(&self, id: u8) -> Option<&Tier11_> {
+        self.0.matching(0, typed::key(&[&id])).next()
+    }
+
+    pub fn by_slot_1(&self, slot_1: u8) -> impl std::iter::Iterator<Item = &Tier11_> {
+        self.0.matching(1, typed::key(&[&slot_1]))
+    }
+
+    pub fn by_slot1(&self, slot1: u8) -> impl std::iter::Iterator<Item = &Tier11_> {
+        self.0.matching(2, typed::key(&[&slot1]))
     }
 }
 
@@ -458,6 +516,56 @@ impl Tally {
     }
 }
 
+impl typed::Row for Tier11 {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "tier_11",
+        key: &["id"],
+        columns: &[
+            ("id", "u8"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.id]),
+    ];
+}
+
+impl Tier11 {
+    pub const ID: typed::Column<Self, u8> = typed::Column::new("id");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for Tier11_ {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "tier_1_1",
+        key: &["id"],
+        columns: &[
+            ("id", "u8"),
+            ("slot_1", "u8"),
+            ("slot1", "u8"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.id]),
+        |row| typed::key(&[&row.slot_1]),
+        |row| typed::key(&[&row.slot1]),
+    ];
+}
+
+impl Tier11_ {
+    pub const ID: typed::Column<Self, u8> = typed::Column::new("id");
+    pub const SLOT_1: typed::Column<Self, u8> = typed::Column::new("slot_1");
+    pub const SLOT1: typed::Column<Self, u8> = typed::Column::new("slot1");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
 impl typed::Row for World_ {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "world",
@@ -615,6 +723,20 @@ pub struct Tally {
 pub struct Tick {
     pub owner: types::Identity,
     pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Tier11 {
+    pub id: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Tier11_ {
+    pub id: u8,
+    pub slot_1: u8,
+    pub slot1: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
