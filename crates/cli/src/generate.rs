@@ -1,8 +1,10 @@
 //! `reprise generate`: typed bindings for a module, in a game's own language.
 
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use reprise_bindings::{Audience, Language};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use serde_json::json;
@@ -74,6 +76,7 @@ impl Generate {
 }
 
 /// Returns the files. Those that are already right are left alone, so as to wake no file watcher.
+/// If one of them would replace a file of the user's own, none is written.
 pub(crate) fn write_bindings(
     module: &[u8],
     language: Language<'_>,
@@ -86,5 +89,20 @@ pub(crate) fn write_bindings(
         write_if_changed(&path, &file.text).map(|()| path)
     };
     let files = reprise_bindings::generate(module.schema(), language, audience);
+    (files.iter()).try_for_each(|file| check_replaceable(file, &folder.join(&file.path)))?;
     files.into_iter().map(write).collect()
+}
+
+fn check_replaceable(file: &reprise_bindings::File, path: &Path) -> Result<()> {
+    let existing = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    ensure!(
+        file.may_replace(&existing),
+        "{} was not written by `reprise generate`, so it is kept and no bindings are written; \
+         move it, or choose another folder with --out",
+        path.display()
+    );
+    Ok(())
 }

@@ -129,6 +129,14 @@ impl Command {
     }
 
     fn run_one(&self, simulator: &Simulator, seed: u64) -> Result<Summary> {
+        if let Some(path) = self.trace.as_ref().filter(|path| path.is_file()) {
+            let may_replace = fs::read(path).is_ok_and(|it| crate::trace::Trace::may_replace(&it));
+            anyhow::ensure!(
+                may_replace,
+                "{} is not a trace, so it is kept",
+                path.display()
+            );
+        }
         let run = simulator.run(seed, self.verbose);
         if let Some(path) = &self.trace {
             let verdict = run.verdict.clone().map_err(|it| it.to_string());

@@ -5,15 +5,17 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use time::{Duration, OffsetDateTime};
+use x509_cert::der::Decode;
 
 use crate::node::{Certified, PEER_NAME};
+use crate::read_certificates;
 
 const AUTHORITY: &str = "authority";
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
@@ -46,6 +48,26 @@ impl CertificateFolder {
         self.0.join(format!("{name}.key"))
     }
 
+    /// Fails if a node's files are there and were not made by [`Authority::certify`].
+    pub fn check_renewable(&self, name: &str) -> Result<()> {
+        let (certificate, key) = (self.certificate(name), self.key(name));
+        let subject = read_certificates(&certificate).ok().and_then(|chain| {
+            let parsed = x509_cert::Certificate::from_der(chain.first()?).ok()?;
+            Some(parsed.tbs_certificate.subject.to_string())
+        });
+        if subject == Some(format!("CN={}", node_subject(name))) {
+            return Ok(());
+        }
+        match [certificate, key].iter().find(|path| path.exists()) {
+            Some(path) => bail!(
+                "{} is not part of a certificate that Reprise made, so it is kept; move it, or choose \
+                 another folder",
+                path.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
     fn write(&self, name: &str, certificate: &str, key: &KeyPair) -> Result<()> {
         write_file(&self.key(name), &key.serialize_pem(), 0o600)?;
         write_file(&self.certificate(name), certificate, 0o644)
@@ -69,6 +91,12 @@ impl Authority {
         } else {
             let context = || format!("cannot make {}", folder.0.display());
             fs::create_dir_all(&folder.0).with_context(context)?;
+            ensure!(
+                !path.exists(),
+                "{} has no certificate beside it; put {} back, or move the key away to make a new authority",
+                path.display(),
+                folder.authority().display()
+            );
             let key = new_key()?;
             let certificate = describe_authority(&key).self_signed(&key)?;
             folder.write(AUTHORITY, &certificate.pem(), &key)?;
@@ -81,8 +109,9 @@ impl Authority {
     /// Gives a node a new key and certificate. Clients reach it by these names or addresses.
     pub fn certify(&self, name: &str, hosts: &[String]) -> Result<()> {
         ensure!(name != AUTHORITY, "a node cannot be named `{AUTHORITY}`");
+        self.folder.check_renewable(name)?;
         let names = CertificateParams::new([hosts, &[PEER_NAME.to_owned()]].concat())?;
-        let mut about = describe(&format!("Reprise node {name}"), NODE_LIFETIME);
+        let mut about = describe(&node_subject(name), NODE_LIFETIME);
         about.subject_alt_names = names.subject_alt_names;
         about.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         about.extended_key_usages = vec![ServerAuth, ClientAuth];
@@ -92,6 +121,10 @@ impl Authority {
         let certificate = about.signed_by(&key, &self.issuer)?;
         self.folder.write(name, &certificate.pem(), &key)
     }
+}
+
+fn node_subject(name: &str) -> String {
+    format!("Reprise node {name}")
 }
 
 /// A node signs once for each client, and this is the cheapest curve that every client knows.

@@ -44,6 +44,7 @@ impl FromStr for Subject {
 impl Certificates {
     pub(super) fn run(self, output: Output) -> Result<()> {
         let folder = CertificateFolder(self.folder.clone());
+        (self.nodes.iter()).try_for_each(|node| folder.check_renewable(&node.name))?;
         let authority = Authority::open(folder.clone())?;
         for node in &self.nodes {
             authority.certify(&node.name, &node.hosts)?;

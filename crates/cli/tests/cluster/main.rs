@@ -71,6 +71,7 @@ mod tutorial;
 mod unindexed;
 mod unversioned;
 mod upgrades;
+mod users_files;
 mod verify;
 mod views;
 mod visibility;

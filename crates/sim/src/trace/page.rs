@@ -7,6 +7,12 @@ use super::{Note, Phase, Trace};
 const TEMPLATE: &str = include_str!("page.html");
 
 impl Trace {
+    /// Whether a file is empty or is such a page, so that replacing it loses nothing of the user's.
+    pub fn may_replace(existing: &[u8]) -> bool {
+        let (opening, _) = TEMPLATE.split_once("</title>").expect("it has a title");
+        existing.is_empty() || existing.starts_with(opening.as_bytes())
+    }
+
     /// Draws the nodes, epochs and faults over time, under a heading and a verdict.
     pub fn page(&self, heading: &str, verdict: Result<(), String>) -> String {
         let note = |note: &Note| {
