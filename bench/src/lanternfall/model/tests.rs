@@ -7,6 +7,7 @@ use super::{Model, VEIN_ORE};
 use crate::lanternfall::action::Action;
 use crate::lanternfall::map::{self, Chunk};
 use crate::lanternfall::notes::{Deed, Node, Notes, Rows, Sample, Turn, Visit};
+use crate::lanternfall::player::presence::Presence;
 
 const ANN: Visit = Visit(0);
 const BOB: Visit = Visit(1);
@@ -39,6 +40,18 @@ impl Story {
         story.did(ANN, Action::Craft, 1_u64);
         story.did(ANN, Action::Offer { item: 1, price: 30 }, 1_u64);
         story.did(ANN, Action::Say, ());
+        story
+    }
+
+    /// Ann's `enter` was sent at once and is answered last, after she has connected at these times.
+    fn after_ann_connected_at(millis: &[u64]) -> Self {
+        let (mut story, mut presence) = (Self::begin(), Presence::default());
+        let early = millis
+            .iter()
+            .map(|it| presence.connected(Moment(it * 1000)));
+        assert_eq!(early.flatten().next(), None);
+        let lapse = presence.entered(Moment(0), Position(1));
+        story.notes.lapses.extend(lapse.map(|at| (ANN, at)));
         story
     }
 
@@ -119,6 +132,11 @@ fn a_true_story_passes() {
     assert_eq!(story.wrong_answers(), 0);
 }
 
+/// A lapse excuses a player's absence, and no other lie.
+fn beginnings() -> [Story; 2] {
+    [Story::begin(), Story::after_ann_connected_at(&[0, 6000])]
+}
+
 #[test]
 fn each_false_reply_is_caught() {
     let lies: [fn(&mut Story); 7] = [
@@ -137,9 +155,10 @@ fn each_false_reply_is_caught() {
         },
     ];
     for (number, lie) in lies.into_iter().enumerate() {
-        let mut story = Story::begin();
-        lie(&mut story);
-        assert_eq!(story.wrong_answers(), 1, "lie {number}");
+        for mut story in beginnings() {
+            lie(&mut story);
+            assert_eq!(story.wrong_answers(), 1, "lie {number}");
+        }
     }
 }
 
@@ -156,9 +175,10 @@ fn each_false_view_is_caught() {
         |sample| sample.chats_heard = Some(0),
     ];
     for (number, lie) in lies.into_iter().enumerate() {
-        let mut story = Story::begin();
-        story.bob_saw(lie);
-        assert_eq!(story.wrong_answers(), 1, "lie {number}");
+        for mut story in beginnings() {
+            story.bob_saw(lie);
+            assert_eq!(story.wrong_answers(), 1, "lie {number}");
+        }
     }
 }
 
@@ -174,6 +194,19 @@ fn only_a_player_who_lapsed_may_be_missing_from_the_map() {
             sample.rows.avatars.remove(0);
         });
         assert_eq!(story.wrong_answers(), wrong_answers);
+    }
+}
+
+#[test]
+fn a_player_whose_entrance_is_answered_late_may_be_missing_only_if_they_were_long_without_a_node() {
+    for (connections, wrong_answers) in [(&[0][..], 2), (&[0, 4800], 2), (&[0, 2000, 4900], 0)] {
+        let mut story = Story::after_ann_connected_at(connections);
+        story.was_denied(ANN, Action::Say, "not in the world");
+        story.bob_saw(|sample| {
+            sample.rows.locations.remove(0);
+            sample.rows.avatars.remove(0);
+        });
+        assert_eq!(story.wrong_answers(), wrong_answers, "{connections:?}");
     }
 }
 

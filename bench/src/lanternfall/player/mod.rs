@@ -3,6 +3,7 @@
 //! The loop is open. Each action is due when chance says, whether or not the last was answered.
 
 mod habits;
+pub(super) mod presence;
 mod skim;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,13 +25,12 @@ use super::notes::{
 };
 use crate::swarm::Bot;
 use habits::Habits;
+use presence::Presence;
 
 /// So that 0.2% of players leave each second.
 const MEAN_STAY: Duration = Duration::from_secs(500);
 /// If only some guests keep their whole view, each is checked that much more often.
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
-/// The world waits 5 s for a player, and clocks run at slightly different rates.
-const SHORTEST_LAPSE: Duration = Duration::from_millis(4900);
 /// The wait before a player who was turned away tries again.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// What a client says of the requests that were waiting when it was closed.
@@ -60,8 +60,7 @@ struct Guest {
     visit: Visit,
     habits: Habits,
     leaves_at: Moment,
-    /// When their latest call to run was sent, and where it ran. They had a node in between.
-    last_present: Option<(Moment, Position)>,
+    presence: Presence,
     /// What each was, when it was due and when it was sent.
     calls: BTreeMap<Sequence, (Action, Moment, Moment)>,
     /// The middle of the view, and of each view that has been asked for since.
@@ -89,7 +88,7 @@ impl Guest {
             visit: commons.new_visit(),
             habits: Habits::new(home, arrival, random),
             leaves_at: arrival + draw_gap(MEAN_STAY, random),
-            last_present: None,
+            presence: Presence::default(),
             calls: BTreeMap::new(),
             centre: None,
             next_centres: VecDeque::new(),
@@ -109,10 +108,8 @@ impl Guest {
     }
 
     /// Someone who may have been taken off the map makes way for a newcomer.
-    fn connected(&mut self, notes: &mut Notes, now: Moment) {
-        if let Some((since, position)) = self.last_present
-            && now.since(since) >= SHORTEST_LAPSE
-        {
+    fn note_lapse(&mut self, lapse: Option<Position>, notes: &mut Notes, now: Moment) {
+        if let Some(position) = lapse {
             notes.lapses.push((self.visit, position));
             self.leaves_at = now;
         }
@@ -158,12 +155,15 @@ impl Player {
         self.guest.calls.insert(call, (action, due, now));
     }
 
-    fn settled(&mut self, deed: &Deed, core: &mut Core) {
-        let present = deed
-            .verdict
-            .position()
-            .map(|position| (deed.sent, position));
-        self.guest.last_present = present.or(self.guest.last_present);
+    fn settled(&mut self, deed: &Deed, core: &mut Core, notes: &mut Notes) {
+        match (deed.action, deed.verdict.position()) {
+            (Action::Enter(..), Some(position)) if deed.is_committed() => {
+                let lapse = self.guest.presence.entered(deed.sent, position);
+                self.guest.note_lapse(lapse, notes, deed.settled);
+            }
+            (_, Some(position)) => self.guest.presence.ran(deed.sent, position),
+            (_, None) => {}
+        }
 
         if deed.is_answered() {
             self.commons.dials.count_answer();
@@ -318,7 +318,8 @@ impl Bot for Player {
         match event {
             Event::Connected { url, .. } => {
                 self.guest.node = Node::at(&url);
-                self.guest.connected(notes, now);
+                let lapse = self.guest.presence.connected(now);
+                self.guest.note_lapse(lapse, notes, now);
                 if self.stage == Stage::Arriving && self.is_settled() {
                     self.due = Some(now);
                 }
@@ -334,7 +335,7 @@ impl Bot for Player {
                     verdict,
                     node: self.guest.node,
                 };
-                self.settled(&deed, core);
+                self.settled(&deed, core, notes);
                 notes.deeds.push(deed);
             }
             Event::Updated { missed_events, .. } => {
