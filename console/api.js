@@ -3,6 +3,9 @@
 const TOKEN = "reprise-token";
 const PATIENCE_MS = 3000;
 
+/** The node that served the page, with any path that a proxy has put before it. */
+export const HOME = new URL("..", location.href).href.replace(/\/$/, "");
+
 /** It lasts as long as the tab does, and is sent to no one but the nodes that the cluster lists. */
 export const token = {
   get: () => sessionStorage.getItem(TOKEN),
@@ -19,10 +22,32 @@ export class Refusal extends Error {
 }
 
 async function get(url, patienceMs = PATIENCE_MS) {
+  if (/[^!-~]/.test(token.get())) {
+    throw new Refusal(401, "a token has no spaces, curly quotes or accents; copy it again");
+  }
   const headers = { Authorization: `Bearer ${token.get()}` };
   const response = await fetch(url, { headers, signal: AbortSignal.timeout(patienceMs) });
   if (response.ok) return response;
-  throw new Refusal(response.status, (await response.json()).error.message);
+  // A proxy answers in its own way for a node that is down.
+  const said = await response.json().catch(() => undefined);
+  if (!said?.error)
+    throw new Error(`${new URL(url).host} answers ${response.status}, and not as a node`);
+  throw new Refusal(response.status, said.error.message);
+}
+
+/**
+ * The name of the node at a URL, if one answers. It sends no token.
+ * @param {string} node
+ * @returns {Promise<string | undefined>}
+ */
+export function nameAt(node) {
+  const answer = fetch(`${node}/v1/alive`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  return answer
+    .then((it) => it.json())
+    .then(
+      (it) => it.node,
+      () => undefined,
+    );
 }
 
 /** A 64-bit number that JavaScript would round is kept whole. */
@@ -43,7 +68,8 @@ export async function askAny(nodes, path, patienceMs) {
       return await ask(node, path, patienceMs);
     } catch (error) {
       if (error.status < 500) throw error;
-      failure = error;
+      // A node's own words say more than a failure to reach another.
+      if (!(failure instanceof Refusal)) failure = error;
     }
   }
   throw failure;

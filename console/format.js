@@ -3,6 +3,7 @@
 const NOTHING = "–";
 const IDENTITY = /^[0-9a-f]{32}$/;
 const VALUE_CHARACTERS = 60;
+const F32_DIGITS = 9;
 
 const isKnown = (number) => Number.isFinite(number);
 
@@ -32,7 +33,22 @@ export const span = (seconds) =>
   seconds === 0 ? "0" : scaled(seconds * 1e6, 1000, [" µs", " ms", " s"]);
 
 /** In UTC, as `--at` reads it. */
-export const time = (micros) => new Date(micros / 1000).toISOString();
+export function time(micros) {
+  const date = new Date(Number(micros) / 1000);
+  return isKnown(date.getTime()) ? date.toISOString() : String(micros);
+}
+
+/** An `f32` in the fewest digits that stand for it, as the command line shows it. */
+export function f32(number) {
+  for (let digits = 1; digits <= F32_DIGITS; digits++) {
+    const shorter = Number(number.toPrecision(digits));
+    if (Math.fround(shorter) === number) return String(shorter);
+  }
+  return String(number);
+}
+
+/** Whether a text has what was typed in a search box, in any letter case. */
+export const matches = (text, search) => text.toLowerCase().includes(search.toLowerCase());
 
 /** Any value of a row, from JSON or from the client. */
 export function value(it) {

@@ -4,7 +4,7 @@
 // call at each beat, and perhaps a `close`.
 
 import { token } from "./api.js";
-import { fill, make } from "./dom.js";
+import { fill, make, refresh } from "./dom.js";
 import { Pulse } from "./pulse.js";
 import { history } from "./views/history.js";
 import { logs } from "./views/logs.js";
@@ -18,8 +18,7 @@ const TABS = { "": world, tables, logs, history };
 const [main, trail, trouble, leave] = ["main", "#trail", "#trouble", "#leave"].map((it) =>
   document.querySelector(it),
 );
-const pulse = new Pulse();
-let view;
+let pulse, view, shownNonce;
 
 function address() {
   const [, name = "", tab = ""] = location.hash.split("?")[0].split("/");
@@ -35,11 +34,33 @@ function show() {
       to === "" ? name : to,
     );
   view?.close?.();
-  view = name ? TABS[tab](pulse, name) : overview(pulse);
+  shownNonce = pulse.world(name)?.nonce;
+  if (!name) view = overview(pulse);
+  else view = pulse.world(name) ? TABS[tab](pulse, name) : missing(name);
   document.title = name ? `${name} · Reprise` : "Reprise";
   fill(trail, name && Object.keys(TABS).map(link));
   fill(main, view.element);
   view.update?.();
+}
+
+/** Takes the place of a world's pages while the directory does not list it. */
+function missing(name) {
+  const element = make("p.empty");
+  const update = () =>
+    refresh(
+      element,
+      pulse.failure
+        ? `\`${name}\` cannot be found until the directory answers.`
+        : `There is no world named \`${name}\`.`,
+    );
+  return { element, update };
+}
+
+function showTrouble() {
+  const down = pulse.surveyed.filter((it) => !pulse.isUp(it)).map((it) => it.name);
+  const nodes = down.length > 0 ? ` Down: ${down.join(", ")}.` : "";
+  trouble.hidden = !pulse.failure;
+  refresh(trouble, `Outage: the directory does not answer (${pulse.failure?.message}).${nodes}`);
 }
 
 function signIn(complaint) {
@@ -71,15 +92,17 @@ function signIn(complaint) {
 
 /** Goes on until the token is refused. A tab that nobody is looking at asks nothing. */
 async function run() {
+  pulse = new Pulse();
   fill(main, make("p.empty", "Asking the cluster…"));
   for (; ; await new Promise((wake) => setTimeout(wake, BEAT_MS))) {
     if (document.hidden && view) continue;
-    const failure = await pulse.beat(address().name).catch((error) => error);
-    if ([401, 403].includes(failure?.status)) return signIn(failure.message);
+    await pulse.beat(address().name);
+    if ([401, 403].includes(pulse.failure?.status)) return signIn(pulse.failure.message);
 
-    [leave.hidden, trouble.hidden] = [false, !failure];
-    trouble.textContent = `The directory does not answer: ${failure?.message}`;
-    if (view) view.update?.();
+    leave.hidden = false;
+    showTrouble();
+    // A world that is deleted, or made again under its name, leaves nothing on the page.
+    if (view && shownNonce === pulse.world(address().name)?.nonce) view.update?.();
     else show();
   }
 }

@@ -1,12 +1,17 @@
 // What the cluster is doing: the directory's lists, and rates worked out from the nodes' metrics.
 // A scrape asks nothing of any world, so watching costs the players nothing.
 
-import { askAny, scrape } from "./api.js";
+import { askAny, HOME, Refusal, scrape } from "./api.js";
+import { remember, survey } from "./outage.js";
 
 /** The beats that a plot shows. */
 export const MEMORY = 120;
 /** With more nodes than this, the overview goes by the directory alone for the rest. */
 const MOST_SCRAPED = 24;
+/** How many nodes are asked for the lists before that counts as an outage, besides the page's own. */
+const MOST_SEEDS = 2;
+/** A beat goes on without the lists after this long, so that its rates stay fresh in an outage. */
+const LISTS_WAIT_MS = 500;
 
 /** One node's metrics at one moment. */
 class Reading {
@@ -40,31 +45,70 @@ class Reading {
 export class Pulse {
   nodes = [];
   worlds = [];
-  /** By node. One that did not answer has `null`, and one that was not asked has nothing. */
+  /** By node. One that gave no metrics has `null`, and one that was not asked has nothing. */
   readings = new Map();
   /** By world: its last few beats. */
   trails = new Map();
+  /** Why the directory gave no lists when it was last asked. `nodes` and `worlds` are then from before. */
+  failure;
+  /** During such a failure, each node that is known and whether it is up. */
+  surveyed = [];
+  /** Whether the directory has given the lists at all. */
+  hasLists = false;
+  /** The nodes that refused to give metrics, and so are up. */
+  #refusing = new Set();
+  #listing;
 
   /** Asks again: the copies of one world, or the whole cluster. */
   async beat(focus) {
-    const answering = this.nodes.filter((it) => this.readings.get(it.name)).map((it) => it.url);
-    const seeds = [...answering, location.origin];
-    const lists = Promise.all([askAny(seeds, "nodes"), askAny(seeds, "worlds")]);
-    // A cluster without a directory is when the metrics are wanted most.
-    const failure = await lists.then(
-      ([{ nodes }, { worlds }]) => void Object.assign(this, { nodes, worlds }),
-      (error) => error,
-    );
+    this.#listing ??= this.#list().finally(() => (this.#listing = undefined));
+    const enough = new Promise((wake) => this.hasLists && setTimeout(wake, LISTS_WAIT_MS));
+    await Promise.race([this.#listing, enough]);
 
-    const world = this.worlds.find((it) => it.name === focus);
+    const world = this.world(focus);
     const asked = world ? this.holders(world) : this.nodes.slice(0, MOST_SCRAPED);
+    const refusing = new Set();
     const read = async ({ name, url }) => {
-      const samples = await scrape(url).catch(() => null);
-      return [name, samples && new Reading(samples, this.readings.get(name))];
+      try {
+        return [name, new Reading(await scrape(url), this.readings.get(name))];
+      } catch (error) {
+        if (error instanceof Refusal) refusing.add(name);
+        return [name, null];
+      }
     };
     this.readings = new Map(await Promise.all(asked.map(read)));
+    this.#refusing = refusing;
     this.worlds.forEach((it) => this.#remember(it));
-    if (failure) throw failure;
+  }
+
+  async #list() {
+    const answering = this.nodes.filter((it) => this.readings.get(it.name)).map((it) => it.url);
+    // Each attempt after a failure starts elsewhere, since the first few nodes may be cut off.
+    const start = this.failure ? Math.floor(Math.random() * answering.length) : 0;
+    const seeds = [...new Set([...answering.slice(start, start + MOST_SEEDS), HOME])];
+    try {
+      const lists = [askAny(seeds, "nodes"), askAny(seeds, "worlds")];
+      const [{ nodes }, { worlds }] = await Promise.all(lists);
+      // A world that has been deleted takes its plots with it, even if another has its name.
+      const kept = new Set(worlds.map((it) => it.nonce));
+      this.worlds.filter((it) => !kept.has(it.nonce)).forEach((it) => this.trails.delete(it.name));
+      Object.assign(this, { nodes, worlds, failure: undefined, surveyed: [], hasLists: true });
+      remember(nodes);
+    } catch (failure) {
+      const isOutage = !(failure.status < 500);
+      const surveyed = isOutage ? await survey(this.nodes.slice(0, MOST_SCRAPED)) : [];
+      Object.assign(this, { failure, surveyed });
+    }
+  }
+
+  world(name) {
+    return this.worlds.find((it) => it.name === name);
+  }
+
+  isUp({ name, up }) {
+    if (this.readings.has(name))
+      return this.readings.get(name) !== null || this.#refusing.has(name);
+    return this.surveyed.find((it) => it.name === name)?.up ?? up;
   }
 
   holders({ voters, joining, read_copies }) {
@@ -84,7 +128,7 @@ export class Pulse {
       const reading = this.readings.get(node);
       return reading?.value("world_serving", name) ? Number(reading.role(name) === "primary") : 2;
     };
-    const world = this.worlds.find((it) => it.name === name);
+    const world = this.world(name);
     const holders = world ? this.holders(world) : [];
     return holders.sort((a, b) => rank(a) - rank(b)).map((node) => node.url);
   }

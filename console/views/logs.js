@@ -14,7 +14,7 @@ export function logs(pulse, world) {
   let [lines, after, isAsking, problem] = [[], 0, false, undefined];
 
   function draw() {
-    const matches = (it) => `${it.level} ${it.reducer} ${it.message}`.includes(search.value);
+    const matches = (it) => format.matches(`${it.level} ${it.reducer} ${it.message}`, search.value);
     const link = ({ position }) =>
       make("a", { href: `#/${world}/history?to=${position}` }, format.position(position));
     const columns = {
@@ -25,7 +25,8 @@ export function logs(pulse, world) {
       Message: (it) => make("code.message", it.message),
     };
     const shown = lines.filter(matches).slice(0, LINES_SHOWN);
-    refresh(body, problem && make("p.bad", problem), table(columns, shown, "Nothing is logged."));
+    const whyNone = lines.length > 0 ? "No line matches." : !problem && "Nothing is logged.";
+    refresh(body, problem && make("p.bad", problem), table(columns, shown, whyNone));
   }
 
   async function update() {

@@ -11,27 +11,28 @@ export function overview(pulse) {
   const search = make("input", { type: "search", placeholder: "Find a world", oninput: update });
 
   function update() {
-    const total = (key) =>
-      pulse.worlds.reduce((sum, it) => sum + (pulse.latest(it.name)[key] || 0), 0);
-    const up = pulse.nodes.filter((node) => isUp(pulse, node));
+    // While no copy of any world is heard from, nothing is known of the totals.
+    const total = (key) => {
+      const known = pulse.worlds.map((it) => pulse.latest(it.name)[key]).filter(Number.isFinite);
+      const isUnknown = known.length === 0 && (pulse.worlds.length > 0 || !pulse.hasLists);
+      return isUnknown ? NaN : known.reduce((sum, it) => sum + it, 0);
+    };
+    const all = pulse.hasLists ? pulse.nodes : pulse.surveyed;
+    const up = all.filter((node) => pulse.isUp(node));
     refresh(
       figures,
-      figure("worlds", format.whole(pulse.worlds.length)),
-      figure("nodes up", `${up.length} of ${pulse.nodes.length}`),
+      figure("worlds", format.whole(pulse.hasLists ? pulse.worlds.length : NaN)),
+      figure("nodes up", all.length > 1 || pulse.hasLists ? `${up.length} of ${all.length}` : "–"),
       figure("players", format.whole(total("players"))),
       figure("transactions a second", format.whole(total("rate"))),
     );
-    const found = pulse.worlds.filter((it) => it.name.includes(search.value));
+    const found = pulse.worlds.filter((it) => format.matches(it.name, search.value));
     refresh(worlds, worldTable(pulse, found));
-    refresh(nodes, nodeTable(pulse));
+    refresh(nodes, nodeTable(pulse, all));
   }
 
   const element = [figures, card(["Worlds", search], worlds), card("Nodes", nodes)];
   return { element, update };
-}
-
-function isUp(pulse, node) {
-  return pulse.readings.has(node.name) ? pulse.readings.get(node.name) !== null : node.up;
 }
 
 /** How urgent it is, a tone, and some words. */
@@ -51,7 +52,7 @@ function copies(pulse, world) {
     const reading = pulse.readings.get(name);
     const role = reading?.role(world.name);
     const isOut = reading === null || reading?.value("world_serving", world.name) === 0;
-    const tone = isOut ? "bad" : role === "primary" ? "warm" : "plain";
+    const tone = isOut ? "bad" : role === "primary" ? "good" : "plain";
     return make(`span.chip.${tone}`, { title: role }, name);
   });
 }
@@ -69,13 +70,20 @@ function worldTable(pulse, worlds) {
     "p99#": (it) => format.span(it.tail),
     "Size#": (it) => format.weight(it.bytes),
   };
-  return table(columns, rows.slice(0, MOST_WORLDS_SHOWN), "No worlds. Try `reprise publish`.");
+  return table(columns, rows.slice(0, MOST_WORLDS_SHOWN), whyNoWorlds(pulse));
 }
 
-function nodeTable(pulse) {
+function whyNoWorlds(pulse) {
+  if (pulse.worlds.length > 0) return "No world has that in its name.";
+  return pulse.failure
+    ? "The worlds cannot be listed during the outage."
+    : "No worlds. Try `reprise publish`.";
+}
+
+function nodeTable(pulse, nodes) {
   const value = (node, name) => pulse.readings.get(node.name)?.value(name);
   const state = (node) => {
-    if (!isUp(pulse, node)) return badge("bad", "down");
+    if (!pulse.isUp(node)) return badge("bad", "down");
     return node.draining ? badge("warm", "draining") : badge("good", "up");
   };
   const columns = {
@@ -89,5 +97,5 @@ function nodeTable(pulse) {
     "Disk free#": (it) => format.bytes(value(it, "disk_free_bytes")),
     "Disk used": (it) => meter(1 - value(it, "disk_free_bytes") / value(it, "disk_size_bytes")),
   };
-  return table(columns, pulse.nodes, "No node has answered.");
+  return table(columns, nodes, "No node has answered.");
 }

@@ -17,23 +17,23 @@ export function world(pulse, name) {
   function draw() {
     const [trail, now] = [pulse.trails.get(name) ?? [], pulse.latest(name)];
     const line = (label, tone, key) => ({ label, tone, values: trail.map((it) => it[key]) });
-    const listed = pulse.worlds.find((it) => it.name === name);
+    const listed = pulse.world(name);
     refresh(
       figures,
       figure("players", format.whole(now.players)),
       figure("transactions a second", format.whole(now.rate)),
       figure("of a core, in reducers", format.percent(now.work)),
-      figure("of rows and indexes", format.weight(listed?.bytes)),
+      figure("of rows and indexes", format.weight(pulse.failure ? NaN : listed?.bytes)),
     );
     refresh(rate, plot([line("a second", "warm", "rate")], format.rate));
     const quantiles = [line("p99", "cool", "tail"), line("median", "good", "median")];
     refresh(latency, plot(quantiles, format.span));
     refresh(copies, copyTable(pulse, name, listed ? pulse.holders(listed) : [], statuses));
-    refresh(reducers, reducerTable(name, usage));
+    refresh(reducers, reducerTable(name, usage, pulse.serving(name).length > 0));
   }
 
   function update() {
-    const listed = pulse.worlds.find((it) => it.name === name);
+    const listed = pulse.world(name);
     for (const node of listed ? pulse.holders(listed) : []) {
       const status = ask(node.url, `worlds/${name}/status`);
       const note = (it) => statuses.set(node.name, it);
@@ -60,7 +60,7 @@ function copyTable(pulse, world, nodes, statuses) {
   }));
   const role = ({ role, votes, refusal }) => {
     if (refusal) return [badge("bad", role ?? "down"), make("small", refusal)];
-    return role && badge(role === "primary" ? "warm" : "plain", votes ? role : "read copy");
+    return role && badge(role === "primary" ? "good" : "plain", votes ? role : "read copy");
   };
   const agreement = ({ metric }) => {
     if (metric("disputed")) return badge("bad", "disputed");
@@ -84,11 +84,13 @@ function copyTable(pulse, world, nodes, statuses) {
   return table(columns, rows, "There is no such world.");
 }
 
-/** Brings each reducer's smoothed rates up to date. */
+/** Brings each reducer's smoothed rates up to date. Without a reading there are none. */
 function measure(usage, reading, world) {
   const all = reading?.all("reducer_calls_total", world) ?? [];
+  const earlier = new Map(usage);
+  usage.clear();
   for (const { labels, value } of all) {
-    const before = usage.get(labels.reducer);
+    const before = earlier.get(labels.reducer);
     const smooth = (key, metric) => {
       const now = reading.rate(`reducer_${metric}_total`, world, labels);
       const then = Number.isFinite(before?.[key]) ? before[key] : now;
@@ -105,7 +107,7 @@ function measure(usage, reading, world) {
   }
 }
 
-function reducerTable(world, usage) {
+function reducerTable(world, usage, isServed) {
   const rows = [...usage.values()].sort((a, b) => b.work - a.work || b.each - a.each);
   const total = rows.reduce((sum, it) => sum + (it.work || 0), 0);
   const link = ({ name }) => make("a", { href: `#/${world}/history?reducer=${name}` }, name);
@@ -117,5 +119,9 @@ function reducerTable(world, usage) {
     "Share of the work#": (it) => format.percent(it.work / total),
     "": (it) => meter(it.work / total),
   };
-  return table(columns, rows, "No reducer has run since the last publish.");
+  return table(
+    columns,
+    rows,
+    isServed ? "No reducer has run since the last publish." : "No copy is serving.",
+  );
 }

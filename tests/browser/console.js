@@ -68,5 +68,14 @@ await follow("mischief");
 await shows("tr", /^a\s*down/);
 await shows(".badge", "primary");
 
+// Rates do not outlast the copies that gave them.
+await shows("tr", /^bump/);
+await ask("stop a second node");
+await shows("#trouble", "Down: a, b");
+await shows(".figure", /^–transactions a second/);
+await shows(".empty", "No copy is serving");
+await ask("start it again");
+await shows("tr", /^bump/);
+
 await browser.close();
 process.exit();

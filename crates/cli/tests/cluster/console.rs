@@ -1,9 +1,10 @@
-//! The console, in Chromium. The story is in `tests/browser/console.js`.
+//! The console, in Chromium. The stories are in `tests/browser`.
 
+use reprise_builder::bundled_module;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::rig::{Crowd, Operator, Player, assert_says, browse};
+use crate::rig::{Crowd, Operator, Player, Stage, assert_says, browse};
 
 #[test]
 fn an_operator_sees_the_cluster_its_tables_its_log_and_its_history_and_then_a_node_fail() {
@@ -24,6 +25,8 @@ fn an_operator_sees_the_cluster_its_tables_its_log_and_its_history_and_then_a_no
         &[&url, token, &players_token],
         |wish| match wish.split_once(' ') {
             Some(("kill", _)) => stage.kill(0).unwrap(),
+            Some(("stop", _)) => stage.kill(1).unwrap(),
+            Some(("start", _)) => stage.restart(1).unwrap(),
             Some((reducer, text)) => {
                 stage.run(reducer, json!({"text": text}));
                 stage.wait_for_archive();
@@ -33,4 +36,32 @@ fn an_operator_sees_the_cluster_its_tables_its_log_and_its_history_and_then_a_no
     );
 
     crowd.disperse().assert_kept_by(&stage, &[1, 2]);
+}
+
+#[test]
+fn a_watch_shows_what_a_run_does_and_nothing_outlasts_a_deletion_or_an_outage() {
+    let mut stage = Stage::with("gamut");
+    for (tag, worth, text) in [(1, 20, "b"), (2, 30, "c"), (3, 10, "a")] {
+        stage.run("place", json!({"tag": tag, "zone": 1, "worth": worth}));
+        stage.run("label", json!({"tag": tag, "text": text}));
+    }
+    stage
+        .publish("bank", &bundled_module("bank").unwrap())
+        .unwrap();
+    stage.order("call open first=1 count=150 balance=1 --world=bank");
+    let (url, token) = (stage.urls[0].clone(), stage.token.clone());
+
+    browse("console-queries.js", &[&url, &token], |wish| {
+        match wish.split(' ').collect::<Vec<_>>()[..] {
+            ["place", tag, zone, worth] => {
+                _ = stage.run("place", json!({"tag": tag, "zone": zone, "worth": worth}))
+            }
+            ["label", tag, text] => _ = stage.run("label", json!({"tag": tag, "text": text})),
+            ["bump"] => _ = stage.run("bump", json!({})),
+            ["delete", world] => _ = stage.order(&format!("world delete {world} --yes")),
+            ["stop", ..] => stage.kill_together(&[1, 2]),
+            ["start", ..] => stage.restart_all(&[1, 2]),
+            _ => panic!("cannot {wish}"),
+        }
+    });
 }

@@ -27,12 +27,15 @@ const FILES: &[(&str, &str)] = files![
     "api.js",
     "dom.js",
     "format.js",
+    "outage.js",
     "plot.js",
     "pulse.js",
+    "views/grid.js",
     "views/history.js",
     "views/logs.js",
     "views/overview.js",
     "views/tables.js",
+    "views/watch.js",
     "views/world.js",
 ];
 
@@ -49,8 +52,9 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
             .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization")
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
+        // The location is relative, since a proxy may serve the node under a path.
         (&Method::GET, "/" | "/console") => (builder.status(307))
-            .header(header::LOCATION, "/console/")
+            .header(header::LOCATION, "console/")
             .header(header::CONTENT_TYPE, "application/json")
             .body("{\"console\":\"/console/\"}\n".into()),
         (&Method::GET, path) => {
