@@ -7,25 +7,26 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use reprise_disk::{Log, LogOptions, Mark, Owner, Recovered};
 use reprise_node::{Config, Node};
+use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-use crate::clients::GatewayThread;
-use crate::cores::Cores;
-use crate::disk::{self, CrumbFiles, DataFolder, Generation, MarkFile, mark_path};
-use crate::executors::Executors;
-use crate::http::Front;
-use crate::jobs::{Jobs, Readers};
-use crate::metrics::Gauges;
+use crate::front::clients::GatewayThread;
+use crate::front::http::Front;
+use crate::front::metrics::Gauges;
+use crate::limits;
 use crate::peers::{self, Credentials, Network};
-use crate::pool::Pool;
-use crate::reactor::Reactor;
-use crate::router::{Addresses, Router};
+use crate::runtime::cores::Cores;
+use crate::runtime::executors::Executors;
+use crate::runtime::jobs::{Jobs, Readers};
+use crate::runtime::pool::Pool;
+use crate::runtime::reactor::Reactor;
+use crate::runtime::router::{Addresses, Router};
+use crate::runtime::supervisor::{Exit, Supervisor};
+use crate::runtime::views::Views;
+use crate::runtime::{clock, compiler, socket};
 use crate::settings::{Settings, random};
-use crate::supervisor::{Exit, Supervisor};
-use crate::views::Views;
-use crate::{clock, compiler, limits, socket};
+use crate::storage::disk::{self, CrumbFiles, DataFolder, Generation, MarkFile, mark_path};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
@@ -38,7 +39,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let (log, recovered) = open_log(&settings, folder.clone(), &generation)?;
     let mut config = settings.config.clone();
     config.objection_to_founding = settings.founding.objection();
-    let breadcrumbs = Arc::new(open_breadcrumbs(&settings)?);
+    let crash_record = Arc::new(open_crash_record(&settings)?);
 
     let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);
     let (clients, peers) = (settings.listen, settings.peer_listen);
@@ -50,7 +51,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         recovered,
         runtime.clone(),
         folder,
-        breadcrumbs,
+        crash_record,
         random()?,
         clock::now(),
     );
@@ -77,7 +78,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
         }
     });
     tokio.block_on(async {
-        let sockets = files - files / limits::FILES_KEPT_ONE_IN;
+        let sockets = files - files / limits::FILES_KEPT_DIVISOR;
         tracing::info!("the limit on open files allows {sockets} clients");
         let front = Front::new(addresses.clone(), gauges, &settings, sockets);
         let listener = tokio::net::TcpListener::from_std(public)?;
@@ -106,7 +107,7 @@ fn open_log(
     Ok((log, recovered))
 }
 
-fn open_breadcrumbs(settings: &Settings) -> Result<CrumbFiles> {
+fn open_crash_record(settings: &Settings) -> Result<CrumbFiles> {
     let Config { cluster, node, .. } = settings.config;
     let mark = (settings.mark_folder.as_ref()).map(|marks| mark_path(marks, cluster, node));
     CrumbFiles::open(&settings.data, mark.as_deref()).context("cannot read how the last run ended")
@@ -127,7 +128,7 @@ fn start_threads(
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
     let executor_threads = threads(limits::EXECUTOR_THREADS);
-    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_ONE_IN);
+    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_DIVISOR);
     let job_width = threads(limits::JOB_THREADS);
     let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {
@@ -145,7 +146,7 @@ fn start_threads(
             shared_pool("views", threads(limits::VIEW_THREADS))?,
         ),
         jobs: Jobs::new(job_pool.clone(), job_width),
-        readers: Readers::new(job_width / limits::READER_THREADS_ONE_IN),
+        readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
         token_reads: Jobs::new(job_pool, job_width),
         remote_jobs: match settings.config.archiving {
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,
@@ -169,9 +170,14 @@ fn start_threads(
     let credentials = Credentials {
         cluster: settings.config.cluster,
         node: settings.config.node,
-        secret: settings.config.secret,
-        other_secret: settings.config.also_accepted.as_ref().map(|it| it.secret),
-        is_confined: settings.config.is_confined(),
+        secret: settings.config.auth.secret,
+        other_secret: settings
+            .config
+            .auth
+            .also_accepted
+            .as_ref()
+            .map(|it| it.secret),
+        is_confined: settings.config.auth.is_confined(),
         tls: settings.defences.peer_tls.clone(),
     };
     let network = Network::new(reactor, listener, credentials)?;

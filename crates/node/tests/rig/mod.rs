@@ -3,12 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use reprise_actor::{Actor, Breadcrumbs, Config, Effect, Now, Process, Reach, Tuning};
-use reprise_disk::{File, Folder};
+use reprise_actor::{Actor, Config, CrashRecord, Effect, Now, Process, Reach, Tuning};
+use reprise_auth::Authenticator;
 use reprise_node::Node;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::whereabouts::Place;
 use reprise_types::{ClusterId, NodeId, Revision, WorldId};
+use reprise_wal::{File, Folder};
 
 /// Starts a node, for what it gives to its first executor.
 pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
@@ -19,11 +20,13 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
         founders: Vec::new(),
         objection_to_founding: None,
         machine: Default::default(),
-        secret: [0; 32],
+        auth: Authenticator {
+            secret: [0; 32],
+            admin_token: "admin".into(),
+            also_accepted: None,
+            sign_in: Default::default(),
+        },
         contacts: Vec::new(),
-        admin_token: "admin".into(),
-        also_accepted: None,
-        sign_in: Default::default(),
         gateways: 1,
         view_actors: 1,
         archiving: None,
@@ -47,7 +50,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
 #[derive(Default)]
 struct Diskless(Reach);
 
-impl Breadcrumbs for Diskless {
+impl CrashRecord for Diskless {
     fn aborts(&self) -> &[(WorldId, Place)] {
         &[]
     }

@@ -3,15 +3,15 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use reprise_archive::{Archive, Life, MemoryBucket, Stretch};
+use reprise_archive::{Archive, MemoryBucket, Stretch, Timeline};
 use reprise_builder::bundled_module;
-use reprise_disk::Entry;
 use reprise_past::{Past, Point, Span};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::{
     BootId, Bytes, Data, Epoch, Identity, LogIndex, NodeId, Position, Timestamp, wire,
 };
+use reprise_wal::Entry;
 use reprise_world::{Output, World};
 
 pub(crate) const ALL: Span = Span {
@@ -46,7 +46,7 @@ impl Studio {
     }
 
     pub(crate) fn archive(&self) -> Archive {
-        Archive::new(self.bucket.clone(), "world", Life::first(7))
+        Archive::new(self.bucket.clone(), "world", Timeline::first(7))
     }
 
     pub(crate) fn past(&self) -> Past {

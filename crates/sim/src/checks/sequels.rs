@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use reprise_disk::Entry;
 use reprise_store::Tables;
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::{
     Epoch, ErrorCode, LogIndex, NodeId, Outcome, Position, Sequence, SessionId, WorldId,
 };
+use reprise_wal::Entry;
 use reprise_world::{NoticeBody, Output};
 
 use super::{Checked, Checker, History, Promise, Realm, require};
@@ -153,9 +153,8 @@ impl Checker {
 
     /// Nothing is promised of a world that was listed only in what the directory has given up.
     fn forget_lost_worlds(&mut self, revived: Realm) {
-        let is_listed = |&it: &WorldId| {
-            reprise_world::directory::world(self.directory().tables(), it).is_some()
-        };
+        let is_listed =
+            |&it: &WorldId| reprise_directory::world(self.directory().tables(), it).is_some();
         let worlds = self.worlds().skip(1).map(|it| it.0);
         for world in Vec::from_iter(worlds.filter(|it| revived == 0 && !is_listed(it))) {
             self.ledger.delete(world);

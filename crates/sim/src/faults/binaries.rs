@@ -3,11 +3,11 @@
 //! The operator is careless: a node may be rolled back after the switch. Once the storm is over every
 //! node has the newest binary, and the worlds owe the newest revision.
 
+use reprise_directory as directory;
 use reprise_node::Shortfall;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{NodeId, Revision, WorldId};
-use reprise_world::directory;
 
 use super::{Fault, FaultEvent};
 use crate::checks::{Checked, Promise, require};
@@ -106,7 +106,7 @@ impl Simulation {
             );
             let was_able = |it| self.settings.has_machine(it) && self.binary(it).best >= revision;
             // A machine that replaces a lost one counts from when the directory has seen it.
-            let counts = |&it: &Life| !self.checker.ledger.is_declared_lost(it);
+            let counts = |&it: &VoterId| !self.checker.ledger.is_declared_lost(it);
             let nodes = lives.into_iter().filter(counts).map(|it| it.node);
             let unable = Vec::from_iter(nodes.filter(|&it| !was_able(it)));
             require!(

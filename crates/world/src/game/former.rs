@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Stage;
-use reprise_types::{Position, Reducer, Revision, Schema, Signature, wire};
+use reprise_types::{Features, Position, Reducer, Revision, Schema, Signature, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -34,7 +34,8 @@ impl Game {
     }
 
     pub(crate) fn begin_recording_forms(&mut self, before: Revision, now: Revision) {
-        if before < Revision::CORRECTIONS && now >= Revision::CORRECTIONS {
+        let records = |revision| Features::at(revision).records_former_reducers;
+        if !records(before) && records(now) {
             let former = FormerReducers {
                 unrecorded_until: self.latest_upgrade(),
                 ..FormerReducers::default()

@@ -1,9 +1,9 @@
 //! The world that lists the others.
 
+use reprise_directory::{self as directory, Duty, Newcomer, calls};
 use reprise_types::input::{Action, Input};
 use reprise_types::{Data, ErrorCode, Identity, NodeId, Pledge, Position, Revision, WorldId};
 use reprise_world::World;
-use reprise_world::directory::{self, Duty, Newcomer, calls};
 
 use crate::recorder;
 use crate::stage::*;
@@ -184,7 +184,7 @@ fn deleted_worlds_take_a_row_only_between_worlds_that_exist() {
         // The first few are as an earlier revision has left them.
         if deleted.len() == 5 {
             assert_eq!(directory::deletion_runs(stage.world.tables()).count(), 0);
-            let revision = Revision::CORRECTIONS;
+            let revision = Revision(5);
             let pledges = [1, 2, 3].map(NodeId).map(|node| Pledge { node, revision });
             stage.apply([Input::Revise(pledges.into())]);
         }

@@ -1,0 +1,276 @@
+//! Inputs on their way to the log: the primary schedules and stamps them, and any other copy
+//! forwards them.
+//!
+//! Nothing here is reliable. Whoever wants an input repeats it until they hear its result.
+//! But a publish is repeated seldom, and a few fill the primary's room, so large inputs wait for theirs.
+//! And the repeat of a large input goes no further while an earlier copy is [`InFlightInputs`].
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::Rng;
+use reprise_actor::{Progress, Proposal, Tuning};
+use reprise_replication::Group;
+use reprise_types::input::{Batch, Check, Input};
+use reprise_types::probe::reached;
+use reprise_types::{Moment, NodeId, WorldId, wire};
+
+use super::deferred_inputs::DeferredInputs;
+use super::delivery::Delivery;
+use super::in_flight_inputs::{InFlightInputs, Mark};
+use super::scheduling::{Ready, Scheduling};
+use crate::commit::scheduler::Grant;
+use crate::limits::{
+    BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES,
+    MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
+};
+use crate::peers::message::Message;
+use crate::replicator::context::Context;
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    inputs: VecDeque<Proposal>,
+    checks: Vec<Check>,
+    deferred: DeferredInputs,
+    pub(crate) in_flight: InFlightInputs,
+    /// `None` unless this copy is the primary.
+    scheduling: Option<Scheduling>,
+    next_batch_at: Moment,
+    /// Whether inputs were coming faster than batches, at the last of those.
+    is_busy: bool,
+}
+
+impl Intake {
+    pub(crate) fn add(&mut self, inputs: Vec<Proposal>, checks: Vec<Check>) {
+        if self.inputs.len() < MAX_WAITING_INPUTS {
+            self.inputs.extend(inputs);
+        }
+        self.checks.extend(checks);
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.inputs.clear();
+        self.checks.clear();
+        self.deferred.clear();
+        self.scheduling = None;
+    }
+
+    fn is_empty(&self) -> bool {
+        self.inputs.is_empty() && self.checks.is_empty()
+    }
+
+    pub(crate) fn on_executed(&mut self, progress: &Progress, context: &Context<'_>) {
+        if let Some(scheduling) = &mut self.scheduling {
+            scheduling.on_executed(progress, context.now());
+        }
+    }
+
+    pub(crate) fn submit(
+        &mut self,
+        group: &mut Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        (self.in_flight).review(group.epoch(), delivery.progress().index, context.now());
+        let Some(primary) = group.primary() else {
+            return self.clear();
+        };
+        self.pass_on(primary, group, delivery, context);
+        if !group.is_primary() {
+            self.in_flight.ask(primary, context);
+        } else if self.inputs.is_empty() {
+            self.in_flight.answer(group.last_index(), context);
+        }
+    }
+
+    fn pass_on(
+        &mut self,
+        primary: NodeId,
+        group: &mut Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        (self.scheduling).take_if(|it| !group.is_primary() || it.epoch != group.epoch());
+        if self.scheduling.is_none() {
+            self.deferred.clear();
+        }
+        let is_handing_over = group.is_primary() && !group.takes_entries();
+        let is_idle = self.is_empty()
+            && self.deferred.is_empty()
+            && self
+                .scheduling
+                .as_ref()
+                .is_none_or(|it| it.scheduler.is_idle());
+        if is_idle || is_handing_over || !self.is_due(context) {
+            return;
+        }
+
+        self.in_flight.drop_repeats(&mut self.inputs);
+        if group.is_primary() {
+            return self.log(group, delivery, context);
+        }
+        let marks = self.inputs.iter().filter_map(|it| Mark::of(&it.input));
+        marks.for_each(|mark| self.in_flight.on_forwarded(mark));
+        while !self.is_empty() {
+            let count = batch_length(self.inputs.iter().map(|it| &it.input), context.tuning());
+            let inputs = self.inputs.drain(..count).collect();
+            let checks = std::mem::take(&mut self.checks);
+            context.send(primary, Message::Forward { inputs, checks });
+        }
+    }
+
+    fn log(&mut self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) {
+        let scheduling =
+            (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), context));
+        let mut ready = VecDeque::<Ready>::new();
+        self.deferred.expire(context.tuning(), context.now());
+        for input in self.inputs.drain(..) {
+            let bytes = payload_bytes(&input.input).saturating_sub(CALL_ENVELOPE_BYTES);
+            // A parting is repeated only so often, so it must not be lost to its account's flood.
+            let is_parting =
+                |it: &Proposal| matches!(it.input, Input::Detach { .. } | Input::Abandon(_));
+            let unscheduled = match input.payer {
+                Some(payer) => {
+                    let mark = Mark::of(&input.input);
+                    let dropped = scheduling.add(input, payer, bytes, context.now());
+                    if let Some(mark) = mark.filter(|_| dropped.is_none()) {
+                        self.in_flight.on_scheduled(mark, context);
+                    }
+                    dropped.filter(is_parting)
+                }
+                None if bytes > LARGE_INPUT_BYTES => {
+                    self.deferred.add(input, context.now());
+                    None
+                }
+                None => Some(input),
+            };
+            ready.extend(unscheduled.map(|input| (input, None)));
+        }
+        scheduling.decide(&mut ready, delivery, context);
+
+        let mut has_room = true;
+        loop {
+            if ready.is_empty() {
+                // The entry's head is allowed for, generously.
+                let fits = |bytes| has_room && group.has_room_for(bytes + LARGE_INPUT_BYTES);
+                ready.extend(self.deferred.take_if(fits).map(|input| (input, None)));
+            }
+            if ready.is_empty() && self.checks.is_empty() {
+                break;
+            }
+            let count = batch_length(within_budget(&ready), context.tuning());
+            let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0.input)));
+            let (inputs, grants) = scheduling.encode(ready.drain(..count), context);
+            let checks = std::mem::take(&mut self.checks);
+            let entry = stamp_encoded((grants.len(), &inputs), checks, context);
+            has_room = has_room && group.propose(entry);
+            scheduling.on_proposed(grants, has_room.then(|| group.last_index()), context.now());
+            for mark in marks {
+                self.in_flight.on_proposed(mark, group.last_index());
+            }
+        }
+        if !has_room || !self.deferred.is_empty() {
+            reached("node: the primary has no room for inputs");
+            context.wake_after(context.tuning().peer_retry);
+        }
+    }
+
+    /// Whether the gap since the last batch has passed. If so, the next gap begins.
+    ///
+    /// A timer costs more than a message. A busy world is woken all the time in any case, so its
+    /// alarm is set late, and rings only when it has stopped being busy.
+    fn is_due(&mut self, context: &mut Context<'_>) -> bool {
+        let (now, gap) = (context.now(), entry_gap(context));
+        if now < self.next_batch_at {
+            let slack = gap * if self.is_busy { BUSY_ALARM_GAPS } else { 0 };
+            context.wake_after(self.next_batch_at.since(now) + slack);
+            return false;
+        }
+        self.is_busy = self.inputs.len() >= BUSY_BATCH_INPUTS && now < self.next_batch_at + gap * 2;
+        self.next_batch_at = now + gap;
+        true
+    }
+}
+
+/// How many of these fit in one entry or message. The first always does.
+///
+/// An entry that there is no room for is dropped whole, so large inputs must not share one.
+fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, tuning: &Tuning) -> usize {
+    let (most, mut bytes) = (tuning.message_bytes.min(tuning.uncommitted_bytes / 2), 0);
+    let fitting = inputs.take(tuning.entry_inputs).take_while(|input| {
+        let is_first = bytes == 0;
+        bytes += payload_bytes(input);
+        is_first || bytes <= most
+    });
+    fitting.count()
+}
+
+/// The first of these, as far as their budgets may share an entry. That bounds an executor's turn.
+fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Input> {
+    let mut budgets_us = 0;
+    ready.iter().map_while(move |(proposal, grant)| {
+        let has_room = budgets_us < MAX_ENTRY_BUDGETS_US;
+        budgets_us += grant.as_ref().map_or(0, Grant::budget_us);
+        has_room.then_some(&proposal.input)
+    })
+}
+
+/// Each of the directory's entries goes to every node. Spacing them by as much keeps what its primary
+/// sends in a second the same in a fleet of any size.
+fn entry_gap(context: &Context<'_>) -> Duration {
+    match context.world {
+        WorldId::DIRECTORY => {
+            context.tuning().entry_gap * context.host.peers.linked().len().max(1) as u32
+        }
+        _ => context.tuning().entry_gap,
+    }
+}
+
+pub(crate) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, context: &mut Context<'_>) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    inputs.iter().for_each(|it| wire::write(&mut encoded, it));
+    stamp_encoded((inputs.len(), &encoded), checks, context)
+}
+
+/// The same, for so many inputs that have been encoded end to end.
+fn stamp_encoded(
+    (count, inputs): (usize, &[u8]),
+    checks: Vec<Check>,
+    context: &mut Context<'_>,
+) -> Vec<u8> {
+    let head = Batch {
+        time: context.world_time(),
+        seed: context.host.random.random(),
+        inputs: Vec::new(),
+        checks,
+    };
+    let mut entry = wire::encode(&head);
+    // A batch ends with its inputs, so that was their count.
+    entry.pop();
+    wire::write(&mut entry, &count);
+    entry.extend_from_slice(inputs);
+    entry
+}
+
+fn payload_bytes(input: &Input) -> usize {
+    wire::Size::of(input).bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_share_an_entry_only_while_it_is_at_most_half_of_the_primarys_room() {
+        let input = Input::Served(u64::MAX);
+        let sharing = |room_for: usize| {
+            let tuning = Tuning {
+                uncommitted_bytes: room_for * payload_bytes(&input),
+                ..Tuning::default()
+            };
+            batch_length([&input; 10].into_iter(), &tuning)
+        };
+
+        assert_eq!([1, 3, 4, 9, 100].map(sharing), [1, 1, 2, 4, 10]);
+    }
+}

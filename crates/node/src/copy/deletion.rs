@@ -1,0 +1,73 @@
+//! What a copy's parts know of its world's [end](crate::fleet::ending).
+
+use reprise_directory as directory;
+use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_wal::RecordBody;
+
+use super::WorldCopy;
+use crate::fleet::abandoning::Answer;
+use crate::fleet::ending;
+use crate::peers::message::Message;
+use crate::replicator::context::Context;
+use crate::state::poison;
+
+impl WorldCopy {
+    pub(crate) fn has_abandoned(&self) -> bool {
+        self.fence.abandoned.is_some()
+    }
+
+    pub(super) fn on_abandon(&mut self, from: NodeId, is_order: bool, context: &mut Context<'_>) {
+        if context.world == WorldId::DIRECTORY
+            || context.host.writes.is_stalled() && !self.has_abandoned()
+        {
+            return;
+        }
+        if is_order && !self.has_abandoned() {
+            self.fence.abandoned = Some(context.write(RecordBody::Abandon));
+            let later = context.now() + context.tuning().node_lost;
+            context.host.abandonments.finish_at(context.world, later);
+        }
+        let answer = Answer {
+            is_done: self
+                .fence
+                .abandoned
+                .is_some_and(|it| context.is_flushed(it)),
+            reach: self.delivery.progress().position,
+            disk: self.group.life().disk,
+            seats: self.group.configuration().lives().collect(),
+        };
+        match from == context.config().node {
+            true => (context.host.abandonments).hear(context.world, from, answer),
+            false => context.send(from, Message::Abandoning(answer)),
+        }
+    }
+
+    pub(super) fn finish(&mut self, context: &mut Context<'_>) {
+        if !self.fence.has_ended() && !self.finisher.is_asked() {
+            return;
+        }
+        let stop = poison::stop(&self.state_manager, &self.fence, &self.group, context);
+        let limit = self.fence.limit(self.group.commit());
+        // The primary may have run an input at which a replica has stopped.
+        let last =
+            (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
+        let reach = ending::reach(self.delivery.progress(), stop, limit);
+        (self.finisher).advance(&self.group, last, reach, &self.archiver, context);
+    }
+
+    /// The last entry that any copy may have run, if the world has ended. This one may be far behind.
+    pub(super) fn last_entry(&self, context: &Context<'_>) -> Option<LogIndex> {
+        self.fence.has_ended().then_some(())?;
+        let last = self.fence.limit(self.group.commit());
+        let stop = poison::stop(&self.state_manager, &self.fence, &self.group, context);
+        // A voter that could run the input would be leading, but any other copy may have gone on.
+        let has_others = context.holders().len() > context.configuration.nodes().count()
+            || directory::departure(context.host.directory.tables(), context.world).is_some();
+        // A rewind has asked them.
+        let is_sure = self.fence.is_up() || !has_others;
+        let never_run = stop
+            .filter(|it| is_sure && !it.may_have_run)
+            .map(|it| it.entry);
+        Some(never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1))))
+    }
+}

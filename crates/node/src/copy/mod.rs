@@ -1,0 +1,444 @@
+//! One world's copy on this node: where its parts meet, in the order that an input passes them.
+
+mod creation;
+mod deletion;
+pub(crate) mod lifecycle;
+pub(crate) mod loss;
+mod messages;
+mod seat;
+pub(crate) mod service;
+
+use reprise_actor::{Effect, Fault, ToReplicator};
+use reprise_replication::Group;
+use reprise_types::input::Check;
+use reprise_types::probe::reached;
+use reprise_types::whereabouts::Place;
+use reprise_types::{LogIndex, NodeId};
+use reprise_wal::{Entry, WorldLog};
+
+use crate::backup::{Archiver, Holdings};
+use crate::commit::apply_lag::ApplyLag;
+use crate::commit::beginning::Beginner;
+use crate::commit::delivery::Delivery;
+use crate::commit::intake::Intake;
+use crate::commit::reads::Reads;
+use crate::commit::scheduling::is_thread_behind;
+use crate::commit::system_inputs::SystemInputs;
+use crate::copy::lifecycle::{Lifecycle, Transition};
+use crate::copy::service::{Parts, Service};
+use crate::fleet::controller::Scale;
+use crate::fleet::ending::Finisher;
+use crate::fleet::moves::Moves;
+use crate::fleet::removed_copies::RemovedCopies;
+use crate::fleet::spread::Spread;
+use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
+use crate::replicator::context::Context;
+use crate::state::fence::Fence;
+use crate::state::poison::Poison;
+use crate::state::{Sources, StateManager};
+
+pub(crate) struct WorldCopy {
+    group: Group,
+    intake: Intake,
+    beginner: Beginner,
+    system_inputs: SystemInputs,
+    delivery: Delivery,
+    state_manager: StateManager,
+    archiver: Archiver,
+    poison: Poison,
+    fence: Fence,
+    finisher: Finisher,
+    apply_lag: ApplyLag,
+    reads: Reads,
+    service: Service,
+    spread: Spread,
+    /// Whoever last sent it entries. It can lend a snapshot, even while this copy has lost touch.
+    last_primary: Option<NodeId>,
+    lifecycle: Lifecycle,
+    moves: Moves,
+    removed_copies: RemovedCopies,
+    scale: Scale,
+    /// How far it had come at the last report: in its log, and towards a state.
+    milestone: (LogIndex, usize),
+    /// How often it has skipped to a snapshot since it last served.
+    skips: u32,
+    /// Another node has asked it to lead.
+    is_nominated: bool,
+    /// As in its world's row.
+    nonce: Option<u64>,
+    /// The last era of the directory that it has begun.
+    era_begun: u64,
+    /// It is being made again, because its disk was put back to when it was the only voter.
+    is_outgrown: bool,
+}
+
+impl WorldCopy {
+    pub(crate) fn new(log: WorldLog, lifecycle: Lifecycle, context: &mut Context<'_>) -> Self {
+        start_executor(context);
+        let mut fence = Fence::default();
+        if log.has_abandoned {
+            fence.abandoned = Some(0);
+            let now = context.now();
+            context.host.abandonments.finish_at(context.world, now);
+        }
+        Self {
+            nonce: log.nonce,
+            era_begun: 0,
+            archiver: Archiver::new(log.archived),
+            is_outgrown: false,
+            group: creation::start_group(log, context),
+            intake: Intake::default(),
+            beginner: Beginner::default(),
+            system_inputs: SystemInputs::default(),
+            delivery: Delivery::default(),
+            state_manager: StateManager::new(),
+            poison: Poison::new(context),
+            fence,
+            finisher: Finisher::default(),
+            apply_lag: ApplyLag::default(),
+            reads: Reads::default(),
+            service: Service::default(),
+            spread: Spread::default(),
+            last_primary: None,
+            lifecycle,
+            moves: Moves::default(),
+            removed_copies: RemovedCopies::default(),
+            scale: Scale::default(),
+            milestone: Default::default(),
+            skips: 0,
+            is_nominated: false,
+        }
+    }
+
+    /// Whether the copy has a part in its world.
+    pub(crate) fn is_held(&self) -> bool {
+        self.lifecycle.is_following()
+    }
+
+    pub(crate) fn is_vacant(&self) -> bool {
+        self.lifecycle.is_vacant()
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        self.service.is_serving()
+    }
+
+    pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
+        match message {
+            // A gateway hears of a new copy a moment before it is made.
+            ToReplicator::Sync(ticket) => self.reads.add(ticket),
+            _ if !self.is_held() || self.has_abandoned() => {}
+            ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
+            ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
+            ToReplicator::Slow => self.spread.on_slow_gateway(),
+            ToReplicator::Failover => self.group.transfer(None, context),
+            ToReplicator::Executed(progress) => {
+                self.intake.on_executed(&progress, context);
+                self.system_inputs.on_executed(&progress, context.now());
+                self.delivery.on_executed(*progress);
+            }
+            ToReplicator::Faulted(generation, fault) if self.delivery.is_current(generation) => {
+                self.state_manager
+                    .on_fault(*fault, &mut self.delivery, context);
+            }
+            ToReplicator::Corrupted(state, problem) if self.delivery.is_current(state) => {
+                self.state_manager
+                    .on_corrupted(&problem, &mut self.delivery, context);
+            }
+            ToReplicator::Faulted(..)
+            | ToReplicator::Corrupted(..)
+            | ToReplicator::Listed(_)
+            | ToReplicator::Loss(..)
+            | ToReplicator::AwaitStart(_)
+            | ToReplicator::End { .. }
+            | ToReplicator::EndIfIdle(..)
+            | ToReplicator::Abandon { .. }
+            | ToReplicator::Survey(_)
+            | ToReplicator::Wake => {}
+        }
+    }
+
+    /// Our own code panicked over this world's state, so the state is not to be trusted.
+    pub(crate) fn on_panic(
+        &mut self,
+        reason: String,
+        place: Option<Place>,
+        context: &mut Context<'_>,
+    ) {
+        start_executor(context);
+        let fault = Fault {
+            reason: match place {
+                Some(place) => format!("{place} trips a fault in the server: {reason}"),
+                None => reason,
+            },
+            through: place.map_or(self.delivery.delivered(), |place| place.entry),
+            place,
+            divergence: None,
+            unknown_revision: None,
+        };
+        self.state_manager
+            .on_fault(fault, &mut self.delivery, context);
+    }
+
+    /// Whether it has stopped for a second history. If only its own world has one, that can still be deleted.
+    fn is_split(&self, context: &Context<'_>) -> bool {
+        context.host.has_rival || self.group.has_rival() && self.is_held() && !self.has_abandoned()
+    }
+
+    pub(crate) fn advance(&mut self, context: &mut Context<'_>) {
+        if self.is_split(context) {
+            // Without the directory's state, it could not even name its worlds.
+            if self.is_held() && !self.has_abandoned() {
+                self.fence.review(&self.group);
+                self.keep_state(context);
+            }
+            return self.review_service(context);
+        }
+        // A leaver that has won a forced election must first hand its log to the voters, and any must
+        // hand it to the archive.
+        if self.group.is_forced() && self.group.is_primary() || self.archiver.is_on_duty() {
+            self.lifecycle.linger(context);
+        }
+        match self.lifecycle.advance(&self.group, self.nonce, context) {
+            Some(Transition::Create) => self.create(context),
+            Some(Transition::CutBack) => self.start_before_holes(context),
+            Some(Transition::Drop) => self.vacate(context),
+            None => {}
+        }
+        if self.is_held() && !self.has_abandoned() {
+            self.take_part(context);
+        }
+        self.review_service(context);
+        self.offer_services(context);
+    }
+
+    fn review_service(&mut self, context: &mut Context<'_>) {
+        let parts = Parts {
+            group: &self.group,
+            state_manager: &self.state_manager,
+            delivery: &self.delivery,
+            apply_lag: &self.apply_lag,
+            fence: &self.fence,
+            lifecycle: &self.lifecycle,
+            archiver: &self.archiver,
+        };
+        self.service.review(parts, &mut self.reads, context);
+        (self.spread).review(self.service.is_serving(), &self.delivery, context);
+    }
+
+    fn take_part(&mut self, context: &mut Context<'_>) {
+        self.replicate(context);
+        self.keep_pace(context);
+        self.put_back_entries(context);
+        self.fence.review(&self.group);
+        self.fetch_entries(context);
+        self.keep_state(context);
+
+        let held_by_learners = self.group.held_by_learners(context);
+        let held_by_all = self.delivery.progress().checks.held_by_all;
+        let held_by_all = held_by_all.min(held_by_learners);
+        let dispensable =
+            self.state_manager
+                .dispensable(self.group.log(), held_by_all, &self.delivery, context);
+        let dispensable = self.archive(dispensable, context);
+        self.trim(dispensable, context);
+        self.finish(context);
+    }
+
+    /// Loads a state if it has none, and runs what is committed.
+    fn keep_state(&mut self, context: &mut Context<'_>) {
+        let sources = Sources::of(&self.group, self.last_primary);
+        // A fence keeps a stopped copy from taking a state, and not from lending one.
+        if self.fence.bars_snapshots() && self.state_manager.stopped_at().is_some() {
+            self.state_manager.lend(sources, &self.delivery, context);
+        } else if let Some(snapshot) =
+            self.state_manager
+                .advance(sources, &mut self.delivery, context)
+        {
+            self.fence.on_snapshot(snapshot.index);
+            let old =
+                (self.group).install_snapshot(snapshot.into(), snapshot.configuration, context);
+            if let Some(old) = old {
+                context.discard(old);
+                context.again();
+            }
+        }
+        self.execute(context);
+    }
+
+    /// Once a peer has filled a hole, what lies before it is here already. A piece goes back with each flush.
+    fn put_back_entries(&mut self, context: &mut Context<'_>) {
+        let log = self.group.log();
+        if self.state_manager.is_fetching_entries()
+            && context.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+            && let Some((after, entries)) =
+                log.ending_at(log.base(), context.tuning().message_bytes)
+            && let Some(write) = self.group.prepend(after, entries, context)
+        {
+            reached("node: entries from before a hole are put back");
+            self.state_manager
+                .on_fetched_entries(None, after, write, context);
+        }
+    }
+
+    /// Asks peers, and then the archive, for what a copy that has lost its snapshot needs.
+    fn fetch_entries(&mut self, context: &mut Context<'_>) {
+        let is_peer_behind = self.group.has_trimmed_past_a_copy(context);
+        if is_peer_behind {
+            self.state_manager
+                .fetch_entries_for_peers(self.group.log().base(), context);
+        }
+        let (archive, sources) = (self.archiver.vouched(), Sources::of(&self.group, None));
+        let delivery = &mut self.delivery;
+        if let Some((after, entries)) =
+            self.state_manager
+                .borrow(archive, is_peer_behind, sources, delivery, context)
+            && let Some(write) = self.group.prepend(after, entries, context)
+        {
+            self.state_manager
+                .on_fetched_entries(None, after, write, context);
+        }
+    }
+
+    /// Drops entries a few at a time, since freeing them all would be a stall.
+    fn trim(&mut self, through: LogIndex, context: &mut Context<'_>) {
+        let base = self.group.log().base().index;
+        if through > base
+            && context.has_come(context.host.next_trim_at)
+            && self
+                .group
+                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), context)
+        {
+            reached("node: the log is trimmed");
+            context.host.next_trim_at = context.wake_after(TRIM_PAUSE);
+        }
+    }
+
+    pub(crate) fn save_commit(&mut self, context: &mut Context<'_>) {
+        self.group.save_commit(context);
+    }
+
+    /// Only a primary that has stopped logs a fence, so a late request cannot halt a world that has been
+    /// cured. Returns whether the world is fenced, as yet.
+    pub(crate) fn set_fence(&mut self, is_up: bool) -> bool {
+        let check = match (is_up, self.fence.holds(&self.group)) {
+            (true, false) if self.state_manager.stopped_at().is_some() => Some(Check::Fence),
+            (false, true) => Some(Check::Unfence),
+            _ => None,
+        };
+        if let Some(check) = check {
+            self.group.propose(check.into_entry());
+        }
+        self.fence.is_up()
+    }
+
+    /// Returns how much of what is otherwise dispensable the archive has no more need of.
+    fn archive(&mut self, dispensable: LogIndex, context: &mut Context<'_>) -> LogIndex {
+        let last = self.last_entry(context);
+        let holdings = Holdings {
+            last,
+            is_urgent: self.group.is_primary() && (last.is_some() || self.finisher.is_asked()),
+            log: self.group.log(),
+            commit: self.group.commit(),
+            shown: self.service.is_serving().then(|| self.delivery.progress()),
+            proven: self.state_manager.proven(),
+            epoch: self.group.epoch(),
+            is_primary: self.group.is_primary(),
+            dispensable,
+        };
+        let dispensable = self.archiver.advance(&holdings, context);
+        self.state_manager.hold(self.archiver.upload(), context);
+        if let Some((index, error)) = self.archiver.take_damage() {
+            self.state_manager.on_damaged(index, &error, context);
+        }
+        dispensable
+    }
+
+    fn execute(&mut self, context: &mut Context<'_>) {
+        let (log, commit) = (self.group.log(), self.fence.limit(self.group.commit()));
+        let through =
+            (self.poison).advance(commit, &mut self.state_manager, &mut self.delivery, context);
+        self.delivery.deliver(log, through, context);
+
+        // A request that has been brought up to date is served even by a copy that turns others away.
+        if !self.delivery.progress().checks.is_disputed {
+            self.reads.release(&self.delivery, context);
+        }
+    }
+
+    fn replicate(&mut self, context: &mut Context<'_>) {
+        // A copy without a state still logs and votes, since the others may need it to.
+        let is_willing = context.host.is_willing_to_lead()
+            && self.delivery.is_running()
+            && !self.apply_lag.is_straggling(&self.delivery, context);
+        // A dispute needs the third voter's word, which only a primary that reaches it can log.
+        let is_deaf = context
+            .other_voters()
+            .any(|it| !context.host.peers.is_up(it));
+        let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
+        (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
+        self.begin_era(context);
+        let group = &mut self.group;
+
+        let is_behind =
+            is_thread_behind(&self.delivery, context.now()) || self.apply_lag.is_outrun(context);
+        self.system_inputs.set_behind(is_behind, context.now());
+        (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);
+        if self.fence.has_ended() {
+            self.intake.clear();
+        } else if self.beginner.advance(group, &self.delivery, context) {
+            (self.system_inputs).propose(group, &self.delivery, &mut self.intake, context);
+            if group.primary().is_some()
+                && let Some(doubt) = (self.state_manager.retraction).advance(
+                    self.service.is_serving(),
+                    group.epoch(),
+                    context,
+                )
+            {
+                self.intake.add(vec![doubt.into()], Vec::new());
+            }
+            self.intake.submit(group, &self.delivery, context);
+        }
+        self.removed_copies.forget_the_departed(group, context);
+        if self.service.is_serving() {
+            self.removed_copies.lead(group, &self.delivery, context);
+        }
+        self.reads.ask(group, context);
+        group.advance(context);
+        if self.moves.lead(group, context) {
+            group.advance(context);
+        }
+        context.configuration = *group.configuration();
+        self.reads.on_answers(group, context);
+    }
+
+    fn keep_pace(&mut self, context: &mut Context<'_>) {
+        self.apply_lag.review(&self.delivery, context);
+        let commit = self.group.commit();
+        let is_replica = self.group.primary().is_some() && !self.group.is_primary();
+        if is_replica && self.apply_lag.is_losing(&self.delivery, commit, context) {
+            reached("node: a slow replica skips to a snapshot");
+            self.state_manager
+                .on_behind(commit, &mut self.delivery, context);
+            self.skips = self.skips.saturating_add(1);
+        }
+    }
+
+    pub(crate) fn recent_entry_mut(&mut self, back: usize) -> Option<&mut Entry> {
+        self.group.recent_entry_mut(back)
+    }
+
+    pub(crate) fn awaits_flush(&self) -> bool {
+        match self.is_held() {
+            true => self.group.awaits_flush() || self.state_manager.awaits_flush(),
+            false => !self.is_vacant(),
+        }
+    }
+}
+
+fn start_executor(context: &mut Context<'_>) {
+    let process = context.host.process.clone();
+    context
+        .effects
+        .push(Effect::StartExecutor(context.world, process));
+}
