@@ -56,7 +56,7 @@ export class Pulse {
   /** Whether the directory has given the lists at all. */
   hasLists = false;
   /** The nodes that refused to give metrics, and so are up. */
-  #refusing = new Set();
+  refusing = new Set();
   #listing;
 
   /** Asks again: the copies of one world, or the whole cluster. */
@@ -77,7 +77,7 @@ export class Pulse {
       }
     };
     this.readings = new Map(await Promise.all(asked.map(read)));
-    this.#refusing = refusing;
+    this.refusing = refusing;
     this.worlds.forEach((it) => this.#remember(it));
   }
 
@@ -106,8 +106,7 @@ export class Pulse {
   }
 
   isUp({ name, up }) {
-    if (this.readings.has(name))
-      return this.readings.get(name) !== null || this.#refusing.has(name);
+    if (this.readings.has(name)) return this.readings.get(name) !== null || this.refusing.has(name);
     return this.surveyed.find((it) => it.name === name)?.up ?? up;
   }
 

@@ -41,6 +41,7 @@ function health(pulse, { name, voters }) {
   const any = (metric) => readings.some((it) => it?.value(metric, name) === 1);
   const serving = readings.filter((it) => it?.value("world_serving", name) === 1).length;
   if (readings.includes(undefined)) return [0, "faint", "not asked"];
+  if (voters.some((it) => pulse.refusing.has(it))) return [2, "warm", "unknown"];
   if (serving === 0) return [3, "bad", "down"];
   if (any("world_disputed")) return [3, "bad", "copies differ"];
   if (serving < voters.length) return [2, "warm", `${serving} of ${voters.length} copies`];
@@ -48,12 +49,12 @@ function health(pulse, { name, voters }) {
 }
 
 function copies(pulse, world) {
-  return pulse.holders(world).map(({ name }) => {
-    const reading = pulse.readings.get(name);
+  return pulse.holders(world).map((node) => {
+    const reading = pulse.readings.get(node.name);
     const role = reading?.role(world.name);
-    const isOut = reading === null || reading?.value("world_serving", world.name) === 0;
+    const isOut = !pulse.isUp(node) || reading?.value("world_serving", world.name) === 0;
     const tone = isOut ? "bad" : role === "primary" ? "good" : "plain";
-    return make(`span.chip.${tone}`, { title: role }, name);
+    return make(`span.chip.${tone}`, { title: role }, node.name);
   });
 }
 

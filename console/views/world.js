@@ -122,6 +122,6 @@ function reducerTable(world, usage, isServed) {
   return table(
     columns,
     rows,
-    isServed ? "No reducer has run since the last publish." : "No copy is serving.",
+    isServed ? "No reducer has run since the last publish." : "No serving copy is heard from.",
   );
 }

@@ -73,7 +73,7 @@ await shows("tr", /^bump/);
 await ask("stop a second node");
 await shows("#trouble", "Down: a, b");
 await shows(".figure", /^–transactions a second/);
-await shows(".empty", "No copy is serving");
+await shows(".empty", "No serving copy");
 await ask("start it again");
 await shows("tr", /^bump/);
 

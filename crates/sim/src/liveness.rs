@@ -10,6 +10,7 @@ use std::time::Duration;
 use reprise_types::{NodeId, Position, Timestamp, WorldId};
 
 use crate::checks::{Checked, Promise, Realm, require};
+use crate::clients::Caller;
 use crate::faults::{Rot, Stray};
 use crate::simulation::Simulation;
 
@@ -35,8 +36,12 @@ impl Simulation {
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
+        let held = || {
+            self.owed_to_held_publishers()
+                .map(|it| (Promise::Progress, it))
+        };
         let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
-        let Some((promise, debt)) = debt.or_else(upkeep).or_else(spread) else {
+        let Some((promise, debt)) = debt.or_else(upkeep).or_else(held).or_else(spread) else {
             return Ok(!self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {
@@ -122,7 +127,8 @@ impl Simulation {
 
     fn owed_to_clients(&self) -> Option<String> {
         let players = self.players.iter().map(|it| (it.realm, it.is_owed()));
-        let callers = self.callers.iter().map(|it| (it.realm, it.is_owed()));
+        let owed = |it: &Caller| it.is_owed().filter(|_| !self.is_rightly_held(it));
+        let callers = self.callers.iter().map(|it| (it.realm, owed(it)));
         let players = players.enumerate().map(|it| ("player", it));
         let mut all = players.chain(callers.enumerate().map(|it| ("caller", it)));
         all.find_map(|(kind, (id, (realm, debt)))| {

@@ -51,12 +51,18 @@ fn a_watch_shows_what_a_run_does_and_nothing_outlasts_a_deletion_or_an_outage() 
     stage.order("call open first=1 count=150 balance=1 --world=bank");
     let (url, token) = (stage.urls[0].clone(), stage.token.clone());
 
+    let number = |digits: &str| digits.parse::<u32>().unwrap();
     browse("console-queries.js", &[&url, &token], |wish| {
         match wish.split(' ').collect::<Vec<_>>()[..] {
             ["place", tag, zone, worth] => {
-                _ = stage.run("place", json!({"tag": tag, "zone": zone, "worth": worth}))
+                _ = stage.run(
+                    "place",
+                    json!({"tag": number(tag), "zone": number(zone), "worth": number(worth)}),
+                )
             }
-            ["label", tag, text] => _ = stage.run("label", json!({"tag": tag, "text": text})),
+            ["label", tag, text] => {
+                _ = stage.run("label", json!({"tag": number(tag), "text": text}))
+            }
             ["bump"] => _ = stage.run("bump", json!({})),
             ["delete", world] => _ = stage.order(&format!("world delete {world} --yes")),
             ["stop", ..] => stage.kill_together(&[1, 2]),

@@ -6,7 +6,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_node::{Request, Until};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
+use reprise_query::Catalog;
+use reprise_sandbox::{METERING_VERSION, Runtime};
+use reprise_types::{
+    Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, Revision, probe,
+};
 use serde_json::Value as Json;
 
 use super::goals::Goal;
@@ -52,6 +56,8 @@ struct Task {
     attempt: Option<RequestId>,
     /// Whether an earlier attempt may have run, or may yet.
     is_in_doubt: bool,
+    /// For a publish that has been refused for the cluster's revision, the one that its module needs.
+    refused_revision: Option<Revision>,
 }
 
 pub(crate) enum CallerEvent {
@@ -93,6 +99,11 @@ impl Caller {
 
     pub(crate) fn is_publishing(&self) -> bool {
         (self.task.as_ref()).is_some_and(|it| matches!(it.goal, Goal::Publish(..)))
+    }
+
+    /// The revision that the module which it is publishing needs, if a node has refused it for that.
+    pub(crate) fn refused_revision(&self) -> Option<Revision> {
+        self.task.as_ref()?.refused_revision
     }
 
     /// What the caller is still waiting for, now that the storm is over.
@@ -250,6 +261,13 @@ impl Caller {
     }
 }
 
+/// The first revision that can run a module.
+pub(crate) fn needed_revision(runtime: &Runtime, module: &[u8]) -> Revision {
+    let module = (runtime.load(module, METERING_VERSION)).expect("a workload's modules load");
+    let catalog = Catalog::new(module.schema().clone()).expect("their rules are sound");
+    module.revision().max(catalog.revision())
+}
+
 pub(super) fn position(answer: &Json) -> Option<Position> {
     answer["position"].as_u64().map(Position)
 }
@@ -287,6 +305,7 @@ impl Simulation {
                 began_in_calm: is_calm,
                 attempt: None,
                 is_in_doubt: false,
+                refused_revision: None,
             });
         }
         let Some(task) = &mut caller.task else {
@@ -328,6 +347,11 @@ impl Simulation {
             return Ok(());
         };
         task.attempt = None;
+        if let (Goal::Publish(module, ..), Err(error)) = (&task.goal, &response)
+            && error.message.starts_with("the module needs revision")
+        {
+            (task.refused_revision).get_or_insert_with(|| needed_revision(&self.runtime, module));
+        }
         if caller.answered(
             &mut task,
             response,

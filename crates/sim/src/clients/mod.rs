@@ -17,7 +17,7 @@ use reprise_types::input::Invocation;
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Identity, Moment, Signature};
 
-pub(crate) use self::callers::{Caller, CallerEvent};
+pub(crate) use self::callers::{Caller, CallerEvent, needed_revision};
 pub(crate) use self::players::{Player, PlayerEvent};
 pub(crate) use self::requests::Requests;
 pub(crate) use self::sockets::{SocketEvent, Sockets};

@@ -217,21 +217,27 @@ impl Simulation {
         culprits.retain(|&it| !self.seems_alive(it, &sound));
         culprits.into_iter().for_each(|it| self.declare_lost(it));
         (self.lost_and_holding_back().into_iter()).for_each(|it| self.say_lost(it));
+        self.release_held_publishes();
     }
 
     /// Whether a late message has a sound node take a dead one to be running, and so refuse to call it lost.
     /// The operator then waits for the next inspection. In a fleet such a refusal is allowed for.
-    fn seems_alive(&self, dead: NodeId, sound: &[NodeId]) -> bool {
+    pub(super) fn seems_alive(&self, dead: NodeId, sound: &[NodeId]) -> bool {
         let machine = |node: NodeId| &self.machines[node.0 as usize - 1];
-        // Twice the time-out covers a slow clock, and the wait for the next tick.
-        let faded_at = machine(dead).last_heard_at + self.settings.tuning.peer_timeout * 2;
         let reaches_it = |&node: &NodeId| machine(node).reaches.contains(&dead.to_string());
         let seems_alive =
-            !self.settings.is_fleet() && self.now() < faded_at && sound.iter().any(reaches_it);
+            !self.settings.is_fleet() && !self.has_faded(dead) && sound.iter().any(reaches_it);
         if seems_alive {
             probe::reached("sim: an operator waits for a dead machine's last message to fade");
         }
         seems_alive
+    }
+
+    /// Whether no message of a node's has arrived anywhere for long enough that its peers miss it.
+    pub(super) fn has_faded(&self, node: NodeId) -> bool {
+        let heard_at = self.machines[node.0 as usize - 1].last_heard_at;
+        // Twice the time-out covers a slow clock, and the wait for the next tick.
+        self.now() >= heard_at + self.settings.tuning.peer_timeout * 2
     }
 
     fn is_stuck(&self, world: WorldId) -> bool {
@@ -257,7 +263,7 @@ impl Simulation {
         self.say_lost(node);
     }
 
-    fn say_lost(&mut self, node: NodeId) {
+    pub(super) fn say_lost(&mut self, node: NodeId) {
         self.checker.ledger.declare_lost(node);
 
         let text = format!("an operator says that node {node} is lost");

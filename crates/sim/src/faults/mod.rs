@@ -9,6 +9,7 @@ mod clocks;
 mod flips;
 mod fullness;
 mod harm;
+mod held_publishes;
 mod kinds;
 mod lasting;
 mod links;
