@@ -105,7 +105,8 @@ const watching = page;
 // This page has nothing but what it finds out now. It comes through a proxy, under a path.
 const proxy = createServer((asked, answer) => {
   if (!asked.url.startsWith("/game/")) return answer.writeHead(404).end("<h1>Not found</h1>");
-  const passed = request(url + asked.url.slice("/game".length), asked, (reply) => {
+  const { method, headers } = asked;
+  const passed = request(url + asked.url.slice("/game".length), { method, headers }, (reply) => {
     reply.pipe(answer.writeHead(reply.statusCode, reply.headers));
   });
   asked.pipe(passed);

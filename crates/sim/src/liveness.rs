@@ -36,21 +36,21 @@ impl Simulation {
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
-        let held = || {
-            self.owed_to_held_publishers()
-                .map(|it| (Promise::Progress, it))
-        };
+        let debt = debt.or_else(upkeep);
+        let debt = debt.or_else(|| Some((Promise::Progress, self.owed_to_held_publishers()?)));
         let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
-        let Some((promise, debt)) = debt.or_else(upkeep).or_else(held).or_else(spread) else {
+        let Some((promise, debt)) = debt.or_else(spread) else {
             return Ok(!self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {
             true => UPKEEP_BOUND,
             false => RECOVERY_BOUND,
         };
+        // What waits for an operator cannot be owed from before they may step in.
+        let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
         require!(
             promise,
-            self.now() < self.storm.ends + bound,
+            self.now() < (since + RECOVERY_BOUND).max(self.storm.ends + bound),
             "{bound:?} after the storm, {debt}"
         );
         Ok(false)

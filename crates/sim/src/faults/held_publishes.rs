@@ -21,15 +21,21 @@ impl Simulation {
             && (self.storm.has_felled_directory || !self.silent_nodes().is_empty())
     }
 
-    pub(crate) fn owed_to_held_publishers(&self) -> Option<String> {
-        let caller = self.held_publisher()?;
-        let name = &self.checker.histories[caller.realm].name;
+    /// It is asked once all else has been served, which is when the operator may step in.
+    pub(crate) fn owed_to_held_publishers(&mut self) -> Option<String> {
+        let is_held = |it: &&Caller| self.owes_service(it.realm) && self.is_rightly_held(it);
+        let caller = self.callers.iter().find(is_held);
+        let realm = caller.filter(|_| !self.storm.has_felled_directory)?.realm;
+        let now = self.now();
+        self.storm.publish_held_at.get_or_insert(now);
+        let name = &self.checker.histories[realm].name;
         Some(format!("a publish of {name} still waits for its revision"))
     }
 
     /// What an operator does at an inspection. A machine is switched off before it is declared lost.
     pub(super) fn release_held_publishes(&mut self) {
-        if !self.has_served || self.owed_in_seats().is_some() || self.held_publisher().is_none() {
+        let is_held = self.callers.iter().any(|it| self.is_rightly_held(it));
+        if self.storm.publish_held_at.is_none() || !is_held {
             return;
         }
         for node in self.silent_nodes() {
@@ -41,11 +47,6 @@ impl Simulation {
                 self.say_lost(node);
             }
         }
-    }
-
-    fn held_publisher(&self) -> Option<&Caller> {
-        let is_held = |it: &&Caller| self.owes_service(it.realm) && self.awaits_a_revision(it);
-        (self.callers.iter().find(is_held)).filter(|_| !self.storm.has_felled_directory)
     }
 
     fn awaits_a_revision(&self, caller: &Caller) -> bool {

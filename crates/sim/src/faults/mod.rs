@@ -107,6 +107,8 @@ pub(crate) struct Storm {
     pub(crate) ends: Moment,
     /// The fault that never heals, and the nodes that it touches.
     lasting: Option<Fault>,
+    /// When nothing was left owing but a publish that needs an operator.
+    pub(crate) publish_held_at: Option<Moment>,
     casualties: Vec<NodeId>,
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
@@ -144,6 +146,7 @@ impl Storm {
             holed: BTreeSet::new(),
             ends: Moment(0) + dice.millis(4000..=20_000),
             lasting: None,
+            publish_held_at: None,
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
