@@ -17,6 +17,9 @@ use serde::Serialize;
 use crate::model::Model;
 use crate::names::TypeNames;
 
+/// The first line of each file of the C# client, as releases wrote it before those files had a header.
+const HEADERLESS: &str = include_str!("headerless.txt");
+
 /// A language that has a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language<'a> {
@@ -105,16 +108,14 @@ enum Role {
 
 impl File {
     /// Whether `existing` is this file as it was generated earlier, so that replacing it loses nothing.
-    ///
-    /// It must begin with one of this file's first two lines. The first names the generator. In a file
-    /// of the C# client, the second is the source's own first line, which its older copies begin with.
+    /// It is told by its first line, which names the generator.
     pub fn may_replace(&self, existing: &[u8]) -> bool {
         let existing = String::from_utf8_lossy(existing);
         let Some(first) = existing.trim_start_matches('\u{feff}').lines().next() else {
             return true;
         };
-        let mut comments = (self.text.lines().take(2)).filter(|line| line.starts_with("//"));
-        comments.any(|line| line == first)
+        let mut own = (self.text.lines().take(1)).chain(HEADERLESS.lines());
+        own.any(|line| line == first)
     }
 
     fn fixed(path: &str, text: &str) -> Self {

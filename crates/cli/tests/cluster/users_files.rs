@@ -67,7 +67,7 @@ fn generate_replaces_its_own_files_however_they_were_saved() {
     let folder = folder_with_bank();
     let generate = || reprise(folder.path(), "generate bank.wasm -l csharp -o out").unwrap();
     let [world, client] =
-        ["out/World.cs", "out/Reprise/Client.cs"].map(|it| folder.path().join(it));
+        ["out/World.cs", "out/Reprise/Wire/Messages.cs"].map(|it| folder.path().join(it));
     let read = || [&world, &client].map(|it| fs::read_to_string(it).unwrap());
     generate();
     let fresh = read();
@@ -78,7 +78,9 @@ fn generate_replaces_its_own_files_however_they_were_saved() {
         format!("\u{feff}{}", fresh[0].replace('\n', "\r\n")),
     )
     .unwrap();
-    fs::write(&client, fresh[1].split_once('\n').unwrap().1).unwrap();
+    let headerless =
+        "// What a client and a node say to each other. docs/PROTOCOL.md gives the layouts.";
+    fs::write(&client, headerless).unwrap();
     generate();
 
     assert_eq!(read(), fresh);
