@@ -1,6 +1,6 @@
 // One world: how busy it is, how each of its copies stands, and what its time goes on.
 
-import { ask } from "../api.js";
+import { ask, Refusal } from "../api.js";
 import { badge, card, figure, make, meter, refresh, table } from "../dom.js";
 import * as format from "../format.js";
 import { plot } from "../plot.js";
@@ -37,7 +37,11 @@ export function world(pulse, name) {
     for (const node of listed ? pulse.holders(listed) : []) {
       const status = ask(node.url, `worlds/${name}/status`);
       const note = (it) => statuses.set(node.name, it);
-      status.then(note, () => note({ refusal: "it does not answer" })).then(draw);
+      const explain = (error) =>
+        error instanceof Refusal
+          ? { role: "unknown", refusal: error.message }
+          : { refusal: "it does not answer" };
+      status.catch(explain).then(note).then(draw);
     }
     measure(usage, pulse.serving(name)[0], name);
     draw();

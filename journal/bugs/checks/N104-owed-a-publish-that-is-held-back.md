@@ -1,6 +1,6 @@
 # N104. The simulator demands a publish that a dead node rightly holds back
 
-**This is open. One fix was built, and not kept.** The fault is the check's.
+**This is closed,** by [a check as strict](../../decisions/two-checks-that-were-wrong.md). What follows is how it stood before. The fault is the check's.
 
 **How it showed.** At `0eb7221f`, seeds 1300001828 and 1300002657 break `liveness`: "20s after the storm, caller 0 of random-1 is still owed an answer". A directed scenario failed in the same way at `a8dd1edc`.
 

@@ -22,3 +22,5 @@ A session that a snapshot of the last release has at its third attempt or later 
 **Tests.** `older_sessions.rs` in the cluster tests, whose last is expected to fail, and the two about second sessions in the world's `sessions.rs`.
 
 **Cost.** A byte for each session in a snapshot's header. No hash covers it, since no outcome depends on it, and copies that began with different older snapshots may differ in it.
+
+**Closed.** What was left concerned only clients that give no minor version. They are now [served, or told to update](../../decisions/clients-without-a-minor-version.md).

@@ -16,3 +16,5 @@ that the query is lost, and ask for it alone every 2 to 30 seconds.
 large, once it has reconnected. Watchers are still disconnected once when the query is spoilt, and wait up to five seconds for each query that is left out.
 
 **What is left, and has no fix.** An older client takes a view wholly or not at all, and ends at a message that it does not know. A node could only pass the spoilt query off as empty, which is a wrong answer. So that client's view waits.
+
+**Closed.** What was left concerned only clients that give no minor version. They are now [served, or told to update](../../decisions/clients-without-a-minor-version.md).

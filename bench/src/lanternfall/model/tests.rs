@@ -44,7 +44,7 @@ impl Story {
     }
 
     /// Ann's `enter` was sent at once and is answered last, after she has connected at these times.
-    fn after_ann_connected_at(millis: &[u64]) -> Self {
+    fn after_ann_connected_at(millis: &[i64]) -> Self {
         let (mut story, mut presence) = (Self::begin(), Presence::default());
         let early = millis
             .iter()
