@@ -34,5 +34,14 @@ A hundred ordinary seeds give the same trace under both checks.
 
 **A wrong guess.** The publish was first timed from the end of the storm. In 3 of 100 seeds the rest took 15 s to be served, and the operator's two inspections did not fit in what was left. It is now timed from when the operator may step in.
 
-**What this found, and is open.** If the cut link ends at the directory's primary, the revision never rises, though every node is up and new: only pings that the primary hears count as pledges. Both checks fail on that, in 25 of 100 seeds
-of the scenario's first form (c9e47be8, `--scenario cut_link_holds_no_publish_back --seed 2`), where a restart could move the primary to an end of the cut. The scenario now keeps the primary apart from the cut, so it does not cover that case.
+**What this found.** If the cut link ended at the directory's primary, the revision never rose, though every node was up and new: only pings that the primary heard counted as pledges. Both checks failed on that, in 25 of 100 seeds
+of `cut_link_holds_no_publish_back`, where a restart can move the primary to an end of the cut. For a while the scenario was narrowed to keep the primary apart from the cut, which only hid the bug.
+It has its first form again, and the directory's voters now pass pledges on ([the agreed revision](agreed-revision.md)).
+
+## The second reading
+
+Each check was looser than the old one in one place, and both places are closed.
+
+- **The model** excused a player whose `enter` ran only after the late connection. Such a player has had no time to lapse, and the old model rightly kept them.
+  Now the entrance must be at or before the position of that connection's welcome. The case is in `model/tests.rs`. The four paused runs above were not repeated.
+- **The simulator** asked for a held publish before it asked for an even spread of players, so the operator's 20 s were added to that bound too. The publish now comes after every other debt.

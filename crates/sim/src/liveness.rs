@@ -36,10 +36,11 @@ impl Simulation {
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
-        let debt = debt.or_else(upkeep);
-        let debt = debt.or_else(|| Some((Promise::Progress, self.owed_to_held_publishers()?)));
         let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
-        let Some((promise, debt)) = debt.or_else(spread) else {
+        let debt = debt.or_else(upkeep).or_else(spread);
+        // This comes last, so that the operator's time is added to no other debt's bound.
+        let held = || Some((Promise::Progress, self.owed_to_held_publishers()?));
+        let Some((promise, debt)) = debt.or_else(held) else {
             return Ok(!self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {

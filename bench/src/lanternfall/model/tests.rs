@@ -44,11 +44,12 @@ impl Story {
     }
 
     /// Ann's `enter` was sent at once and is answered last, after she has connected at these times.
-    fn after_ann_connected_at(millis: &[i64]) -> Self {
+    /// It ran at position 1.
+    fn after_ann_connected_at(millis: &[i64], welcomed_at: Position) -> Self {
         let (mut story, mut presence) = (Self::begin(), Presence::default());
         let early = millis
             .iter()
-            .map(|it| presence.connected(Moment(it * 1000)));
+            .map(|it| presence.connected(Moment(it * 1000), welcomed_at));
         assert_eq!(early.flatten().next(), None);
         let lapse = presence.entered(Moment(0), Position(1));
         story.notes.lapses.extend(lapse.map(|at| (ANN, at)));
@@ -134,7 +135,10 @@ fn a_true_story_passes() {
 
 /// A lapse excuses a player's absence, and no other lie.
 fn beginnings() -> [Story; 2] {
-    [Story::begin(), Story::after_ann_connected_at(&[0, 6000])]
+    [
+        Story::begin(),
+        Story::after_ann_connected_at(&[0, 6000], Position(1)),
+    ]
 }
 
 #[test]
@@ -199,8 +203,14 @@ fn only_a_player_who_lapsed_may_be_missing_from_the_map() {
 
 #[test]
 fn a_player_whose_entrance_is_answered_late_may_be_missing_only_if_they_were_long_without_a_node() {
-    for (connections, wrong_answers) in [(&[0][..], 2), (&[0, 4800], 2), (&[0, 2000, 4900], 0)] {
-        let mut story = Story::after_ann_connected_at(connections);
+    let (before_entering, after_entering) = (Position(0), Position(1));
+    for (connections, welcomed_at, wrong_answers) in [
+        (&[0][..], before_entering, 2),
+        (&[0, 4800], after_entering, 2),
+        (&[0, 6000], before_entering, 2),
+        (&[0, 2000, 4900], after_entering, 0),
+    ] {
+        let mut story = Story::after_ann_connected_at(connections, welcomed_at);
         story.was_denied(ANN, Action::Say, "not in the world");
         story.bob_saw(|sample| {
             sample.rows.locations.remove(0);

@@ -318,7 +318,8 @@ impl Bot for Player {
         match event {
             Event::Connected { url, .. } => {
                 self.guest.node = Node::at(&url);
-                let lapse = self.guest.presence.connected(now);
+                // A guest who has not entered has no view, and so stands where the welcome said.
+                let lapse = self.guest.presence.connected(now, core.position());
                 self.guest.note_lapse(lapse, notes, now);
                 if self.stage == Stage::Arriving && self.is_settled() {
                     self.due = Some(now);

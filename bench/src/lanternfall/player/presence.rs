@@ -15,23 +15,30 @@ const SHORTEST_LAPSE: Duration = Duration::from_millis(4900);
 pub(in crate::lanternfall) struct Presence {
     /// When their latest call to run was sent, and where it ran.
     last_present: Option<(Moment, Position)>,
-    last_connected: Option<Moment>,
+    /// When they last connected, and where the world stood then.
+    last_connected: Option<(Moment, Position)>,
 }
 
 impl Presence {
-    pub(in crate::lanternfall) fn connected(&mut self, now: Moment) -> Option<Position> {
-        self.last_connected = Some(now);
+    pub(in crate::lanternfall) fn connected(
+        &mut self,
+        now: Moment,
+        at: Position,
+    ) -> Option<Position> {
+        self.last_connected = Some((now, at));
         self.lapse()
     }
 
     /// The answer to `enter` may come only on a later connection, when the lapse has already passed.
+    /// But an entrance that ran only after that connection was made has had no time to lapse.
     pub(in crate::lanternfall) fn entered(
         &mut self,
         sent: Moment,
         at: Position,
     ) -> Option<Position> {
         self.ran(sent, at);
-        self.lapse()
+        let (_, connected_at) = self.last_connected?;
+        self.lapse().filter(|_| at <= connected_at)
     }
 
     pub(in crate::lanternfall) fn ran(&mut self, sent: Moment, at: Position) {
@@ -40,6 +47,7 @@ impl Presence {
 
     fn lapse(&self) -> Option<Position> {
         let (sent, position) = self.last_present?;
-        (self.last_connected? >= sent + SHORTEST_LAPSE).then_some(position)
+        let (connected, _) = self.last_connected?;
+        (connected >= sent + SHORTEST_LAPSE).then_some(position)
     }
 }

@@ -50,15 +50,11 @@ impl Simulation {
         self.finish_the_roll_out(&[])
     }
 
-    /// The directory's primary hears every node, so the revision must rise with no operator's help.
+    /// Every node is heard by some other, so no operator helps.
     pub(super) fn cut_link_holds_no_publish_back(&mut self) -> Checked {
         self.play_until_a_publish_is_held()?;
-        let [.., last] = self.cast(WorldId::DIRECTORY);
+        let [last, ..] = self.cast(WorldId::DIRECTORY);
         self.roll_out_except(&[last])?;
-        while self.cast(WorldId::DIRECTORY)[0] == last {
-            self.inflict(Fault::Stop(Ending::Crash), last, self.now() + ms(1000));
-            self.run_for(ms(3000))?;
-        }
         let [_, a, b] = self.cast(WorldId::DIRECTORY);
         self.sever(a, &[b]);
         self.storm.lasting = Some(Fault::PartialCut);
