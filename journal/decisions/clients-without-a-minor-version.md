@@ -22,6 +22,10 @@ Closing at `session_expired` replaces the counting of attempts that caused N53, 
 
 Such a client now gets `resumed` as any other does. It never loads a resumed view again, so a row from a copy that ended before it was caught wrong stays until it changes.
 
+## The libraries of efa92482
+
+All three send `minor=1`. That release's fault test, against this node, held every promise for its Rust library. It fails only for the two raw sockets of each world that imitate a library of dce1050 and demand that no view is resumed.
+
 ## What only looks deletable
 
 `FormerReducers` is in the receipts' hash, with its `unrecorded_until`. A snapshot's flag for each session was read and dropped.

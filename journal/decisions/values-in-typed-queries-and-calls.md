@@ -23,3 +23,8 @@ Going through every place where a value or a name enters found more of the kind.
 | An unknown field of a call | Always refuse it, as HTTP does | Only when an optional one is missing: `currency` beside `amount` would still be dropped. The cost is that a whole row can no longer be passed for two of its fields |
 | A look-up by a value beyond the column's range, or by null | No rows | A refusal: `get(x - 1)` at the edge of a map is honest |
 | How the cache compares | A text made by the column's type. A `find` took 216 and 232 ns before, and 234 after | Packing each value, which allocates, and throws for a value out of range |
+
+## Rows across a rename
+
+An upgrade that only renames a column tells clients that their rows stay as they are, which is true of the bytes. TypeScript holds rows by name, and so kept the old name in every table and result that had no bindings for that column.
+C# kept it in a result, even through a reload, since it unpacks a row again only when its bytes change. Both now make their rows afresh when the columns differ (`conformance/upgrades.rs`).

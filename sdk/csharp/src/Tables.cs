@@ -53,6 +53,8 @@ namespace Reprise
         internal readonly Mirror<IReadOnlyDictionary<string, object>> Mirror =
             new Mirror<IReadOnlyDictionary<string, object>> { Changed = (before, after) => { } };
 
+        private string rowType;
+
         internal LiveResult(string sql) { Sql = sql; }
 
         /// <summary>A row as it is and as it was. The first is null if it left, and the second if it came.</summary>
@@ -64,6 +66,14 @@ namespace Reprise
 
         /// <summary>In no particular order. Totals are one row.</summary>
         public IEnumerable<IReadOnlyDictionary<string, object>> Rows => Mirror.Rows;
+
+        /// <summary>Rows that are shown already are unpacked again only if the type is another.</summary>
+        internal void ReadAs(DataType type)
+        {
+            if (rowType == type.ToString()) return;
+            rowType = type.ToString();
+            Mirror.Read = row => (IReadOnlyDictionary<string, object>)type.Unpack(row);
+        }
 
         internal LiveResult CallingBackThrough(Callbacks callbacks)
         {

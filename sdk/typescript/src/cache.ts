@@ -120,9 +120,10 @@ export class Cache {
       if (hasOwnResult) continue;
       const id = schema.tables.findIndex(({ name }) => name === old.name);
       const source = this.#add(query, id, sql);
-      if (!kept[id]?.length) continue;
+      // A rename leaves packed rows as they are, but these hold their values by name.
+      if (!kept[id]?.length && isSame(old.columns, source.table.columns)) continue;
       for (const [key, row] of source.rows) {
-        this.#write(source, key, convert(row, old, source.table, kept[id]));
+        this.#write(source, key, convert(row, old, source.table, kept[id] ?? []));
       }
     }
     this.#notes.forEach(settle);
@@ -234,6 +235,7 @@ function settle(note: Note): void {
   if (note.after !== note.before) shown.replace(key, note.after);
 }
 
+/** Without `sources`, each column stays in its place. */
 function convert(
   row: Fields,
   old: TableSchema,
@@ -242,7 +244,7 @@ function convert(
 ): Fields {
   const converted: Fields = {};
   table.columns.forEach(({ name, type }, place) => {
-    const source = sources[place] ?? -1;
+    const source = sources[place] ?? place;
     const value =
       typeof source === "number"
         ? row[old.columns[source]?.name ?? ""]

@@ -100,6 +100,9 @@ internal static class Player
             case "rows":
                 var rows = world.Result(Query(words[0]).ToString()).Rows.OrderBy(row => row["tag"]);
                 return rows.Select(row => $"{row["tag"]}/{row["zone"]}/{row["worth"]}");
+            case "columns":
+                var names = world.Result(Query(words[0]).ToString()).Rows.SelectMany(row => row.Keys);
+                return names.Distinct().OrderBy(name => name);
             case "seed": break;
             case "sulk":
                 world.Tables.Piece.Inserted += row => { throw new NotSupportedException("a sulk"); };

@@ -219,6 +219,10 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return misuse(world, INVENTION);
     case "rows":
       return byTag(world.result<Piece>(String(query(words[0]!)))).map(show);
+    case "columns": {
+      const rows = [...world.result(String(query(words[0]!)))];
+      return [...new Set(rows.flatMap(Object.keys))].sort();
+    }
     case "sift":
       return sift(first);
     case "slot":

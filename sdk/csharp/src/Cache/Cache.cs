@@ -116,7 +116,12 @@ namespace Reprise
                 var table = names.IndexOf(source.Table.Name);
                 Point(source, table);
                 var columns = upgrade.Kept[table];
-                if (columns.Count == 0) continue;
+                if (columns.Count == 0)
+                {
+                    // The rows keep their bytes, but a result shows the columns' names, which may be new.
+                    foreach (var key in source.Rows.Keys) Touch(source.Result?.Mirror, source, key, true);
+                    continue;
+                }
                 foreach (var row in source.Rows.ToList())
                 {
                     Write(source, row.Key, columns.Select(column => column(row.Value)).ToArray());
@@ -166,8 +171,7 @@ namespace Reprise
         {
             var columns = source.Table.Columns;
             source.WholeLayout = new Layout(Enumerable.Range(0, columns.Count).ToArray());
-            var type = DataType.StructOf(columns);
-            source.Result.Mirror.Read = row => (IReadOnlyDictionary<string, object>)type.Unpack(row);
+            source.Result.ReadAs(DataType.StructOf(columns));
         }
 
         private static Slice KeyOf(TableSchema table, Slice[] row)

@@ -28,6 +28,8 @@ namespace Reprise
             public bool IsTouched;
             public Slice Packed;
             public TRow Row;
+            /// <summary>What unpacked the row. After a rename, a result reads the same bytes as another row.</summary>
+            public Func<Reader, TRow> Read;
         }
 
         public Func<Reader, TRow> Read;
@@ -69,9 +71,10 @@ namespace Reprise
 
             var layout = Shape == null ? holder?.WholeLayout : holder?.Layout;
             var packed = layout?.Project(holder.Rows[key]) ?? default(Slice);
-            if (packed.Equals(entry.Packed)) return;
+            if (packed.Equals(entry.Packed) && (holder == null || entry.Read == Read)) return;
             var before = entry.Row;
             entry.Packed = packed;
+            entry.Read = Read;
             entry.Row = holder == null ? null : Read(new Reader(packed));
             foreach (var index in indexes.Values) index.Replace(before, entry.Row);
             Changed(before, entry.Row);

@@ -14,7 +14,7 @@ use super::player::Player;
 use super::races::piece;
 use super::scripted_node::ScriptedNode;
 use super::views::place;
-use crate::rig::Stage;
+use crate::rig::{Stage, wait_until};
 
 #[test]
 fn a_client_goes_on_working_when_its_world_gains_tables_reducers_and_columns() {
@@ -80,6 +80,52 @@ fn held_rows_are_reshaped_as_an_upgrade_says() {
 
         player.comes_to_hold("5/6/7");
     });
+}
+
+#[test]
+fn a_result_takes_the_new_name_of_a_column_that_the_bindings_do_not_have() {
+    let story = |node: &mut ScriptedNode, player: &mut Player| {
+        let table = usize::from(node.schema.table_id("piece").unwrap().0);
+        let upgrade = |node: &mut ScriptedNode, position, name: &str, sources: Option<_>| {
+            let columns = &mut Arc::make_mut(&mut node.schema).tables[table].columns;
+            columns.resize(6, columns[4].clone());
+            columns[5].name = name.into();
+            let kept = sources.map(|sources| {
+                let mut kept = vec![Vec::new(); node.schema.tables.len()];
+                kept[table] = sources;
+                kept
+            });
+            node.say(&ServerMessage::Upgraded(Box::new(Upgraded {
+                position: Position(position),
+                schema: node.schema.clone(),
+                kept,
+            })));
+        };
+        let comes_to_have = |player: &mut Player, added: &str| {
+            let names = format!("{added} name slot tag worth zone");
+            wait_until(&names, || player.ask("columns zone:1") == names.trim());
+        };
+        node.update(11, node.delta(&[(0, Put(&piece(1, 1, 10)))]));
+        comes_to_have(player, "");
+
+        let mut sources = [0, 1, 2, 3, 4].map(Source::Column).to_vec();
+        sources.push(Source::Value(7_i64.to_packed().into()));
+        upgrade(node, 12, "age", Some(sources));
+        comes_to_have(player, "age");
+
+        // A rename alone leaves the rows' bytes as they are, whether the view is kept or loaded again.
+        upgrade(node, 13, "era", Some(Vec::new()));
+        comes_to_have(player, "era");
+
+        upgrade(node, 14, "life", None);
+        assert_eq!(node.hear(), ClientMessage::Noted);
+        let (asked, row) = (node.hear_subscribe(), [piece(1, 1, 10), 7_i64.to_packed()]);
+        node.swap(&asked, 14, false, node.delta(&[(0, Put(&row.concat()))]));
+        comes_to_have(player, "life");
+    };
+    for player in [Player::in_typescript(), Player::in_csharp()] {
+        ScriptedNode::tell_to(player, &[("zone:1", "piece")], story);
+    }
 }
 
 #[test]
