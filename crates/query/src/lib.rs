@@ -21,6 +21,7 @@ pub use live::{
     Watcher, merge_delta,
 };
 pub use once::Query;
+pub use sql::{Lexeme, LexemeKind, lex};
 
 use reprise_types::{Error, ErrorCode};
 

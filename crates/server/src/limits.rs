@@ -142,6 +142,9 @@ pub(crate) const MAX_POSTGRES_MESSAGE_BYTES: usize = 32 << 10;
 /// Of one connection. A portal holds the whole of a query's result.
 pub(crate) const MAX_POSTGRES_STATEMENTS: usize = 512;
 pub(crate) const MAX_POSTGRES_PORTALS: usize = 4;
+/// The settings of one PostgreSQL connection, and the name and value of each.
+pub(crate) const MAX_POSTGRES_SETTINGS: usize = 64;
+pub(crate) const MAX_POSTGRES_SETTING_BYTES: usize = 1 << 10;
 pub(crate) const POSTGRES_IDLE_TIMEOUT: Duration = Duration::from_mins(30);
 pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 

@@ -1,13 +1,15 @@
 //! Reading a world with `psql`, and with a PostgreSQL driver.
 
+use std::ffi::OsStr;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 use std::time::Duration;
 
 use mischief::columns::{Colour, Point, Sample, Serial};
 use postgres::error::SqlState;
-use postgres::types::{ToSql, Type};
+use postgres::types::{FromSql, ToSql, Type};
 use postgres::{Client, NoTls};
 use reprise_types::{Blob, Timestamp};
 use serde_json::{Value as Json, json};
@@ -53,6 +55,26 @@ fn insist<T>(
 
 fn connect(stage: &Stage, token: &str) -> Client {
     insist(|| Client::connect(&settings(stage, stage.world(), token), NoTls)).unwrap()
+}
+
+/// The words of a `numeric` in binary.
+struct Numeric(Vec<u16>);
+
+impl FromSql<'_> for Numeric {
+    fn from_sql(_: &Type, bytes: &[u8]) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+        Ok(Self(
+            bytes
+                .as_chunks()
+                .0
+                .iter()
+                .map(|it| u16::from_be_bytes(*it))
+                .collect(),
+        ))
+    }
+
+    fn accepts(ty: &Type) -> bool {
+        *ty == Type::NUMERIC
+    }
 }
 
 fn put_samples(stage: &Stage) -> Player {
@@ -136,6 +158,13 @@ fn a_driver_prepares_statements_passes_arguments_and_takes_rows_a_few_at_a_time(
     assert_eq!(find_text("' OR text <> '").unwrap().len(), 0);
     let too_large = find_text("it's").unwrap_err();
     assert_says(too_large.as_db_error().unwrap(), "does not fit in a bigint");
+    let again = insist(|| client.prepare("SELECT a_u64, id FROM sample WHERE id = 1")).unwrap();
+    let row = insist(|| client.query_one(&again, &[])).unwrap();
+    assert_eq!(
+        row.get::<_, Numeric>(0).0,
+        [5, 4, 0, 0, 1844, 6744, 737, 955, 1615]
+    );
+    assert_eq!(row.get::<_, i64>(1), 1);
 
     let sql = "SELECT a_u16, an_f32, blob, maybe, path, colour FROM sample WHERE id = $1";
     let row = insist(|| client.query_one(sql, &[&1_i64])).unwrap();
@@ -318,4 +347,56 @@ fn a_parameter_stands_wherever_a_constant_may() {
         let row = insist(|| client.query_one(&sql, &[argument])).unwrap();
         assert_eq!(row.get::<_, i64>(0), count, "{condition}");
     }
+}
+
+#[test]
+fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
+    let stage = Stage::with("mischief");
+    put_samples(&stage);
+    let settings = settings(&stage, stage.world(), &stage.token);
+
+    for (option, sql, complaint) in [
+        (
+            "",
+            "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE",
+            "READ COMMITTED",
+        ),
+        ("", "SET client_encoding='LATIN1'", "always UTF8"),
+        ("client_encoding=LATIN1", "SELECT 1", "always UTF8"),
+        (
+            "options=--default-transaction-isolation=serializable",
+            "SELECT 1",
+            "READ COMMITTED",
+        ),
+        ("", r"\dt", "SHOW TABLES"),
+    ] {
+        assert_says(
+            psql(&format!("{settings} {option}"), sql).unwrap_err(),
+            complaint,
+        );
+    }
+    for (option, sql, answer) in [
+        ("", "SET application_name = 'my serializable test'", "SET"),
+        (
+            "options=-ctimezone=Asia/Tokyo",
+            "SHOW TIME ZONE",
+            "Asia/Tokyo",
+        ),
+        ("", "-- ping", ""),
+        ("", "/* x; */ SELECT 1", "1"),
+        ("", "SELECT id FROM sample -- all\rWHERE id = 2", "2"),
+    ] {
+        assert_eq!(
+            psql(&format!("{settings} {option}"), sql).unwrap().trim(),
+            answer
+        );
+    }
+
+    let latin_1 = OsStr::from_bytes(b"SELECT id FROM sample WHERE text = 'Zo\xeb'");
+    let refusal = output(
+        Command::new("psql")
+            .args([&settings, "-X", "-c"])
+            .arg(latin_1),
+    );
+    assert_says(refusal.unwrap_err(), "not UTF-8");
 }

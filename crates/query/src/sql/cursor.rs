@@ -2,34 +2,16 @@
 
 use reprise_types::limits::MAX_SQL_BYTES;
 use reprise_types::{Error, ErrorCode};
-use sqlparser::dialect::Dialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::Token;
 
+use super::lexer::{Plain, tokenize};
 use super::{Arguments, ColumnName};
 use crate::bad_query;
 use crate::limits::MAX_LISTED_VALUES;
 
 const ON_SUBQUERIES: &str = "write a subquery as `column IN (SELECT …)`";
-
-/// Names are those that a schema allows, and no other database's extensions are on.
-#[derive(Debug)]
-struct Plain;
-
-impl Dialect for Plain {
-    fn is_identifier_start(&self, character: char) -> bool {
-        character.is_ascii_alphabetic() || character == '_'
-    }
-
-    fn is_identifier_part(&self, character: char) -> bool {
-        character.is_ascii_alphanumeric() || character == '_'
-    }
-
-    fn is_delimited_identifier_start(&self, character: char) -> bool {
-        character == '"'
-    }
-}
 
 pub(super) struct Cursor<'a> {
     pub(super) parser: Parser<'static>,
@@ -53,9 +35,8 @@ impl<'a> Cursor<'a> {
         rule: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
         check_length(sql.len())?;
-        let tokens = Tokenizer::new(&Plain, sql).tokenize_with_location();
-        let tokens =
-            tokens.map_err(|problem| bad_query(format!("{:.200}", problem.to_string())))?;
+        let (tokens, ended) = tokenize(sql);
+        ended?;
         let mut cursor = Self {
             parser: Parser::new(&Plain).with_tokens_with_locations(tokens),
             comparisons: 0,

@@ -6,6 +6,7 @@
 
 mod condition;
 mod cursor;
+mod lexer;
 mod select;
 
 use std::cmp::Ordering;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use reprise_types::Error;
 
 use cursor::Cursor;
+pub use lexer::{Lexeme, LexemeKind, lex};
 
 /// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
 pub(crate) type Arguments<'a> = Option<&'a [String]>;

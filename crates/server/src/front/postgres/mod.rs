@@ -3,8 +3,12 @@
 //! The database is the world, and the password is a token. Each query goes to a gateway as one over
 //! HTTP does, token and all, so there are no rules of access here to get wrong.
 
+mod arguments;
+mod numeric;
+mod parser;
 mod places;
 mod session;
+mod settings;
 mod statement;
 mod values;
 mod wire;
@@ -12,9 +16,7 @@ mod wire;
 use std::io;
 
 use pgwire::messages::response::{GssEncResponse, SslResponse};
-use pgwire::messages::startup::{
-    Authentication, NegotiateProtocolVersion, ParameterStatus, Startup,
-};
+use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, Startup};
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
 };
@@ -26,6 +28,7 @@ use tokio::time::{Instant, timeout_at};
 use self::places::Place;
 pub(crate) use self::places::Places;
 use self::session::Session;
+use self::settings::Settings;
 use self::statement::Reader;
 use self::wire::Wire;
 use crate::front::address_limiter::Visit;
@@ -36,17 +39,6 @@ pub(crate) const FIRST_BYTE: u8 = 0;
 /// Version 3.0.
 const PROTOCOL: i32 = 3 << 16;
 
-/// What drivers expect to be told, and decide by.
-const SETTINGS: [(&str, &str); 7] = [
-    ("server_version", "15.0 (Reprise)"),
-    ("server_encoding", "UTF8"),
-    ("client_encoding", "UTF8"),
-    ("DateStyle", "ISO, MDY"),
-    ("integer_datetimes", "on"),
-    ("standard_conforming_strings", "on"),
-    ("default_transaction_read_only", "on"),
-];
-
 /// The client must have given its password by the deadline.
 pub(crate) async fn converse(
     front: &Front,
@@ -55,7 +47,7 @@ pub(crate) async fn converse(
     deadline: Instant,
 ) -> io::Result<()> {
     let (mut wire, claim) = timeout_at(deadline, greet(front, Wire::new(stream))).await??;
-    let (reader, _place) = match sign_in(front, visit, claim).await {
+    let (reader, settings, _place) = match sign_in(front, visit, claim).await {
         Ok(admitted) => admitted,
         Err(error) => {
             wire.say_error("FATAL", &error);
@@ -64,17 +56,17 @@ pub(crate) async fn converse(
     };
 
     wire.say(Backend::Authentication(Authentication::Ok));
-    for (name, value) in SETTINGS {
-        wire.say(Backend::ParameterStatus(ParameterStatus::new(
-            name.into(),
-            value.into(),
-        )));
-    }
-    Session::new(wire, reader).run().await
+    Session::new(wire, reader, settings).run().await
 }
 
-/// A world's name, and a password.
-type Claim = Result<(String, String), Error>;
+/// What a client asks for before it has signed in.
+struct Login {
+    world: String,
+    password: String,
+    settings: Settings,
+}
+
+type Claim = Result<Login, Error>;
 
 async fn greet(front: &Front, mut wire: Wire) -> io::Result<(Wire, Claim)> {
     use SslNegotiationMetaMessage::{PostgresGss, PostgresSsl};
@@ -100,6 +92,11 @@ async fn greet(front: &Front, mut wire: Wire) -> io::Result<(Wire, Claim)> {
         return Ok((wire, Err(refusal)));
     }
 
+    let settings = match Settings::starting_with(&startup.parameters) {
+        Ok(settings) => settings,
+        Err(refusal) => return Ok((wire, Err(refusal))),
+    };
+
     negotiate(&startup, &mut wire);
     wire.say(Backend::Authentication(Authentication::CleartextPassword));
     let Frontend::PasswordMessageFamily(password) = wire.hear().await? else {
@@ -109,7 +106,12 @@ async fn greet(front: &Front, mut wire: Wire) -> io::Result<(Wire, Claim)> {
     let world = ["database", "user"]
         .iter()
         .find_map(|it| startup.parameters.get(*it));
-    Ok((wire, Ok((world.cloned().unwrap_or_default(), password))))
+    let login = Login {
+        world: world.cloned().unwrap_or_default(),
+        password,
+        settings,
+    };
+    Ok((wire, Ok(login)))
 }
 
 /// A client that asks for a later version, or for options, is told to do without.
@@ -133,8 +135,12 @@ async fn sign_in<'a>(
     front: &'a Front,
     visit: &'a Visit,
     claim: Claim,
-) -> Result<(Reader<'a>, Option<Place<'a>>), Error> {
-    let (world, password) = claim?;
+) -> Result<(Reader<'a>, Settings, Option<Place<'a>>), Error> {
+    let Login {
+        world,
+        password,
+        settings,
+    } = claim?;
     let (bearer, token) = front.identify(Ok(&password), visit)?;
     let reader = Reader {
         front,
@@ -148,5 +154,5 @@ async fn sign_in<'a>(
     // Guests cost nothing, and must not be able to shut an administrator out.
     let place = (!bearer.identity.is_owner())
         .then(|| front.postgres_places.take(bearer.identity, visit.address()));
-    Ok((reader, place.transpose()?))
+    Ok((reader, settings, place.transpose()?))
 }

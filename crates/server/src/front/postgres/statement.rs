@@ -9,6 +9,7 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;
 
+use super::settings::{Setting, Settings};
 use crate::front::address_limiter::Visit;
 use crate::front::clients::Answer;
 use crate::front::http::{Caller, Charge, Front};
@@ -17,11 +18,24 @@ use crate::front::http::{Caller, Charge, Front};
 pub(super) enum Statement {
     Empty,
     Begin,
-    /// With the word that acknowledges it, as the next is.
-    End(&'static str),
+    /// With `chains`, another transaction begins at once.
+    End {
+        commits: bool,
+        chains: bool,
+    },
+    Set {
+        setting: Setting,
+        is_local: bool,
+    },
+    Reset(Setting),
+    ResetAll,
+    /// Gives the value of the setting that has this name.
+    Show(String),
+    /// Does nothing, and is acknowledged with this word.
     Ignored(&'static str),
     /// Forgets the prepared statement of this name, or all of them.
     Deallocate(Option<String>),
+    DiscardAll,
     /// `SELECT 1`, by which a pool tests a connection.
     Ping,
     ShowTables,
@@ -45,47 +59,22 @@ pub(super) struct Reader<'a> {
     pub(super) token: String,
 }
 
-impl Statement {
-    pub(super) fn parse(sql: &str) -> Result<Self, Error> {
-        let mut parts = sql.split(';').map(str::trim).filter(|it| !it.is_empty());
-        let Some(first) = parts.next() else {
-            return Ok(Self::Empty);
-        };
-        let Some(statement) = Self::courtesy(first)? else {
-            return Ok(Self::Query(sql.to_owned()));
-        };
-        // A pool resets a connection with several at once. Nothing else may be dropped unseen.
-        match parts.all(|it| matches!(Self::courtesy(it), Ok(Some(Self::Ignored(_))))) {
-            true => Ok(statement),
-            false => Err(ErrorCode::BadQuery.because("send one statement at a time")),
+impl Found {
+    fn single<T: Data>(column: &str, value: &T) -> Self {
+        Self {
+            columns: vec![Field::new(column, T::ty())],
+            rows: vec![value.to_packed().into()],
+            charge: None,
         }
     }
+}
 
-    fn courtesy(text: &str) -> Result<Option<Self>, Error> {
-        let capitals = text.to_ascii_uppercase();
-        let words: Vec<_> = capitals.split_whitespace().collect();
-        let is_isolated = words.contains(&"SERIALIZABLE") || words.contains(&"REPEATABLE");
-        Ok(Some(match words[..] {
-            ["BEGIN" | "START" | "SET", ..] if is_isolated => {
-                let advice =
-                    "each query sees the world at a position of its own; use READ COMMITTED";
-                return Err(ErrorCode::BadQuery.because(advice));
-            }
-            ["BEGIN", ..] | ["START", "TRANSACTION", ..] => Self::Begin,
-            ["COMMIT" | "END", ..] => Self::End("COMMIT"),
-            ["ROLLBACK" | "ABORT", ..] => Self::End("ROLLBACK"),
-            ["SET", ..] => Self::Ignored("SET"),
-            ["RESET" | "UNLISTEN", ..] | ["CLOSE", "ALL"] => Self::Ignored("RESET"),
-            ["SELECT", "PG_ADVISORY_UNLOCK_ALL()"] => Self::Ignored("RESET"),
-            ["DEALLOCATE", .., "ALL"] | ["DISCARD", "ALL"] => Self::Deallocate(None),
-            ["DEALLOCATE", _, ..] => {
-                let name = text.split_whitespace().last();
-                Self::Deallocate(name.map(|name| name.trim_matches('"').to_owned()))
-            }
-            ["SELECT", "1"] => Self::Ping,
-            ["SHOW", "TABLES"] => Self::ShowTables,
-            _ => return Ok(None),
-        }))
+impl Statement {
+    pub(super) fn gives_rows(&self) -> bool {
+        matches!(
+            self,
+            Self::Show(_) | Self::Ping | Self::ShowTables | Self::Query(_)
+        )
     }
 }
 
@@ -99,9 +88,13 @@ impl Reader<'_> {
     }
 
     /// With no columns, if the statement gives no rows.
-    pub(super) async fn outline(&self, statement: &Statement) -> Result<Outline, Error> {
+    pub(super) async fn outline(
+        &self,
+        statement: &Statement,
+        settings: &Settings,
+    ) -> Result<Outline, Error> {
         let Statement::Query(sql) = statement else {
-            let columns = self.run(statement, Vec::new()).await?.columns;
+            let columns = self.run(statement, Vec::new(), settings).await?.columns;
             let parameters = Vec::new();
             return Ok(Outline {
                 parameters,
@@ -118,6 +111,7 @@ impl Reader<'_> {
         &self,
         statement: &Statement,
         arguments: Vec<String>,
+        settings: &Settings,
     ) -> Result<Found, Error> {
         let kind = match statement {
             Statement::Query(sql) => RequestKind::Sql {
@@ -128,11 +122,10 @@ impl Reader<'_> {
             Statement::ShowTables => RequestKind::Schema,
             Statement::Ping => {
                 self.check().await?;
-                return Ok(Found {
-                    columns: vec![Field::new("?column?", Type::I32)],
-                    rows: vec![1_i32.to_packed().into()],
-                    charge: None,
-                });
+                return Ok(Found::single("?column?", &1_i32));
+            }
+            Statement::Show(name) => {
+                return Ok(Found::single(name, &settings.show(name)?.to_owned()));
             }
             _ => return Ok(Found::default()),
         };

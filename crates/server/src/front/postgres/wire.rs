@@ -26,6 +26,8 @@ pub(super) struct Wire {
     context: DecodeContext,
     heard: BytesMut,
     to_say: BytesMut,
+    /// Whether the SQL of the latest message, if it had any, was UTF-8.
+    is_text_valid: bool,
 }
 
 impl Wire {
@@ -35,6 +37,7 @@ impl Wire {
             context: DecodeContext::new(ProtocolVersion::PROTOCOL3_0),
             heard: BytesMut::new(),
             to_say: BytesMut::new(),
+            is_text_valid: true,
         }
     }
 
@@ -54,6 +57,8 @@ impl Wire {
     pub(super) async fn hear(&mut self) -> io::Result<Frontend> {
         loop {
             self.flush_if_full().await?;
+            self.is_text_valid =
+                self.context.awaiting_frontend_startup || has_valid_text(&self.heard);
             let decoded = Frontend::decode(&mut self.heard, &self.context);
             if let Some(message) = decoded.map_err(io::Error::other)? {
                 self.follow(&message);
@@ -72,6 +77,13 @@ impl Wire {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
         }
+    }
+
+    /// `pgwire` puts another character in place of bytes that are not UTF-8, which would make a different query.
+    pub(super) fn check_text(&self) -> Result<(), Error> {
+        let advice =
+            || ErrorCode::BadQuery.because("that SQL is not UTF-8, which is the only encoding");
+        self.is_text_valid.then_some(()).ok_or_else(advice)
     }
 
     /// The first messages of a connection do not say what kind they are.
@@ -99,6 +111,16 @@ impl Wire {
         self.say(Backend::ErrorResponse(ErrorResponse::new(fields.collect())));
     }
 
+    /// Drivers know this error by its state and its routine. They prepare the statement again, and most then repeat it.
+    pub(super) fn say_statement_is_stale(&mut self, reason: &str) {
+        let message =
+            format!("cached plan must not change result type: {reason}; prepare it again");
+        let fields = [b'S', b'V', b'C', b'M', b'R'].into_iter();
+        let values = ["ERROR", "ERROR", "0A000", &message, "RevalidateCachedQuery"];
+        let fields = fields.zip(values.map(str::to_owned));
+        self.say(Backend::ErrorResponse(ErrorResponse::new(fields.collect())));
+    }
+
     pub(super) async fn flush_if_full(&mut self) -> io::Result<()> {
         match self.to_say.len() >= READ_BYTES {
             true => self.flush().await,
@@ -113,6 +135,16 @@ impl Wire {
         };
         timeout(POSTGRES_WRITE_TIMEOUT, write).await?
     }
+}
+
+/// Whether the strings that begin the first message are UTF-8, if it is a `Query` or a `Parse`.
+fn has_valid_text(messages: &[u8]) -> bool {
+    let (count, body) = match messages {
+        [b'Q', _, _, _, _, body @ ..] => (1, body),
+        [b'P', _, _, _, _, body @ ..] => (2, body),
+        _ => return true,
+    };
+    (body.split(|&it| it == 0).take(count)).all(|it| str::from_utf8(it).is_ok())
 }
 
 /// The nearest SQLSTATE.
