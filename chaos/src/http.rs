@@ -1,10 +1,12 @@
 //! The HTTP API of one world, as `docs/reference/http.md` describes it.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
-use reprise_types::{Bytes, Data, Identity};
+use reprise_types::{Bytes, Data, Identity, WorldNonce};
 use serde_json::{Value as Json, json};
 use ureq::Agent;
 use ureq::http::Request;
@@ -40,6 +42,7 @@ pub(crate) struct Http {
     agent: Agent,
     target: Target,
     world: String,
+    dated_keys: Arc<Mutex<BTreeMap<u64, uuid::Uuid>>>,
 }
 
 /// What came of one attempt.
@@ -75,6 +78,7 @@ impl Http {
             agent: config.build().into(),
             target: target.clone(),
             world: world.into(),
+            dated_keys: Arc::default(),
         }
     }
 
@@ -124,7 +128,7 @@ impl Http {
     }
 
     pub(crate) fn act(&self, node: usize, tag: u64, has_key: bool) -> Response {
-        let key = has_key.then(|| ("Idempotency-Key", tag.to_string()));
+        let key = has_key.then(|| self.key_for(tag));
         let arguments = json!({ "tag": tag }).to_string();
         self.post_with(node, "call/act", key, arguments.as_bytes())
     }
@@ -187,7 +191,43 @@ impl Http {
 
     /// `None` if the node took no connection, so that it cannot have had the request.
     pub(crate) fn deliver(&self, node: usize, path: &str, body: &[u8]) -> Option<Response> {
-        self.try_send(self.request("POST", node, path), body)
+        // A publish that destroys must say which world it means.
+        let status = self.get(node, "status").done()?;
+        let request = self.request("POST", node, path);
+        self.try_send(
+            request.header(WorldNonce::HEADER, status["nonce"].as_str()?),
+            body,
+        )
+    }
+
+    /// Deletes the world that the directory has under this name, which need not be serving.
+    pub(crate) fn delete_world(&self, node: usize, name: &str) -> Option<Response> {
+        let listed = self
+            .ask_cluster("GET", node, &format!("worlds/{name}/copies"))
+            .done()?;
+        let request = self.request_to("DELETE", node, &format!("worlds/{name}"));
+        self.try_send(
+            request.header(WorldNonce::HEADER, listed["nonce"].as_str()?),
+            (),
+        )
+    }
+
+    /// The header for the call with this tag. An even tag's key is a UUIDv7 of the time when it was first sent.
+    pub(crate) fn key_for(&self, tag: u64) -> (&'static str, String) {
+        let dated = || {
+            let milliseconds = SystemTime::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .as_millis();
+            let random = rand::random();
+            uuid::Builder::from_unix_timestamp_millis(milliseconds as u64, &random).into_uuid()
+        };
+        let mut keys = self.dated_keys.lock().expect("no one panics with it");
+        let key = match tag % 2 {
+            0 => keys.entry(tag).or_insert_with(dated).to_string(),
+            _ => tag.to_string(),
+        };
+        ("Idempotency-Key", key)
     }
 
     fn send(&self, request: Builder, body: impl ureq::AsSendBody) -> Response {

@@ -172,6 +172,26 @@ impl Cluster {
         self.send(request.body(body)?, REQUEST_TIMEOUT)
     }
 
+    /// The same for a path that begins `worlds/NAME`, with the nonce of the world that has the name now.
+    pub fn http_with_nonce(
+        &self,
+        node: usize,
+        method: &str,
+        path: &str,
+        token: &str,
+        body: &[u8],
+    ) -> Result<Response> {
+        let world = path.split(['/', '?']).nth(1).context("it names no world")?;
+        let listed = self.http(node, "GET", &format!("worlds/{world}/copies"), token, b"")?;
+        let Some(nonce) = listed.body["nonce"].as_str() else {
+            return Ok(listed);
+        };
+        let request = self
+            .request_as(token, method, node, path)
+            .header("Reprise-Nonce", nonce);
+        self.send(request.body(body)?, REQUEST_TIMEOUT)
+    }
+
     /// What the nodes at its URLs say that they have used, together.
     pub fn reported_usage(&self) -> Result<Usage> {
         let of_node = |node| Usage::from_metrics(&self.metrics(node, &self.token)?);

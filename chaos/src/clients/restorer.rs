@@ -156,7 +156,7 @@ impl Restorer<'_> {
     fn delete(&mut self, name: &str) -> Result<()> {
         let http = self.seat.http();
         self.insist(|it| {
-            http.ask_cluster("DELETE", it.seat.any_node(), &format!("worlds/{name}"));
+            http.delete_world(it.seat.any_node(), name);
             let listing = http.ask_cluster("GET", it.seat.any_node(), "worlds").done();
             let is_gone = |worlds: &Vec<Json>| worlds.iter().all(|it| it["name"] != name);
             let is_gone = listing.is_some_and(|it| it["worlds"].as_array().is_some_and(is_gone));

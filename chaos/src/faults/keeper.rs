@@ -107,7 +107,7 @@ impl Nemesis<'_> {
         let requests = [
             "DELETE /v1/worlds/ledger",
             "DELETE /v1/worlds/ledger?force=true",
-            "POST /v1/worlds/ledger/import/entry?replace=true",
+            "POST /v1/worlds/ledger/import/entry?replace=true&allow_empty=true",
         ];
         let mut late = Vec::new();
         for request in requests {

@@ -12,6 +12,7 @@ mod crash_record;
 mod directory_snapshot;
 mod divergence;
 mod effect;
+mod idempotency_key;
 pub mod limits;
 mod memory_pool;
 pub mod metrics;
@@ -44,6 +45,7 @@ pub use crash_record::{CrashRecord, Reach, quarantine_reason, quarantines};
 pub use directory_snapshot::{DirectorySnapshot, UnauditedDirectory, unknown_world};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
+pub use idempotency_key::{date_of_key, dated_key};
 pub use memory_pool::{Leaving, MemoryPool, PoolPermit, Principal};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
@@ -59,7 +61,8 @@ pub use report::{
     WORLD_HAS_TWO_HISTORIES,
 };
 pub use request::{
-    FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
+    FleetRequest, ImportOptions, Publication, RecoveryRequest, Request, RequestKind, TokenRequest,
+    Until,
 };
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};

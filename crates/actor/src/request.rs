@@ -58,12 +58,12 @@ pub enum RequestKind {
         step: Restoration,
         key: Option<String>,
     },
-    /// Writes rows into a table. `{"position", "value": null}`.
+    /// Writes rows into a table. `{"position", "value": null, "counts": {"added", "changed", "unchanged", "deleted"}}`.
     Import {
         table: String,
         /// The text of JSON objects, as it arrived.
         rows: Bytes,
-        is_whole: bool,
+        options: ImportOptions,
         /// If it comes in parts: which import, and which step of it.
         staged: Option<(u128, Staging)>,
         key: Option<String>,
@@ -164,6 +164,19 @@ pub enum FleetRequest {
     AddCopy(String),
     /// Takes it away, and answers as `Copies` does.
     RemoveCopy(String),
+}
+
+/// What an import may do to the rows that its table has.
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// Whether the table's other rows are deleted.
+    pub is_whole: bool,
+    /// Whether that may leave it with none.
+    pub may_empty: bool,
+    /// Whether a row is written even if it has changed since it was exported.
+    pub may_overwrite: bool,
+    /// The only columns to write, if not all.
+    pub columns: Option<Vec<String>>,
 }
 
 /// A module for a world.

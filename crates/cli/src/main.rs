@@ -3,6 +3,7 @@
 mod api;
 mod backup;
 mod build;
+mod call;
 mod cluster;
 mod completions;
 mod fleet;
@@ -17,6 +18,8 @@ mod recover;
 mod requests;
 mod sql;
 mod subscribe;
+mod tables;
+mod text;
 mod tokens;
 mod verify;
 
@@ -63,7 +66,7 @@ enum Command {
     /// Write typed bindings for a module, and the client that they need
     Generate(generate::Generate),
     /// Run a reducer once
-    Call(requests::Call),
+    Call(call::Call),
     /// Run a query, or a shell of them
     Sql(sql::Sql),
     /// Watch live queries until interrupted
@@ -95,9 +98,9 @@ enum Command {
     /// Make a new world that is as a live one is
     Fork(backup::Fork),
     /// Print a table's rows as JSON lines
-    Export(backup::Export),
+    Export(tables::Export),
     /// Write JSON lines into a table
-    Import(backup::Import),
+    Import(tables::Import),
     /// Create, list or delete worlds
     #[command(subcommand)]
     World(fleet::Worlds),

@@ -3,71 +3,15 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use reprise_types::Escaped;
-use serde_json::{Map, Value, json};
+use anyhow::Result;
+use serde_json::{Value, json};
 
-use crate::api::{Refusal, Request, Target, path_step};
+use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain, table};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 /// Twice what a node allows itself. One that is paused is then shown as silent.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
-
-#[derive(clap::Args)]
-#[command(after_help = "Examples:
-  reprise call transfer from=1 to=2 amount=50 --world bank
-  reprise call grant name=ann --key welcome-gift-ann")]
-pub(crate) struct Call {
-    /// The reducer's name
-    #[arg(value_parser = path_step)]
-    reducer: String,
-    /// Either NAME=VALUE pairs, where a value that is not JSON is a string, or one JSON object
-    arguments: Vec<String>,
-    /// Calls with the same key run once between them
-    #[arg(long)]
-    key: Option<String>,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl Call {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
-        let body = arguments(&self.arguments)?.to_string();
-        let key = (self.key).unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        let request = Request::post(format!("call/{}", self.reducer), body);
-        let explain = |refusal: Refusal| match refusal.is_in_doubt() {
-            true => refusal.after(&format!(
-                "the call may or may not have run; repeat it with --key {key}"
-            )),
-            false => refusal,
-        };
-        let answer = (self.target.send(request.once_for(key.clone()))).map_err(explain)?;
-        output.show(&answer, || match (&answer["position"], &answer["value"]) {
-            (position, Value::Null) => format!("committed at position {position}"),
-            (position, value) => format!("committed at position {position}: {}", Escaped(value)),
-        })
-    }
-}
-
-fn arguments(words: &[String]) -> Result<Value> {
-    if let [object] = words
-        && object.trim_start().starts_with('{')
-    {
-        return serde_json::from_str(object).context("the arguments are not JSON");
-    }
-    let pair = |word: &String| {
-        let (name, text) = (word.split_once('='))
-            .with_context(|| format!("give `{word}` a name, as in `amount={word}`"))?;
-        let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
-        Ok((name.to_owned(), value))
-    };
-    Ok(words
-        .iter()
-        .map(pair)
-        .collect::<Result<Map<_, _>>>()?
-        .into())
-}
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:

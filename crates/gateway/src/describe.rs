@@ -6,6 +6,7 @@ use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
     WorldId, WorldNonce, json,
 };
+use reprise_world::edit::Counts;
 use reprise_world::{Hashes, QuotaUsage};
 use serde_json::{Value as Json, json};
 
@@ -19,6 +20,15 @@ pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
     let value = outcome.result.as_ref();
     let value = value.map_err(|failure| ErrorCode::ReducerFailed.because(&failure.message))?;
     Ok(json::from_result(outcome.position, returns, value))
+}
+
+/// Only a step that has written rows has counts.
+pub(super) fn import(answered: &Answer) -> Result<Json, Error> {
+    let mut json = answer(answered, &Counts::ty())?;
+    if !json["value"].is_null() {
+        json["counts"] = json["value"].take();
+    }
+    Ok(json)
 }
 
 pub(super) fn logs(since: Position, position: Position, lines: &[LogLine]) -> Json {

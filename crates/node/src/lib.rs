@@ -31,10 +31,10 @@ use reprise_wal::{Folder, Recovered};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect, ExecutorEvent,
-    FleetRequest, GatewayEvent, GatewayId, Job, Member, MemoryPool, Now, PoolPermit, Principal,
-    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
-    Severity, Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
-    ViewEvent, WaitingWrites, metrics, survey,
+    FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job, Member, MemoryPool, Now, PoolPermit,
+    Principal, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind,
+    Role, Severity, Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
+    ViewEvent, WaitingWrites, date_of_key, dated_key, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};

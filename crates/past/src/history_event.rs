@@ -87,7 +87,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
 
 /// What the owner has just done, unless it was refused or was only a retry.
 fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static str, Identity)> {
-    let Input::Keyed(keyed) = input else {
+    let Some(keyed) = input.keyed() else {
         return output.published.then_some(("(publish)", Identity::OWNER));
     };
     let has_run = output.notices.iter().any(|notice| {

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use anyhow::Result;
 use reprise_archive::{Archive, ArchiveError, Coverage, SegmentName};
-use reprise_types::input::{Action, Input, Restoration};
+use reprise_types::input::{Action, Restoration};
 use reprise_types::{LogIndex, Timestamp};
 use reprise_wal::Entry;
 
@@ -68,7 +68,7 @@ pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
         for entry in entries(archive, name)?.iter().rev() {
             let inputs = batch_of(entry)?.map(|it| it.inputs).unwrap_or_default();
             for input in inputs.into_iter().rev() {
-                let Input::Keyed(keyed) = input else { continue };
+                let Some(keyed) = input.keyed() else { continue };
                 match keyed.action {
                     Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. })
                     | Action::Publish { .. } => return Ok(false),

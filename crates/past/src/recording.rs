@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use reprise_archive::{Archive, Coverage, Stretch};
 use reprise_snapshot::{self as snapshot, Proof, Snapshot};
 use reprise_types::input::Batch;
-use reprise_types::{LogIndex, Position, Timestamp, WorldId};
+use reprise_types::{LogIndex, Position, Timestamp, WorldId, WorldNonce};
 use reprise_wal::{Entry, Folder, WorldLog};
 
 /// A place that a replay can begin: a snapshot, or the empty world before the first entry.
@@ -31,6 +31,10 @@ pub trait Recording {
     fn open(&self, origin: &Origin) -> Result<Opened>;
     /// The log from the entry after `after`.
     fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>>;
+    /// That of its world, if it says.
+    fn nonce(&self) -> Option<WorldNonce> {
+        None
+    }
     /// How many inputs it has beyond those, which it does not know to be committed.
     fn unconfirmed(&self) -> usize {
         0
@@ -44,6 +48,10 @@ pub(crate) fn batch_of(entry: &Entry) -> Result<Option<Batch>> {
 }
 
 impl Recording for Archive {
+    fn nonce(&self) -> Option<WorldNonce> {
+        Some(WorldNonce(self.life().nonce))
+    }
+
     fn origins(&self) -> Result<Vec<Origin>> {
         let segments = self.segments(LogIndex(0))?;
         let snapshots = self.snapshots()?;

@@ -87,6 +87,23 @@ fn calls_without_a_key_run_once_however_often_their_gateways_repeat_them() {
 }
 
 #[test]
+fn a_key_with_a_date_runs_once_however_late_it_is_retried() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "retries_come_late");
+    let game = workloads::named("bank", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+    let summary = run(&simulator, 0..4);
+
+    assert_all_pass(&summary);
+    for path in [
+        "sim: an administrator's receipt is retained",
+        "sim: a retained receipt is dropped",
+        "sim: a retry comes after its receipt has been dropped",
+    ] {
+        assert!(summary.reached.contains_key(path), "no seed reached {path}");
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines();
     let words = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());

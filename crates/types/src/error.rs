@@ -95,6 +95,12 @@ error_codes! {
     Elsewhere = "elsewhere", 307;
     /// The world no longer has a table or a reducer as the client's bindings know it.
     OutdatedClient = "outdated_client", 409;
+    /// An import would erase a change that has been made since its rows were exported.
+    RowChanged = "row_changed", 409;
+    /// The idempotency key is older than the world's receipts. This attempt did not run, but an earlier one may have.
+    KeyExpired = "key_expired", 410;
+    /// The request would destroy data, and does not say which of the worlds that have had its name it means.
+    NonceRequired = "nonce_required", 428;
 }
 
 impl ErrorCode {

@@ -68,6 +68,9 @@ features! {
     receipt_loans: 5,
     /// An HTTP call without a key is remembered by one bit, and needs no room for a receipt.
     unkeyed_calls_keep_one_bit: 5,
+    /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
+    /// may have been dropped is refused.
+    guards_late_retries: 6,
 
     // Sessions.
 
@@ -87,6 +90,8 @@ features! {
     bounded_import_replacement: 5,
     /// A restore may bring only as many sessions as the quota has room for.
     bounded_restored_sessions: 5,
+    /// An import's rows may be edits, which name their columns and say what they may overwrite.
+    imports_edit_rows: 6,
 
     // Timers.
 

@@ -185,12 +185,22 @@ pub enum Input {
     /// The world's nodes can spare the memory for its keyed receipts to weigh this much in all, if they are
     /// small. With 0, they have only their usual room. From revision 5.
     ReceiptLimit(u64),
+    /// A [`Keyed`](Self::Keyed) request whose key says that it was made at this time. From revision 6.
+    Dated(Box<Keyed>, Timestamp),
 }
 
 impl Input {
+    /// The request, if it is one outside any session.
+    pub fn keyed(&self) -> Option<&Keyed> {
+        match self {
+            Self::Keyed(keyed) | Self::Dated(keyed, _) => Some(keyed),
+            _ => None,
+        }
+    }
+
     /// Whether it writes the parts of an import that have been waiting.
     pub fn completes_import(&self) -> bool {
-        matches!(self, Self::Keyed(keyed) if matches!(
+        matches!(self.keyed(), Some(keyed) if matches!(
             keyed.action,
             Action::Sent { packing: Packing::Staged { step: Staging::Apply(_), .. }, .. }
         ))
@@ -473,7 +483,8 @@ pub struct Import {
     /// The table's name.
     pub table: String,
     /// What the rows were packed for, in case a publish comes before their turn. Columns that take
-    /// much to describe are given as one, which is named after their hash.
+    /// much to describe are given as one, which is named after their hash. Another such name says
+    /// that the rows are not packed, but are encoded edits.
     pub columns: Vec<Field>,
     /// Each takes the place of any row with its primary key.
     pub rows: Vec<Bytes>,

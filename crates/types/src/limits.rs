@@ -42,6 +42,10 @@ pub const MAX_UNSETTLED_CALLS: u64 = 4096;
 pub const PRESENCE_GRACE: Duration = Duration::from_secs(5);
 /// How long an abandoned session, or an `Idempotency-Key`, keeps its receipts.
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(600);
+/// How long an administrator's keys keep their receipts after that, while there is room.
+pub const KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// A key whose date is further than this ahead of the world's time counts as having none.
+pub const MAX_KEY_LEAD: Duration = Duration::from_secs(300);
 /// All that a WebSocket may send up to the end of its first message, which must sign it in.
 pub const MAX_GREETING_BYTES: usize = 16 << 10;
 

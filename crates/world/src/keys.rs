@@ -3,6 +3,8 @@
 //! There may be millions, so they are rows in a store of their own, which gives them a hash, a
 //! frozen view and an incremental snapshot for nothing.
 
+mod retention;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
@@ -13,11 +15,14 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::retention::{Retained, is_current};
 use crate::limits::{MAX_KEPT_TYPE_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS};
 use crate::receipt_room::Ledger;
 
 const RECEIPTS: TableId = TableId(0);
 const BY_EXPIRY: IndexId = IndexId(1);
+/// Comes before a receipt's date. An encoded [`Sent`] begins with an option's tag, and so never with this.
+const DATE_TAG: u8 = 2;
 
 /// The caller, and their key in the only column type that is wide enough.
 type Key = (Identity, Identity);
@@ -52,6 +57,9 @@ pub(crate) struct KeyedReceipt {
     /// A hash of what was asked.
     pub(crate) action: u128,
     pub(crate) answer: Answer,
+    /// When its key was made, if the key said so.
+    #[serde(skip)]
+    pub(crate) date: Option<Timestamp>,
     /// It follows the rest, if the request was sent as JSON.
     #[serde(skip)]
     pub(crate) sent: Option<Sent>,
@@ -75,26 +83,34 @@ impl KeyedReceipt {
         Self {
             action: 0,
             answer: Answer::Ran(Outcome { position, result }),
+            date: None,
             sent: None,
         }
     }
 
     /// What it keeps, if it is such a one.
-    fn held(self) -> Option<Bytes> {
-        match (self.action, self.answer, self.sent) {
-            (0, Answer::Ran(it), None) if it.position == Position(0) => it.result.ok(),
+    fn held(&self) -> Option<&Bytes> {
+        match (self.action, &self.answer, &self.sent) {
+            (0, Answer::Ran(it), None) if it.position == Position(0) => it.result.as_ref().ok(),
             _ => None,
         }
     }
 
     fn encode(&self) -> Vec<u8> {
         let mut bytes = wire::encode(self);
+        self.date
+            .iter()
+            .for_each(|it| wire::write(&mut bytes, &(DATE_TAG, it)));
         self.sent.iter().for_each(|it| wire::write(&mut bytes, it));
         bytes
     }
 
     fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let mut receipt: Self = wire::take(&mut bytes)?;
+        if let [DATE_TAG, rest @ ..] = bytes {
+            bytes = rest;
+            receipt.date = Some(wire::take(&mut bytes)?);
+        }
         if !bytes.is_empty() {
             receipt.sent = Some(wire::decode(bytes)?);
         }
@@ -118,7 +134,9 @@ pub(crate) struct Keys {
     store: Store,
     /// No one watches these rows, so this is emptied after every commit.
     changes: Vec<Change>,
+    /// It counts only the receipts that are within their lifetime.
     ledger: Ledger,
+    retained: Retained,
 }
 
 impl Keys {
@@ -137,6 +155,7 @@ impl Keys {
             store,
             changes: Vec::new(),
             ledger: Ledger::default(),
+            retained: Retained::default(),
         };
         tables.rows(RECEIPTS).for_each(|row| keys.count(row, 1));
         keys
@@ -179,7 +198,7 @@ impl Keys {
 
     /// What a receipt that was made by [`KeyedReceipt::holding`] holds.
     pub(crate) fn bytes(&self, caller: Identity, key: u128) -> Option<Bytes> {
-        self.get(caller, key)?.held()
+        self.get(caller, key)?.held().cloned()
     }
 
     pub(crate) fn has(&self, caller: Identity, key: u128) -> bool {
@@ -201,10 +220,14 @@ impl Keys {
         expires: Timestamp,
         receipt: &KeyedReceipt,
     ) {
+        self.write(caller, key, expires, receipt);
+        self.commit();
+    }
+
+    fn write(&mut self, caller: Identity, key: u128, expires: Timestamp, receipt: &KeyedReceipt) {
         let row = (caller, Identity(key), expires, Blob(receipt.encode()));
         let inserted = self.store.upsert(RECEIPTS, &row.to_packed());
         inserted.expect("answers are smaller than rows");
-        self.commit();
     }
 
     /// Every receipt, as [`put_back`](Self::put_back) takes them.
@@ -218,14 +241,23 @@ impl Keys {
         rows: &[Bytes],
         expires: Timestamp,
         most_bytes: u64,
+        retains: bool,
     ) -> Result<(), String> {
         let result = rows.iter().try_for_each(|row| {
             let malformed = |problem| format!("a receipt is malformed: {problem}");
-            let (key, _, blob) = <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
+            let (key, expired, blob) =
+                <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
             let receipt = KeyedReceipt::decode(&blob.0).map_err(malformed)?;
             receipt.check().map_err(malformed)?;
+            let expires = match retains {
+                true => self.inherit((key, expired), &receipt, expires),
+                false => Some(expires),
+            };
             // A world trusts what it holds for itself, and these are only the caller's word.
-            if receipt.held().is_none() && self.tables().get(RECEIPTS, &key.to_packed()).is_none() {
+            if let Some(expires) = expires
+                && receipt.held().is_none()
+                && self.tables().get(RECEIPTS, &key.to_packed()).is_none()
+            {
                 let row = (key, expires, blob).to_packed();
                 (self.store.insert(RECEIPTS, &row)).map_err(|it| it.to_string())?;
             }
@@ -260,7 +292,9 @@ impl Keys {
     fn oldest(&self) -> Option<(Key, Timestamp)> {
         let all = KeyRange::all();
         let mut rows = (self.tables()).scan(RECEIPTS, BY_EXPIRY, &all, Direction::Forward);
-        rows.next().map(unpack)
+        rows.next()
+            .map(unpack)
+            .filter(|&(_, expires)| is_current(expires))
     }
 
     fn commit(&mut self) {
@@ -274,7 +308,12 @@ impl Keys {
     }
 
     fn count(&mut self, row: &[u8], sign: i64) {
-        self.ledger.count(unpack(row), row.len(), sign);
+        match unpack::<(Key, Timestamp)>(row) {
+            ((caller, _), expires) if is_current(expires) => {
+                self.ledger.count(caller, row.len(), sign)
+            }
+            _ => self.retained.count(row, sign),
+        }
     }
 }
 
@@ -299,6 +338,7 @@ mod tests {
             KeyedReceipt {
                 action,
                 answer,
+                date: None,
                 sent,
             },
             0,
@@ -328,6 +368,7 @@ mod tests {
         let receipt = KeyedReceipt {
             action: u128::MAX,
             answer: Answer::Ran(Outcome { position, result }),
+            date: None,
             sent: Some(Sent {
                 digest: Some(u128::MAX),
                 signature: None,

@@ -10,6 +10,7 @@
 
 mod audit;
 mod clock;
+pub mod edit;
 mod fingerprint;
 mod flips;
 mod frozen;

@@ -52,6 +52,15 @@ pub(crate) const QUOTA_PER_KEYED_RECEIPT_BYTE: u64 = 16;
 pub(crate) const MAX_GUEST_RECEIPT_BYTES: u64 = 256 << 20;
 /// What a keyed receipt weighs beside its row: mostly its entry in the index of expiries.
 pub(crate) const KEYED_RECEIPT_BYTES: u64 = 64;
+/// Retained receipts have a room of their own, which is this many times smaller, and this large even on full nodes.
+pub(crate) const ROOM_PER_RETAINED_BYTE: u64 = 2;
+pub(crate) const LEAST_RETAINED_BYTES: u64 = 4 << 20;
+/// What one weighs beside its row: its entries in the index of expiries, and in its caller's order.
+pub(crate) const RETAINED_RECEIPT_BYTES: u64 = 128;
+/// The horizon that follows a day behind the newest keys moves in steps of this, so that few calls write it.
+pub const HORIZON_STEP: Duration = Duration::from_secs(3600);
+/// How often a world warns that it is dropping an administrator's undated keys early.
+pub(crate) const RETENTION_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// A loan is only for results and messages of up to this size, whose receipts are as a rule no larger than the next.
 pub(crate) const SMALL_RESULT_BYTES: usize = 256;
 pub(crate) const SMALL_RECEIPT_BYTES: usize = 512;

@@ -254,7 +254,7 @@ impl World {
 
     /// What its keyed receipts weigh.
     pub fn receipt_bytes(&self) -> u64 {
-        self.keys.ledger().weight(self.revision())
+        self.keys.ledger().weight(self.revision()) + self.keys.retained_bytes()
     }
 
     /// What its nodes have the memory for those to come to, if they are small.

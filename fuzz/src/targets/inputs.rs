@@ -32,7 +32,7 @@ pub fn run(bytes: &[u8]) {
 }
 
 fn is_publish(input: &Input) -> bool {
-    matches!(input, Input::Keyed(it) if matches!(it.action, Action::Publish { .. }))
+    matches!(input.keyed(), Some(it) if matches!(it.action, Action::Publish { .. }))
 }
 
 fn is_beyond_this_binary(input: &Input) -> bool {

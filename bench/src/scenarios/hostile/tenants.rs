@@ -56,6 +56,11 @@ impl<'a> Tenant<'a> {
         let path = format!("worlds/{}{path}", self.world);
         self.venue.cluster.http(0, method, &path, &self.token, body)
     }
+
+    fn delete(&self) -> Result<Response> {
+        let path = format!("worlds/{}", self.world);
+        (self.venue.cluster).http_with_nonce(0, "DELETE", &path, &self.token, &[])
+    }
 }
 
 /// Deletes a world and publishes it again: under its grant's quota, and then under a smaller one
@@ -65,7 +70,7 @@ pub(super) fn shed_the_quota(venue: &Venue, _: Moment) -> Result<Harm> {
     let (module, mut harm) = (bundled_module("siege")?, Harm::default());
     tenant.ask("POST", "/publish", &module)?.success()?;
     let mut shed = |allowed: u64| {
-        tenant.ask("DELETE", "", &[])?.success()?;
+        tenant.delete()?.success()?;
         tenant.ask("POST", "/publish", &module)?.success()?;
         let quota = tenant.ask("GET", "/status", &[])?.success()?["quota_bytes"].as_u64();
         harm.breaches += u64::from(quota.is_none_or(|it| it > allowed));
@@ -113,7 +118,7 @@ pub(super) fn loop_in_deleted_worlds(venue: &Venue, _: Moment) -> Result<Harm> {
             _ = tenant.ask("POST", "/publish?ceiling_us=10000000", &module);
             scope.spawn(|| tenant.ask("POST", "/call/squat", b"{}"));
             sleep(HEAD_START);
-            _ = tenant.ask("DELETE", "", &[]);
+            _ = tenant.delete();
         }
     });
     Ok(Harm::default())

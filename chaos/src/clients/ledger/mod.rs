@@ -118,7 +118,7 @@ fn settle(seat: &mut Seat, http: &Http, tag: u64) -> bool {
 /// Returns whether the payment is settled.
 fn attempt(seat: &mut Seat, http: &Http, tag: u64, has_key: bool) -> bool {
     let (asked, body) = (now(), arguments(&payment(tag)));
-    let key = has_key.then(|| ("Idempotency-Key", tag.to_string()));
+    let key = has_key.then(|| http.key_for(tag));
     match http.post_with(seat.any_node(), "call/pay", key, body.as_bytes()) {
         Response::Done(body) => match (body["position"].as_u64(), body["value"].as_u64()) {
             (Some(position), Some(number)) => seat.note(Note::Paid(Paid {

@@ -100,7 +100,10 @@ fn read_answer(
     body: &[u8],
 ) -> Result<Value, Refusal> {
     let strange = |_| {
-        let message = format!("{url} answered {status}, but not as a Reprise node does");
+        let mut message = format!("{url} answered {status}, but not as a Reprise node does");
+        if status == 413 {
+            message += "; a proxy limits the size of a request's body, as nginx's client_max_body_size does";
+        }
         // A proxy that has given up on a node cannot tell what the node went on to do.
         let code = match status {
             500.. => ErrorCode::Unknown,

@@ -3,11 +3,13 @@
 mod exchange;
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
-use reprise_types::{Error, ErrorCode, WorldNonce};
+use reprise_node::dated_key;
+use reprise_types::{Error, ErrorCode, Timestamp, WorldNonce};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ureq::http::{self, Method};
@@ -48,18 +50,28 @@ pub(crate) struct Target {
 pub(crate) struct Cluster {
     /// A node's URL, or several separated by commas
     #[arg(long = "url", value_name = "URL", env = "REPRISE_URL")]
-    #[arg(value_delimiter = ',', required = true)]
+    #[arg(value_delimiter = ',', required = true, value_parser = trimmed)]
     pub(crate) urls: Vec<String>,
     /// The admin token, or a player's. Prefer the variable: others can see a process's arguments
-    #[arg(long, env = "REPRISE_TOKEN", hide_env_values = true)]
+    #[arg(long, env = "REPRISE_TOKEN", hide_env_values = true, value_parser = trimmed)]
     pub(crate) token: Option<String>,
     /// The certificate that vouches for the nodes [default: those that the system trusts]
     #[arg(long, value_name = "FILE", env = "REPRISE_AUTHORITY")]
     pub(crate) authority: Option<PathBuf>,
 }
 
+/// A value that was read from a file may have brought the file's byte order mark, or its line's ending.
+fn trimmed(text: &str) -> Result<String, Infallible> {
+    Ok(trim(text).to_owned())
+}
+
+fn trim(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
+}
+
 /// Accepts a name that can go in a URL as it is.
 pub(crate) fn path_step(name: &str) -> Result<String, &'static str> {
+    let name = trim(name);
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
     let is_valid = !name.is_empty() && name.chars().all(is_plain);
     (is_valid.then(|| name.to_owned())).ok_or("use only letters, digits, `-` and `_`")
@@ -143,6 +155,9 @@ pub(crate) struct Refusal {
     /// Where the node sent us instead.
     #[serde(skip)]
     location: Option<String>,
+    /// The request's idempotency key.
+    #[serde(skip)]
+    key: Option<String>,
 }
 
 impl Refusal {
@@ -155,7 +170,16 @@ impl Refusal {
     }
 
     pub(crate) fn is_malformed(&self) -> bool {
-        self.code == ErrorCode::Malformed.name()
+        self.is(ErrorCode::Malformed)
+    }
+
+    pub(crate) fn is(&self, code: ErrorCode) -> bool {
+        self.code == code.name()
+    }
+
+    /// The key with which to repeat the request, if it may have been carried out.
+    pub(crate) fn key_in_doubt(&self) -> Option<&str> {
+        self.key.as_deref().filter(|_| self.is_in_doubt())
     }
 
     /// Whether the request may have been carried out all the same.
@@ -181,6 +205,7 @@ impl From<Error> for Refusal {
             message: error.message,
             status: error.code.http_status(),
             location: None,
+            key: None,
         }
     }
 }
@@ -271,6 +296,21 @@ impl Target {
         self.cluster.send(&self.address(request))
     }
 
+    /// Sends a request under a new key that has its date, so that it runs once however late a retry comes.
+    pub(crate) fn send_once(&self, request: Request) -> Result<Value, Refusal> {
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let key = dated_key(Timestamp(0) + since_epoch, rand::random());
+        let request = self.address(request.once_for(key));
+        match self.cluster.send(&request) {
+            // No attempt is in doubt, so the key has never been used, and only this machine's clock is behind.
+            Err(refusal) if refusal.is(ErrorCode::KeyExpired) => {
+                let undated = format!("{:032x}", rand::random::<u128>());
+                self.cluster.send(&request.once_for(undated))
+            }
+            answer => answer,
+        }
+    }
+
     /// Asks one node, once, and follows no redirect.
     pub(crate) fn send_to(&self, url: &str, request: Request) -> Result<Value, Refusal> {
         self.cluster.send_to(url, &self.address(request))
@@ -289,6 +329,12 @@ impl Target {
 impl Cluster {
     /// Tries each node in turn until one gives an answer that another would not change.
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
+        let key = || request.key.clone();
+        self.try_each_node(request)
+            .map_err(|it| Refusal { key: key(), ..it })
+    }
+
+    fn try_each_node(&self, request: &Request) -> Result<Value, Refusal> {
         let began = Instant::now();
         let mut give_up_at = began + TIMEOUT;
         let mut unsettled = None;
@@ -416,7 +462,15 @@ impl Cluster {
             .method(request.method.clone())
             .uri(uri);
         if let Some(token) = &self.token {
-            builder = builder.header("Authorization", format!("Bearer {token}"));
+            let problem =
+                "the token has a character that no token has; check REPRISE_TOKEN or --token";
+            let header = http::HeaderValue::try_from(format!("Bearer {token}"))
+                .ok()
+                .filter(|_| token.is_ascii());
+            builder = builder.header(
+                "Authorization",
+                header.ok_or_else(|| ErrorCode::Unauthenticated.because(problem))?,
+            );
         }
         if let Some(key) = &request.key {
             builder = builder.header("Idempotency-Key", key);

@@ -220,17 +220,13 @@ pub(super) fn send(
 ) -> Result<Json> {
     let new = &new.created_for(count * STEP_BYTES as u64)?;
     let bar = output.bar("restoring", count);
-    let attempt: u128 = rand::random();
-    let take = |number: u64, step: Restoration| {
-        let request = Request::post("restore", wire::encode(&step));
-        new.send(request.once_for(format!("{attempt:x}-{number}")))
-    };
+    let take = |step: Restoration| new.send_once(Request::post("restore", wire::encode(&step)));
     let wait =
         |it: ScopedJoinHandle<'_, Result<Json, Refusal>>| it.join().expect("it does not panic");
 
     thread::scope(|scope| {
         let (mut in_flight, mut answer) = (VecDeque::new(), Json::Null);
-        for (number, step) in (0..).zip(steps) {
+        for step in steps {
             bar.inc(1);
             // Rows may overtake each other, but no other step.
             if matches!(step, Restoration::Rows { .. }) {
@@ -238,10 +234,10 @@ pub(super) fn send(
                 in_flight
                     .drain(..excess)
                     .try_for_each(|it| wait(it).map(drop))?;
-                in_flight.push_back(scope.spawn(move || take(number, step)));
+                in_flight.push_back(scope.spawn(move || take(step)));
             } else {
                 in_flight.drain(..).try_for_each(|it| wait(it).map(drop))?;
-                answer = take(number, step)?;
+                answer = take(step)?;
             }
         }
         in_flight.drain(..).try_for_each(|it| wait(it).map(drop))?;

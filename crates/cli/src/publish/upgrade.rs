@@ -31,9 +31,8 @@ impl Release {
     /// destroys, and so will refuse to destroy anything that has been added since.
     pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
         let request = self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
-        let key = format!("{:032x}", rand::random::<u128>());
         let target = plan.target.created()?;
-        let mut answer = target.send(request.once_for(key))?;
+        let mut answer = target.send_once(request)?;
         match answer["position"].as_u64() {
             Some(position) => Ok(position),
             None => Ok(follow(target, answer["upgrade"].take(), bar)?),

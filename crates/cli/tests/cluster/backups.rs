@@ -293,7 +293,8 @@ fn a_table_goes_out_and_comes_in_as_json_lines() {
         operator.reads(&[&["import", "account", file.to_str().unwrap()], flags].concat())
     };
     let original = operator.reads(&["export", "account"]).unwrap();
-    assert_eq!(original.lines().next(), Some(r#"{"id":1,"balance":10}"#));
+    let plain = operator.reads(&["export", "account", "--plain"]).unwrap();
+    assert_eq!(plain.lines().next(), Some(r#"{"id":1,"balance":10}"#));
 
     let bad = import("{\"id\": 3, \"balance\": 0}\n{\"id\": 4}\n", &[]).unwrap_err();
     assert_says(bad, "nothing was imported: row 2: `balance` is missing");
@@ -306,7 +307,11 @@ fn a_table_goes_out_and_comes_in_as_json_lines() {
         watcher.sees::<(u32, i64)>("account") == [(1, 10), (2, 10), (3, 0), (4, 7)]
     });
 
-    import(&original, &["--replace"]).unwrap();
+    assert_says(
+        import(&original, &["--replace"]).unwrap_err(),
+        "has changed since it was exported",
+    );
+    import(&original, &["--replace", "--overwrite"]).unwrap();
     assert_eq!(operator.reads(&["export", "account"]).unwrap(), original);
     stage.wait_for_archive();
     assert_eq!(

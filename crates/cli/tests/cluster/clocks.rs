@@ -53,9 +53,18 @@ fn hear_rings(stage: &Stage) {
     wait_until("the timer to fire", || rings() >= goal);
 }
 
-/// The answer holds the position at which the call ran.
+/// The answer holds the position at which the call ran. The caller is a guest, whose receipts are not retained.
 fn call_with_the_same_key(stage: &Stage) -> Json {
-    let call = |node| stage.call(node, stage.world(), "context", &json!({}), Some("once"));
+    let file = stage.data(0).with_extension("guest");
+    let token = std::fs::read_to_string(&file).unwrap_or_else(|_| {
+        let guest = stage.insist(stage.running(), |node| {
+            stage.http(node, "POST", "guest", "", b"")
+        });
+        guest.body["token"].as_str().unwrap().to_owned()
+    });
+    std::fs::write(file, &token).unwrap();
+    let path = format!("worlds/{}/call/context", stage.world());
+    let call = |node| stage.call_as(node, &path, &token, "once");
     stage.insist(stage.running(), call).success().unwrap()
 }
 

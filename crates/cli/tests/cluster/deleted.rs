@@ -72,7 +72,7 @@ fn a_node_that_restarts_just_after_a_deletion_does_not_say_that_the_world_has_st
     assert!(!stage.log(0).unwrap().contains("world 1001: stopped:"));
 }
 
-/// A tenant creates and deletes these worlds, sixteen at a time, and with idempotency keys.
+/// A tenant creates and deletes these worlds, sixteen at a time. It creates them with idempotency keys.
 fn churn(stage: &Stage, token: &str, numbers: std::ops::Range<usize>) {
     let one = |number| {
         let name = format!("t-{number}");
@@ -85,7 +85,9 @@ fn churn(stage: &Stage, token: &str, numbers: std::ops::Range<usize>) {
         wait_until("a world to serve", || {
             stage.copy(0, &name)["serving"] == true
         });
-        send("DELETE");
+        let path = format!("worlds/{name}");
+        let delete = |node| stage.http_with_nonce(node, "DELETE", &path, token, b"");
+        stage.insist(NODES, delete).success().unwrap();
     };
     thread::scope(|scope| {
         for lane in 0..16 {

@@ -8,11 +8,11 @@ use serde_json::json;
 use crate::backups::with_folder;
 use crate::rig::{NODES, Operator, Stage, assert_says};
 
-const ROWS: u64 = 30_000;
+const ROWS: u64 = 90_000;
 
 /// About 3.7 MB.
 fn accounts() -> String {
-    String::from_iter((0..ROWS).map(|id| format!("{{\"id\": {id:100}, \"balance\": 1}}\n")))
+    String::from_iter((0..ROWS).map(|id| format!("{{\"id\": {id}, \"balance\": {}}}\n", i64::MAX)))
 }
 
 fn count(stage: &Stage) -> serde_json::Value {

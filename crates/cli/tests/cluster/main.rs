@@ -31,6 +31,7 @@ mod histories;
 mod identities;
 mod imports;
 mod in_doubt;
+mod inputs;
 mod lives;
 mod losses;
 mod monitoring;

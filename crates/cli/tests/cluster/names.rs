@@ -98,8 +98,57 @@ fn a_bare_delete_that_waited_in_a_paused_node_spares_a_later_world() {
     assert_eq!(read_status(&waiting).unwrap(), 503);
     assert_eq!(accounts(&stage, "bank"), json!([{"id": 2}]));
     let again = |node| stage.http(node, "DELETE", "worlds/bank", token, b"");
-    stage.insist([2], again);
+    assert_eq!(stage.insist([2], again).status, 428);
+    stage.order("world delete bank --yes");
     assert!(stage.listed_worlds().is_empty());
+}
+
+#[test]
+fn a_bare_request_destroys_nothing_in_a_world_whose_name_has_been_used_before() {
+    let stage = Stage::start("bank", &["bank", "orchard"], &[]);
+    let ask = |request: &str, body: &[u8]| {
+        let (method, path) = request.split_once(' ').unwrap();
+        let path = format!("worlds/{path}");
+        stage
+            .insist([0], |node| {
+                stage.http(node, method, &path, &stage.token, body)
+            })
+            .status
+    };
+    let module = |name| bundled_module(name).unwrap();
+    for (world, name) in [("bank", "bank"), ("orchard", "orchard-2")] {
+        assert_eq!(ask(&format!("DELETE {world}"), b""), 200);
+        assert_eq!(ask(&format!("POST {world}/publish"), &module(name)), 200);
+    }
+    assert_eq!(
+        ask("POST bank/import/account", br#"{"id": 1, "balance": 1}"#),
+        200
+    );
+    let row = br#"{"id": 1, "balance": 2}"#;
+    assert_eq!(ask("POST bank/import/account/part?id=1&after=0", row), 200);
+
+    for (request, body) in [
+        ("DELETE bank", &b""[..]),
+        ("DELETE bank?force=true", b""),
+        ("POST bank/import/account?replace=true", row),
+        (
+            "POST bank/import/account?replace=true&allow_empty=true",
+            b"",
+        ),
+        ("POST bank/import/account", row),
+        ("POST bank/import/account/apply?id=1&after=1", b""),
+        (
+            "POST orchard/publish?destroy=scrap,tree.height",
+            &module("orchard-3"),
+        ),
+    ] {
+        assert_eq!(ask(request, body), 428, "{request}");
+    }
+    assert_eq!(
+        stage.rows("SELECT balance FROM account"),
+        json!([{"balance": 1}])
+    );
+    assert_eq!(stage.copy(0, "orchard")["upgrade"], json!(null));
 }
 
 #[test]

@@ -349,7 +349,9 @@ fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_c
     assert!(!file.exists());
     fs::rename(kept, &file).unwrap();
     assert_says(poisoning.rewind(0, &[]).unwrap_err(), "it is live");
-    poisoning.manage("DELETE", "");
+    poisoning
+        .stage
+        .order(&format!("world delete {WORLD} --yes"));
 
     poisoning.rewind(0, &[]).unwrap();
 

@@ -362,7 +362,7 @@ fn a_write_between_the_check_of_a_spare_and_its_deletion_is_not_lost() {
     let held = held_request(&mut poisoning.rewind_command(0), url, &words);
     let row = json!({"id": 77, "due": 0, "every": null, "fails": false}).to_string();
     let path = format!("worlds/{spare}/import/alarm?replace=true");
-    let import = |node| stage.http(node, "POST", &path, &stage.token, row.as_bytes());
+    let import = |node| stage.http_with_nonce(node, "POST", &path, &stage.token, row.as_bytes());
     stage.insist(NODES, import).success().unwrap();
 
     let status = || read_status(&send_raw(url, &held)).ok();

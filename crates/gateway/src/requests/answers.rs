@@ -82,6 +82,9 @@ impl Gateway {
                 let refusal = self.explain_refusal(&pending, error.message);
                 self.fail(pending.requester, refusal);
             }
+            (_, _) if matches!(pending.kind, RequestKind::Import { .. }) => {
+                self.respond(pending.requester, describe::import(answer));
+            }
             (result, _) => self.respond(pending.requester, result),
         }
     }

@@ -4,7 +4,7 @@
 //! world passes the attempt over, and it is packed again.
 
 use reprise_actor::{Publication, RequestKind, Ticket};
-use reprise_types::input::{Action, Input, Invocation, Packing, Staging};
+use reprise_types::input::{Action, Invocation, Packing, Staging};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Type, WorldId, json};
 use reprise_world::limits::{EXPIRY_STEP, MAX_REFUSAL_BYTES};
@@ -72,7 +72,7 @@ impl Gateway {
         };
         reached("node: a call is packed again after an upgrade");
         let was_repeated = *is_repeated;
-        if let Input::Keyed(keyed) = &input.input {
+        if let Some(keyed) = input.input.keyed() {
             pending.earlier_key = Some(keyed.key);
         }
 
@@ -140,11 +140,18 @@ impl PendingRequest {
             RequestKind::Import {
                 table,
                 rows,
-                is_whole,
+                options,
                 staged,
                 key: Some(_),
             } => {
-                let verb = if *is_whole { "replace" } else { "import" };
+                let mut verb = if options.is_whole {
+                    "replace"
+                } else {
+                    "import"
+                }
+                .to_owned();
+                verb.extend(options.may_overwrite.then_some(" overwriting"));
+                verb.extend(options.columns.as_ref().map(|it| format!(" {it:?}")));
                 let step = match staged {
                     None => String::new(),
                     Some((id, Staging::Part(before))) => format!(" {id} part {before}"),

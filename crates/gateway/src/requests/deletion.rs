@@ -42,7 +42,11 @@ impl Gateway {
         }
         let world = match pending.world {
             Some(world) => world,
-            None => self.listed_world(pending)?.id,
+            None => {
+                let listed = self.listed_world(pending)?;
+                self.require_nonce(pending, "delete it")?;
+                listed.id
+            }
         };
         pending.world = Some(world);
         let mut deletion = match &pending.wait {

@@ -4,13 +4,16 @@ use reprise_actor::{RequestKind, Ticket};
 use reprise_directory::{self as directory, Duty};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Import, Packing, Restoration, Staging};
-use reprise_types::{ErrorCode, Field, Identity, TableKind, Type, WorldId, json};
+use reprise_types::{ErrorCode, Field, Identity, TableKind, Type, WorldId, WorldNonce};
+use reprise_world::edit::{edit_columns, empty_replacement};
+use reprise_world::import_columns;
 
 use super::PendingRequest;
 use super::by_name::Packed;
+use super::edits::EditReader;
 use super::steps::Stepped;
 use crate::Gateway;
-use crate::limits::{MAX_IMPORT_BYTES, MEMORY_PER_STAGED_BYTE};
+use crate::limits::MEMORY_PER_STAGED_BYTE;
 
 impl Gateway {
     pub(super) fn import(
@@ -18,47 +21,65 @@ impl Gateway {
         world: WorldId,
         ticket: Ticket,
         pending: &PendingRequest,
-        sent: (&str, &[u8], bool),
     ) -> Stepped {
-        let packed = self.pack_import(world, ticket, pending, sent);
+        let packed = self.pack_import(world, ticket, pending);
         let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
         self.propose_packed(world, ticket, pending, packed)
     }
 
-    fn pack_import(
-        &mut self,
-        world: WorldId,
-        ticket: Ticket,
-        pending: &PendingRequest,
-        (name, rows, is_whole): (&str, &[u8], bool),
-    ) -> Packed {
+    fn pack_import(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Packed {
+        let RequestKind::Import {
+            table: name,
+            rows,
+            options,
+            staged,
+            ..
+        } = &pending.kind
+        else {
+            unreachable!("only an import is packed as one")
+        };
         let catalog = self.catalog(world, pending)?;
         let schema = catalog.schema();
         let table = schema.table_id(name).map(|id| schema.table(id));
         let table = (table.filter(|it| it.kind != TableKind::Events)).ok_or_else(|| {
             ErrorCode::BadArguments.because(format!("there is no stored table `{name:.64}`"))
         })?;
-        let rows = json::pack_rows_text(&table.columns, rows, MAX_IMPORT_BYTES)?;
+        let nonce = directory::world(self.directory.tables(), world).map(|it| WorldNonce(it.nonce));
+        let reader = EditReader::new(table, options, nonce, self.may_mean_a_namesake(pending))?;
+        let (columns, rows) = match self.features_of(world).imports_edit_rows {
+            true => (
+                edit_columns(&table.columns, &(&options.columns, options.may_overwrite)),
+                reader.read_edits(rows)?,
+            ),
+            false => (
+                import_columns(&table.columns),
+                reader.read_whole_rows(rows)?,
+            ),
+        };
+        if options.is_whole {
+            self.require_nonce(pending, "replace a table")?;
+            let has_all_rows = matches!(staged, None | Some((_, Staging::Apply(0))));
+            if has_all_rows && rows.is_empty() && !options.may_empty {
+                return Err(empty_replacement());
+            }
+        }
         let row_bytes = rows.iter().map(|row| size_of_val(row) + row.len());
         let column_bytes = table.columns.iter().map(Field::footprint);
         self.take_room(world, ticket, pending, row_bytes.chain(column_bytes).sum())?;
         let import = Import {
             table: name.to_owned(),
-            columns: reprise_world::import_columns(&table.columns),
+            columns,
             rows,
-            is_whole,
+            is_whole: options.is_whole,
         };
-        let packing = match pending.kind {
-            RequestKind::Import {
-                staged: Some((id, step)),
-                ..
-            } => Packing::Staged {
+        let packing = match *staged {
+            Some((id, step)) => Packing::Staged {
                 id,
                 step,
                 room_bytes: self.room_for_import(world, pending.caller, step),
                 import,
             },
-            _ => Packing::Import(import),
+            None => Packing::Import(import),
         };
         Ok((packing, Type::UNIT))
     }

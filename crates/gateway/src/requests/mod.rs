@@ -7,6 +7,7 @@ mod answers;
 mod by_name;
 mod cut_off;
 mod deletion;
+mod edits;
 mod fleet;
 mod inquiry;
 mod load;

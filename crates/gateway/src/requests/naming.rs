@@ -3,6 +3,9 @@
 //! One that gives a nonce means that world and no other. One that does not means the world that had
 //! the name when it was sent. The node cannot tell when that was, but it knows if it has kept the request
 //! waiting, or has been paused. A world that has appeared since is then safe from it.
+//!
+//! Nothing shows that a request was held up before it reached the node. So one without a nonce may destroy
+//! nothing in a world whose name another may have had.
 
 use std::collections::VecDeque;
 
@@ -10,7 +13,7 @@ use reprise_actor::{DirectorySnapshot, FleetRequest, Pulse, RequestKind, Until, 
 use reprise_auth::Need;
 use reprise_directory::{self as directory, WorldRow};
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Moment, WorldId};
+use reprise_types::{Error, ErrorCode, Moment, WorldId, WorldNonce};
 
 use super::{PendingRequest, Requester, Wait};
 use crate::Gateway;
@@ -58,7 +61,22 @@ impl Gateway {
         Ok(row)
     }
 
-    /// The same, for a request that has brought the directory snapshot up to date.
+    /// Whether a request may have been sent to an earlier world of its name, and held up on its way.
+    pub(super) fn may_mean_a_namesake(&self, pending: &PendingRequest) -> bool {
+        pending.nonce.is_none()
+            && directory::last_position(self.directory.tables(), &pending.name).is_some()
+    }
+
+    /// Whatever would destroy a world's data calls this first, with what it would do.
+    pub(super) fn require_nonce(&self, pending: &PendingRequest, deed: &str) -> Result<(), Error> {
+        if self.may_mean_a_namesake(pending) {
+            reached("node: a request that destroys may mean an earlier world");
+            return Err(WorldNonce::required_to(deed));
+        }
+        Ok(())
+    }
+
+    /// As `meant_world`, for a request that has brought the directory snapshot up to date.
     pub(super) fn listed_world(&self, pending: &PendingRequest) -> Result<WorldRow, Error> {
         (self.meant_world(pending)?).ok_or_else(|| pending.unknown_world())
     }

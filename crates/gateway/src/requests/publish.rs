@@ -71,11 +71,18 @@ impl Gateway {
         if publication.until == Until::Planned {
             return pending.show_plan(live, self.nonce_of(world));
         }
-        let publish = action_of(publication);
+        let mut publish = action_of(publication);
+        // Another publish may come first, and leave this one more to destroy than its plan has now.
+        if let Action::Publish { destroy, .. } = &mut publish
+            && self.may_mean_a_namesake(pending)
+        {
+            destroy.clear();
+        }
         // The world will check this too, but only once every copy has compiled the module.
         let consent = pending.plan(live).and_then(|plan| {
             let consent = plan.check_consent(&publication.destroy);
-            consent.map_err(|problem| ErrorCode::BadModule.because(problem))
+            consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
+            (plan.check_consent(&[])).or_else(|_| self.require_nonce(pending, "destroy its data"))
         });
         if let Err(error) = consent {
             let (packing, returns) = pending.look_for_receipt(world, error)?;

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use rand::Rng;
 use reprise_actor::{
     Admit, ENDED, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
-    ToReplicator, Until, unknown_world,
+    ToReplicator, Until, date_of_key, unknown_world,
 };
 use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Trigger, Type, WorldId};
+use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
 use serde_json::json;
 
 use super::{PendingRequest, Requester, Step, Wait};
@@ -186,12 +186,7 @@ impl Gateway {
             &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
-            RequestKind::Import {
-                table,
-                rows,
-                is_whole,
-                ..
-            } => self.import(world, ticket, pending, (table, rows, *is_whole)),
+            RequestKind::Import { .. } => self.import(world, ticket, pending),
             &RequestKind::SetQuota { bytes } => self.set_quota(world, ticket, pending, bytes),
             RequestKind::Failover => Ok(self.fail_over(world, pending)),
             RequestKind::Status
@@ -311,25 +306,37 @@ impl Gateway {
         let payer = self.payer(world, pending, &action);
 
         // Without the client's key, one of our own still makes our own retries safe.
-        let key = match &pending.kind {
-            RequestKind::Call { key: Some(key), .. }
-            | RequestKind::Restore { key: Some(key), .. }
-            | RequestKind::Import { key: Some(key), .. }
-            | RequestKind::Publish(Publication { key: Some(key), .. })
+        let given = match &pending.kind {
+            RequestKind::Call { key, .. }
+            | RequestKind::Restore { key, .. }
+            | RequestKind::Import { key, .. }
+            | RequestKind::Publish(Publication { key, .. })
                 if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
             {
-                let hash = blake3::hash(key.as_bytes());
+                key.as_deref()
+            }
+            _ => None,
+        };
+        let key = match given.map(|it| blake3::hash(it.as_bytes())) {
+            Some(hash) => {
                 u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
             }
-            _ => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
+            None => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
         };
         let (origin, caller) = (self.origin(ticket), pending.caller);
-        let input = Input::Keyed(Box::new(Keyed {
+        let keyed = Box::new(Keyed {
             origin,
             caller,
             key,
             action,
-        }));
+        });
+        // Either shows that every copy can read a date. This node may have heard late of one of them.
+        let takes_dates = self.features_of(world).guards_late_retries
+            || Features::at(self.directory.revision()).guards_late_retries;
+        let input = match given.and_then(date_of_key) {
+            Some(date) if takes_dates => Input::Dated(keyed, date),
+            _ => Input::Keyed(keyed),
+        };
         let input = Proposal::new(input, payer);
         self.routes.get(world).proposals.push(input.clone());
         Ok(Step::Wait(Wait::Answer {
@@ -341,6 +348,12 @@ impl Gateway {
             _counted: self.routes.get(world).requests.clone(),
             reservation: None,
         }))
+    }
+
+    /// What a world can do, as far as this node has heard.
+    pub(super) fn features_of(&mut self, world: WorldId) -> Features {
+        let status = self.routes.get(world).status.as_ref();
+        Features::at(status.and_then(|it| it.revision).unwrap_or_default())
     }
 
     /// Calls are numbered in order from a random start, so that a world needs only a bit for each.

@@ -51,7 +51,9 @@ impl Mark {
                 Self::Call(it.session, it.sequence),
                 it.invocation.as_ref()?.arguments.len(),
             ),
-            Input::Keyed(it) => (Self::Keyed(it.origin, it.key), wire::Size::of(it).bytes),
+            Input::Keyed(it) | Input::Dated(it, _) => {
+                (Self::Keyed(it.origin, it.key), wire::Size::of(it).bytes)
+            }
             _ => return None,
         };
         (bytes > LARGE_INPUT_BYTES).then_some(mark)

@@ -46,7 +46,7 @@ impl Scheduling {
         now: Moment,
     ) -> Option<Proposal> {
         let payer = match proposal.input {
-            Input::Keyed(_) => payer,
+            Input::Keyed(_) | Input::Dated(..) => payer,
             _ => self.scheduler.recognise(payer, now),
         };
         if matches!(proposal.input, Input::Attach(_)) {
@@ -143,12 +143,12 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
             Some(invocation) => (Attempt::Call(call), invocation.name().to_owned()),
             None => return Input::Call(call),
         },
-        Input::Keyed(keyed) => match &keyed.action {
+        Input::Keyed(ref keyed) | Input::Dated(ref keyed, _) => match &keyed.action {
             Action::Invoke(_) | Action::Sent { .. } => {
                 let reducer = keyed.action.invocation().map_or("", |it| it.name());
-                (attempt_of(&keyed), reducer.to_owned())
+                (attempt_of(keyed), reducer.to_owned())
             }
-            _ => return Input::Keyed(keyed),
+            _ => return input,
         },
         Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),
         input => return input,

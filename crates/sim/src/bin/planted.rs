@@ -31,6 +31,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("era-without-a-leap", "players_outlast_a_loss"),
     ("successor-without-a-leap", "restored_under_its_name"),
     ("restore-without-receipts", "restored_under_its_name"),
+    ("keys-without-a-horizon", "retries_come_late"),
     ("grow-past-a-cap", "voter_out_of_memory"),
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),

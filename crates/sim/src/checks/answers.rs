@@ -199,6 +199,7 @@ impl KeyedCalls {
 
     /// A call that was in doubt is refused for good. Its earlier attempt may have run, or may yet, only if the
     /// world has kept this very refusal under its key, and so only a receipt's lifetime away from it.
+    /// The refusal of a key that is older than the receipts says as much itself.
     pub(crate) fn refused_in_doubt(
         &mut self,
         caller: Identity,
@@ -208,7 +209,9 @@ impl KeyedCalls {
     ) {
         let hash = blake3::hash(key.as_bytes());
         let key = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
-        if history.model().receipt(caller, key) == Some(&Fate::NotRun(code)) {
+        if code == ErrorCode::KeyExpired
+            || history.model().receipt(caller, key) == Some(&Fate::NotRun(code))
+        {
             self.in_doubt.insert(key);
         }
     }

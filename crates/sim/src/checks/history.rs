@@ -320,7 +320,7 @@ impl History {
     }
 
     fn note_refusal_of_restore(&mut self, input: &Input, output: &Output) {
-        let is_step = matches!(input, Input::Keyed(it) if matches!(it.action, Action::Restore(_)));
+        let is_step = matches!(input.keyed(), Some(it) if matches!(it.action, Action::Restore(_)));
         let is_refusal =
             |it: &Notice| matches!(it.body, NoticeBody::Answered(Answer::NeverRuns(_)));
         if is_step && output.notices.iter().any(is_refusal) {
@@ -346,7 +346,8 @@ impl History {
         model.game.inspect(&model.state)?;
         self.admissions.ask(model);
 
-        let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
+        let is_repeat = step.runs.is_empty()
+            && matches!(input, Input::Call(_) | Input::Keyed(_) | Input::Dated(..));
         require!(
             if is_repeat { RunOnce } else { SerialOrder },
             (position, &told) == (model.position, &step.told),
@@ -354,6 +355,12 @@ impl History {
              {:?}; the input is {input:?}",
             model.position,
             step.told
+        );
+
+        require!(
+            RunOnce,
+            model.reused_key().is_none(),
+            "{name} takes a key with a date for new, though it has been used: {input:?}"
         );
 
         let sent = output.events.iter().map(|event| &event.row[..]);

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_node::{Request, Until};
+use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
 use serde_json::Value as Json;
 
@@ -21,6 +22,9 @@ use crate::workloads::Move;
 
 /// The longest that a caller waits for an answer in the calm before trying another node.
 const CALM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A late retry is of one of a caller's first so many calls that had a date.
+const LATE_CALLS: usize = 4;
 
 pub(crate) type Response = Result<Json, Error>;
 
@@ -281,6 +285,9 @@ impl Simulation {
             if let Some(Goal::Call { key, .. }) = &mut goal {
                 key.take_if(|_| may_omit_key && !is_calm && !dice.one_in(3));
             }
+            if caller.opening.is_empty() && !is_calm {
+                goal.iter_mut().for_each(Goal::skew_key);
+            }
             let goal = goal.filter(|it| has_quotas || !matches!(it, Goal::SetQuota(_)));
             caller.task = goal.map(|goal| Task {
                 goal,
@@ -333,6 +340,7 @@ impl Simulation {
             response,
             &mut self.checker.histories[caller.realm],
         )? {
+            self.retry_late(id, request);
             self.act_later(id);
         } else {
             caller.task = Some(task);
@@ -341,6 +349,36 @@ impl Simulation {
                 .after(pause, Event::Caller(id, CallerEvent::Act));
         }
         Ok(())
+    }
+
+    /// After some tasks, sends an old call again whose key has a date, as a queue does that has lost its record of the
+    /// answer. The caller ignores what comes back, and the model judges what the world does.
+    fn retry_late(&mut self, id: usize, last: RequestId) {
+        let caller = &self.callers[id];
+        let has_short_receipts = self.settings.tuning.receipt_lifetime < RECEIPT_LIFETIME;
+        if !has_short_receipts || !last.0.is_multiple_of(3) || self.is_broken_off(caller.realm) {
+            return;
+        }
+        let history = &self.checker.histories[caller.realm];
+        let dated = Vec::from_iter(
+            caller
+                .answered_calls
+                .iter()
+                .filter(|it| it.0.has_dated_key()),
+        );
+        let Some((goal, _)) = self.dice.pick_any(&dated[..dated.len().min(LATE_CALLS)]) else {
+            return;
+        };
+        let request = Box::new(Request {
+            nonce: None,
+            address: super::address_of(id),
+            world: history.name.clone(),
+            token: caller.credentials.as_ref().map(|(_, token)| token.clone()),
+            kind: goal.request(history),
+        });
+        let node = self.settings.any_node(&mut self.dice);
+        let arrives = CallerEvent::Arrives(self.requests.next_id(), node, request);
+        self.agenda.at(self.now(), Event::Caller(id, arrives));
     }
 
     fn act_later(&mut self, id: usize) {

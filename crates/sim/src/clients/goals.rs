@@ -1,8 +1,11 @@
 //! What a caller can ask for over HTTP, and what each answer must be like.
 
-use reprise_node::{Publication, RequestKind, Until};
+use std::time::Duration;
+
+use reprise_node::{Publication, RequestKind, Until, date_of_key, dated_key};
 use reprise_types::input::Invocation;
 use reprise_types::{Bytes, Identity, Position, Type, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{choose_call, choose_query};
 use crate::checks::{Asked, History};
@@ -59,9 +62,30 @@ impl Goal {
         Self::Call {
             arguments: arguments_in_json(&invocation, history),
             invocation,
-            key: Some(format!("{:x}", dice.number())),
+            key: Some(key_from(dice.number(), history)),
             seen_before: history.seen,
         }
+    }
+
+    /// Now and then, has its key's date come from a clock that is wrong by up to a few days, either way.
+    pub(super) fn skew_key(&mut self) {
+        if let Self::Call { key: Some(key), .. } = self
+            && let Some(date) = date_of_key(key)
+            && let number = xxh3_64(key.as_bytes())
+            && number.is_multiple_of(8)
+        {
+            let error = Duration::from_secs(1 << ((number >> 4) % 19));
+            let date = if number & 8 == 0 {
+                date - error
+            } else {
+                date + error
+            };
+            *key = dated_key(date, number.into());
+        }
+    }
+
+    pub(super) fn has_dated_key(&self) -> bool {
+        matches!(self, Self::Call { key: Some(key), .. } if date_of_key(key).is_some())
     }
 
     /// Whether it has to be tried until its outcome is known.
@@ -99,6 +123,15 @@ impl Goal {
             Self::SetQuota(bytes) => RequestKind::SetQuota { bytes },
             Self::Failover => RequestKind::Failover,
         }
+    }
+}
+
+/// Half of the keys have a date, by a clock that is near the world's.
+fn key_from(number: u64, history: &History) -> String {
+    let error = Duration::from_millis((number >> 1) % 500);
+    match number % 2 {
+        0 => format!("{number:x}"),
+        _ => dated_key(history.model().time - error, number.into()),
     }
 }
 

@@ -93,7 +93,7 @@ impl Simulation {
 }
 
 fn spoil_publish(input: &mut Input) {
-    if let Input::Keyed(keyed) = input
+    if let Input::Keyed(keyed) | Input::Dated(keyed, _) = input
         && let Action::Publish { metering, .. } = &mut keyed.action
     {
         *metering ^= 1;

@@ -341,7 +341,7 @@ pub(super) fn alter_input(input: &mut Input) -> Option<()> {
 fn invocation_in(input: &mut Input) -> Option<&mut Invocation> {
     match input {
         Input::Call(call) => call.invocation.as_mut(),
-        Input::Keyed(keyed) => match &mut keyed.action {
+        Input::Keyed(keyed) | Input::Dated(keyed, _) => match &mut keyed.action {
             Action::Invoke(invocation)
             | Action::Sent {
                 packing: Packing::Call(invocation),

@@ -190,5 +190,5 @@ impl Simulation {
 }
 
 fn is_publish(input: &Input) -> bool {
-    matches!(input, Input::Keyed(keyed) if matches!(keyed.action, Action::Publish { .. }))
+    matches!(input.keyed(), Some(keyed) if matches!(keyed.action, Action::Publish { .. }))
 }

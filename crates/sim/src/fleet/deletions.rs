@@ -86,7 +86,7 @@ impl Simulation {
         let deletions = &self.fleet.deletions;
         for (world, realm) in self.checker.worlds() {
             let name = &self.checker.histories[realm].name;
-            if !directory::is_deleted(self.directory(), world) || name == BARE_NAME {
+            if !directory::is_deleted(self.directory(), world) {
                 continue;
             }
             require!(

@@ -1,9 +1,12 @@
 //! Requests outside any session, and their receipts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use reprise_types::input::{Action, Attempt, Keyed, Packing, Throttled};
+use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
 use reprise_types::{ErrorCode, Features, Identity, Schema, Timestamp, probe};
+use reprise_world::limits::HORIZON_STEP;
 use reprise_world::{attempt_of, hash_of_action};
 
 use super::{Fate, Model, Source, Told};
@@ -11,10 +14,88 @@ use super::{Fate, Model, Source, Told};
 pub(super) struct Receipt {
     action: Action,
     fate: Fate,
-    pub(super) expires: Timestamp,
+    /// That of its key, if it was believed.
+    date: Option<Timestamp>,
+    stage: Stage,
+}
+
+enum Stage {
+    Expiring(Timestamp),
+    /// An administrator's, since its lifetime ended at this time. No run has enough of them to fill their room.
+    Retained(Timestamp),
+}
+
+/// The latest dates of the keys that are refused if they have no receipt.
+#[derive(Default)]
+pub(super) struct Horizons {
+    everyone: Option<Timestamp>,
+    players: Option<Timestamp>,
+    /// Every key with a believed date that has ever been given a receipt, which no world could afford to keep.
+    used: BTreeSet<(Identity, u128)>,
+    /// The first of those to have been taken for new again.
+    reused: Option<(Identity, u128)>,
 }
 
 impl Model {
+    pub(super) fn dated(&mut self, keyed: &Keyed, date: Timestamp, schema: Option<Arc<Schema>>) {
+        let id = (keyed.caller, keyed.key);
+        if !Features::at(self.revision).guards_late_retries || self.receipts.contains_key(&id) {
+            return self.keyed(keyed, schema);
+        }
+        let horizons = &mut self.horizons;
+        let own = horizons.players.filter(|_| !keyed.caller.is_owner());
+        if Some(date) <= horizons.everyone.max(own) {
+            if horizons.used.contains(&id) {
+                probe::reached("sim: a retry comes after its receipt has been dropped");
+            }
+            let told = Told::Answered(Fate::NotRun(ErrorCode::KeyExpired));
+            return self.step.told.push((keyed.origin, told));
+        }
+
+        horizons.reused = horizons.reused.or(horizons.used.get(&id).copied());
+        let is_believed = date <= self.time + MAX_KEY_LEAD;
+        let day_before = date - KEY_RETENTION - HORIZON_STEP;
+        if is_believed
+            && keyed.caller.is_owner()
+            && horizons.everyone < Some(day_before - HORIZON_STEP)
+        {
+            horizons.everyone = Some(day_before);
+        }
+        self.keyed(keyed, schema);
+        if let Some(receipt) = self.receipts.get_mut(&id).filter(|_| is_believed) {
+            receipt.date = Some(date);
+            self.horizons.used.insert(id);
+        }
+    }
+
+    /// A key with a date that the rules have let through after it had been used, which they never should.
+    pub(crate) fn reused_key(&self) -> Option<(Identity, u128)> {
+        self.horizons.reused
+    }
+
+    pub(super) fn expire_receipts(&mut self, cutoff: Timestamp) {
+        let retains = Features::at(self.revision).guards_late_retries;
+        self.receipts.retain(|&(caller, _), receipt| {
+            let is_gateways = matches!(receipt.action, Action::Sent { digest: None, .. });
+            let horizon = match receipt.stage {
+                Stage::Expiring(at) if at > cutoff => return true,
+                Stage::Expiring(_) if retains && caller.is_owner() && !is_gateways => {
+                    probe::reached("sim: an administrator's receipt is retained");
+                    receipt.stage = Stage::Retained(self.time);
+                    return true;
+                }
+                Stage::Retained(since) if since >= cutoff - KEY_RETENTION => return true,
+                Stage::Expiring(_) => &mut self.horizons.players,
+                Stage::Retained(_) => {
+                    probe::reached("sim: a retained receipt is dropped");
+                    &mut self.horizons.everyone
+                }
+            };
+            *horizon = receipt.date.max(*horizon);
+            false
+        });
+    }
+
     pub(super) fn keyed(&mut self, keyed: &Keyed, schema: Option<Arc<Schema>>) {
         let fate = match self.receipts.get(&(keyed.caller, keyed.key)) {
             Some(receipt) if is_retry(&receipt.action, &keyed.action) => receipt.fate.clone(),
@@ -65,7 +146,8 @@ impl Model {
                 let receipt = Receipt {
                     action: keyed.action.clone(),
                     fate: fate.clone(),
-                    expires: self.expiry(),
+                    date: None,
+                    stage: Stage::Expiring(self.expiry()),
                 };
                 self.receipts.insert((keyed.caller, keyed.key), receipt);
                 fate

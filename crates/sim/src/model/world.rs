@@ -14,7 +14,7 @@ use reprise_types::{
 };
 use reprise_world::Pause;
 
-use super::keys::Receipt;
+use super::keys::{Horizons, Receipt};
 use super::room::Room;
 use super::sessions::Session;
 use super::upgrades::Modules;
@@ -30,7 +30,7 @@ pub(crate) struct Model {
     pub(crate) upgrades: u32,
     /// Those whom the game has ever refused to let in, or closed a connection of.
     pub(crate) turned_away: BTreeSet<Identity>,
-    pub(super) time: Timestamp,
+    pub(crate) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
     pub(super) paused_until: BTreeMap<ReducerId, Timestamp>,
@@ -42,6 +42,7 @@ pub(crate) struct Model {
     pub(super) session_offset: u64,
     pub(super) era: u64,
     pub(super) receipts: BTreeMap<(Identity, u128), Receipt>,
+    pub(super) horizons: Horizons,
     /// The calls without a key that have been settled from revision 5. The model never forgets one.
     pub(super) settled: BTreeSet<u128>,
     pub(crate) modules: Modules,
@@ -134,6 +135,7 @@ impl Model {
             session_offset: 0,
             era: 0,
             receipts: BTreeMap::new(),
+            horizons: Horizons::default(),
             settled: BTreeSet::new(),
             modules: Modules::default(),
         }
@@ -157,6 +159,7 @@ impl Model {
         match *input {
             Input::Call(ref call) => self.call(call, false),
             Input::Keyed(ref keyed) => self.keyed(keyed, hints.schema),
+            Input::Dated(ref keyed, date) => self.dated(keyed, date, hints.schema),
             Input::Attach(ref attach) => self.attach(attach),
             Input::Detach {
                 session,
@@ -198,7 +201,7 @@ impl Model {
     fn tick(&mut self, only: Option<Trigger>, cutoff: Timestamp, timers_fired: u32, end: Position) {
         self.fire_timers(only, timers_fired.max(1));
         self.expire_sessions(cutoff, end);
-        (self.receipts).retain(|_, receipt| receipt.expires > cutoff);
+        self.expire_receipts(cutoff);
     }
 
     /// When a receipt that is kept from now on may go: on the second.

@@ -3,16 +3,19 @@
 
 use std::collections::BTreeSet;
 
+use reprise_store::Store;
 use reprise_types::input::Import;
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Features, Field, IndexId, Outcome, Revision, Table, TableId,
-    TableKind, Type, row, wire,
+    Answer, Bytes, Data, Error, ErrorCode, Features, Field, IndexId, Outcome, Revision, Table,
+    TableId, TableKind, Type, row, wire,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::edits::{CheckedEdit, check_deletions};
 use super::{Game, Rules, never_runs, unpublished};
 use crate::Output;
 use crate::clock::Clock;
+use crate::edit::{Counts, has_edits_for};
 use crate::limits::{MAX_DESCRIBED_BYTES, MAX_REPLACED_BYTES, MAX_REPLACED_ROWS};
 
 /// What an import says that its rows were packed for. A type may take a megabyte to describe, and then
@@ -33,74 +36,204 @@ impl Game {
         if !matches!(self.rules, Rules::Module(_)) {
             return never_runs(unpublished());
         }
-        if let Err(error) = self.write_rows(import, clock.revision) {
-            self.store.rollback();
-            return never_runs(error);
-        }
+        let result = match self.write_import(import, clock.revision) {
+            Ok(result) => Ok(result),
+            Err(error) => {
+                self.store.rollback();
+                return never_runs(error);
+            }
+        };
         self.commit(clock, out);
-        let (position, result) = (clock.position, Ok(Bytes::new()));
+        let position = clock.position;
         Answer::Ran(Outcome { position, result })
     }
 
-    fn write_rows(&mut self, import: &Import, revision: Revision) -> Result<(), Error> {
+    fn write_import(&mut self, import: &Import, revision: Revision) -> Result<Bytes, Error> {
         let (schema, name) = (self.tables().schema().clone(), &import.table);
-        let fits = |id: &TableId| {
-            let table = schema.table(*id);
-            let is_packed_for =
-                table.columns == import.columns || import_columns(&table.columns) == import.columns;
-            is_packed_for && table.kind != TableKind::Events
-        };
-        let id = (schema.table_id(name).filter(fits)).ok_or_else(|| {
+        let unfit = || {
             refusal(format!(
                 "there is no stored table `{name}` with those columns"
             ))
-        })?;
-
-        // A row that is replaced is kept until the transaction has been handed on, and then copied.
-        let check_replaced = |bytes: u64| {
-            let advice = || format!("an import may replace {MAX_REPLACED_BYTES} bytes of rows");
-            match bytes > MAX_REPLACED_BYTES && Features::at(revision).bounded_import_replacement {
-                true => Err(ErrorCode::TooLarge.because(advice())),
-                false => Ok(()),
-            }
         };
+        let id = schema.table_id(name).ok_or_else(unfit)?;
+        let table = schema.table(id);
+        let has_edits =
+            Features::at(revision).imports_edit_rows && has_edits_for(import, &table.columns);
+        let has_rows =
+            table.columns == import.columns || import_columns(&table.columns) == import.columns;
+        if table.kind == TableKind::Events || !(has_edits || has_rows) {
+            return Err(unfit());
+        }
+
         if import.is_whole {
-            check_replaced(self.tables().table_bytes(id))?;
-            self.delete_others(id, schema.table(id), &import.rows)?;
+            check_replaced(self.tables().table_bytes(id), revision)?;
+            if self.tables().len(id) > MAX_REPLACED_ROWS {
+                let problem = format!("a table that is replaced may have {MAX_REPLACED_ROWS} rows");
+                return Err(ErrorCode::TooLarge.because(problem));
+            }
         }
-        let mut replaced_bytes = 0;
-        for (number, row) in (1..).zip(&import.rows) {
-            let earlier_changes = self.store.pending().len();
-            let written = self.store.upsert(id, row);
-            written.map_err(|error| refusal(format!("row {number}: {error}")))?;
-            let change = self.store.pending().get(earlier_changes);
-            let replaced = change.and_then(|change| change.before.as_ref());
-            replaced_bytes += replaced.map_or(0, |row| row.len() as u64);
-            check_replaced(replaced_bytes)?;
-        }
+        let mut writer = Writer {
+            store: &mut self.store,
+            id,
+            table,
+            revision,
+            replaced_bytes: 0,
+            counts: Counts::default(),
+        };
+        let result = match has_edits {
+            true => writer.write_edits(import)?,
+            false => writer.write_rows(import)?,
+        };
         (self.check_quota(None, revision))
-            .map_err(|failure| ErrorCode::TooLarge.because(failure.message))
+            .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
+        Ok(result)
+    }
+}
+
+/// Writes one import into its table.
+struct Writer<'a> {
+    store: &'a mut Store,
+    id: TableId,
+    table: &'a Table,
+    revision: Revision,
+    replaced_bytes: u64,
+    counts: Counts,
+}
+
+impl Writer<'_> {
+    /// Whole rows overwrite whatever has their keys, and have no result.
+    fn write_rows(&mut self, import: &Import) -> Result<Bytes, Error> {
+        if import.is_whole {
+            let sound =
+                (import.rows.iter()).filter(|it| row::check(&self.table.columns, it).is_ok());
+            let others = self.keys_other_than(&sound.map(|it| self.key_of(it)).collect());
+            self.delete(&others);
+        }
+        for (number, row) in (1..).zip(&import.rows) {
+            self.upsert(number, row)?;
+        }
+        Ok(Bytes::new())
     }
 
-    fn delete_others(&mut self, id: TableId, table: &Table, kept: &[Bytes]) -> Result<(), Error> {
-        if self.tables().len(id) > MAX_REPLACED_ROWS {
-            let problem = format!("a table that is replaced may have {MAX_REPLACED_ROWS} rows");
-            return Err(ErrorCode::TooLarge.because(problem));
+    fn write_edits(&mut self, import: &Import) -> Result<Bytes, Error> {
+        if import.is_whole {
+            self.delete_unedited(&import.rows)?;
         }
-        let key = |row: &[u8]| {
-            let mut key = Vec::new();
-            table.write_key(&mut key, IndexId::PRIMARY, row);
-            key
-        };
-        let sound = kept
-            .iter()
-            .filter(|it| row::check(&table.columns, it).is_ok());
-        let kept: BTreeSet<_> = sound.map(|row| key(row)).collect();
-        let others = self.tables().rows(id).map(key);
-        for key in Vec::from_iter(others.filter(|key| !kept.contains(key))) {
-            self.store.delete(id, &key);
+        let mut keys = Vec::with_capacity(import.rows.len());
+        let written = (1..).zip(&import.rows).try_for_each(|(number, encoded)| {
+            let edit = CheckedEdit::decode(self.table, encoded).map_err(in_row(number))?;
+            self.write_edit(number, &edit, &mut keys)
+        });
+        // A second row with one key may have failed only because the first had been written.
+        check_distinct(keys)?;
+        written?;
+
+        let Counts {
+            added,
+            changed,
+            unchanged,
+            deleted,
+        } = self.counts;
+        Ok((added, changed, unchanged, deleted).to_packed().into())
+    }
+
+    /// Adds the hash of the row's key to `keys`.
+    fn write_edit(
+        &mut self,
+        number: u64,
+        edit: &CheckedEdit<'_>,
+        keys: &mut Vec<(u128, u64)>,
+    ) -> Result<(), Error> {
+        let key = edit.key();
+        keys.push((xxh3_128(&key), number));
+        let current = self.store.tables().get(self.id, &key);
+        let row = edit.apply_to(current).map_err(in_row(number))?;
+        match current {
+            Some(current) if current == row => {
+                self.counts.unchanged += 1;
+                return Ok(());
+            }
+            Some(_) => self.counts.changed += 1,
+            None => self.counts.added += 1,
+        }
+        self.upsert(number, &row)?;
+        // A counter may have given it another key.
+        if let Some((last, change)) = keys.last_mut().zip(self.store.pending().last()) {
+            last.0 = xxh3_128(&change.key);
         }
         Ok(())
+    }
+
+    fn delete_unedited(&mut self, edits: &[Bytes]) -> Result<(), Error> {
+        let (mut kept, mut exported_tables) = (BTreeSet::new(), BTreeSet::new());
+        for (number, encoded) in (1..).zip(edits) {
+            let edit = CheckedEdit::decode(self.table, encoded).map_err(in_row(number))?;
+            kept.insert(edit.key());
+            exported_tables.extend(edit.exported_table());
+        }
+        let others = self.keys_other_than(&kept);
+        if !others.is_empty() {
+            check_deletions(self.store.tables(), self.id, &exported_tables)?;
+        }
+        self.delete(&others);
+        Ok(())
+    }
+
+    fn upsert(&mut self, number: u64, row: &[u8]) -> Result<(), Error> {
+        let earlier_changes = self.store.pending().len();
+        let written = self.store.upsert(self.id, row);
+        written.map_err(|error| refusal(format!("row {number}: {error}")))?;
+        let change = self.store.pending().get(earlier_changes);
+        let replaced = change.and_then(|change| change.before.as_ref());
+        self.replaced_bytes += replaced.map_or(0, |row| row.len() as u64);
+        check_replaced(self.replaced_bytes, self.revision)
+    }
+
+    fn delete(&mut self, keys: &[Vec<u8>]) {
+        for key in keys {
+            self.store.delete(self.id, key);
+        }
+        self.counts.deleted += keys.len() as u64;
+    }
+
+    fn keys_other_than(&self, kept: &BTreeSet<Vec<u8>>) -> Vec<Vec<u8>> {
+        let keys = self.store.tables().rows(self.id).map(|it| self.key_of(it));
+        keys.filter(|key| !kept.contains(key)).collect()
+    }
+
+    fn key_of(&self, row: &[u8]) -> Vec<u8> {
+        let mut key = Vec::new();
+        self.table.write_key(&mut key, IndexId::PRIMARY, row);
+        key
+    }
+}
+
+/// A row that is replaced is kept until the transaction has been handed on, and then copied.
+fn check_replaced(bytes: u64, revision: Revision) -> Result<(), Error> {
+    let advice = || format!("an import may replace {MAX_REPLACED_BYTES} bytes of rows");
+    match bytes > MAX_REPLACED_BYTES && Features::at(revision).bounded_import_replacement {
+        true => Err(ErrorCode::TooLarge.because(advice())),
+        false => Ok(()),
+    }
+}
+
+/// Takes the hash of each row's key, with the row's number.
+fn check_distinct(mut keys: Vec<(u128, u64)>) -> Result<(), Error> {
+    keys.sort_unstable();
+    let pairs = keys.windows(2).filter(|it| it[0].0 == it[1].0);
+    match pairs.map(|it| (it[1].1, it[0].1)).min() {
+        None => Ok(()),
+        Some((second, first)) => Err(refusal(format!(
+            "row {second}: it is a duplicate of row {first}, which has the same primary key; keep only one"
+        ))),
+    }
+}
+
+fn in_row(number: u64) -> impl Fn(Error) -> Error {
+    move |error| {
+        error
+            .code
+            .because(format!("row {number}: {}", error.message))
     }
 }
 

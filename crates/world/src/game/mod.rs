@@ -2,6 +2,7 @@
 //! transaction at a time.
 
 mod admission;
+mod edits;
 mod former;
 mod import;
 mod limits;

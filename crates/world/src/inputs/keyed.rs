@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
-use reprise_types::{Answer, Error, ErrorCode, Features, Identity, probe, wire};
+use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::sent;
@@ -12,13 +12,19 @@ use crate::receipt_room::RoomFor;
 use crate::{NoticeBody, Output, World};
 
 impl World {
-    pub(super) fn keyed(&mut self, keyed: &Keyed, out: &mut Output) -> Result<(), HostFault> {
+    /// Any receipt that this leaves has the key's `date`.
+    pub(super) fn keyed(
+        &mut self,
+        keyed: &Keyed,
+        date: Option<Timestamp>,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
         if let Some(body) = self.recall_publish(keyed) {
             out.tell(keyed.origin, body);
             return Ok(());
         }
         if let Action::Sent { digest, packing } = &keyed.action {
-            let body = self.answer_sent(keyed, (*digest, packing), out)?;
+            let body = self.answer_sent(keyed, (*digest, packing), date, out)?;
             out.tell(keyed.origin, body);
             return Ok(());
         }
@@ -36,6 +42,7 @@ impl World {
                     let receipt = KeyedReceipt {
                         action,
                         answer,
+                        date,
                         sent: None,
                     };
                     let expires = self.clock.receipt_expiry();
@@ -68,8 +75,13 @@ impl World {
         (self.room_for(caller) == RoomFor::Nothing).then(no_room)
     }
 
+    /// The limit is for all receipts, and retained ones take their part of it first.
+    pub(crate) fn current_receipt_limit_bytes(&self) -> u64 {
+        (self.receipt_limit_bytes()).saturating_sub(self.keys.retained_bytes())
+    }
+
     fn room_for(&self, caller: Identity) -> RoomFor {
-        let limits = (self.room().quota_bytes, self.receipt_limit_bytes());
+        let limits = (self.room().quota_bytes, self.current_receipt_limit_bytes());
         self.keys.ledger().room_for(caller, limits, self.revision())
     }
 

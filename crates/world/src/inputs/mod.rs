@@ -3,6 +3,7 @@
 mod attach;
 mod begin;
 mod call;
+mod dated;
 mod keyed;
 mod republish;
 mod restore;
@@ -77,7 +78,8 @@ impl World {
     fn carry_out(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         match *input {
             Input::Call(ref call) => self.settle(call, None, out),
-            Input::Keyed(ref keyed) => self.keyed(keyed, out),
+            Input::Keyed(ref keyed) => self.keyed(keyed, None, out),
+            Input::Dated(ref keyed, date) => self.keyed_with_date(keyed, date, out),
             Input::Attach(ref attach) => self.attach(attach, out),
             Input::Detach {
                 session,

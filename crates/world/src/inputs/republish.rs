@@ -24,6 +24,7 @@ impl World {
         let receipt = KeyedReceipt {
             action: 0,
             answer,
+            date: None,
             sent: None,
         };
         let (key, expires) = (earlier.began.0.into(), self.clock.receipt_expiry());
@@ -48,9 +49,14 @@ impl World {
             Answer::Ran(Outcome { position, .. }) if self.is_followed(position) => {
                 // A first module, or the live one again, began no upgrade.
                 let end = self.keys.get(Identity::WORLD, position.0.into());
+                let end = match end {
+                    Some(end) => end.answer,
+                    None if self.keys.is_retained(keyed.caller, keyed.key) => forgotten_end(),
+                    None => live_since(position),
+                };
                 NoticeBody::Concluded {
                     began: position,
-                    end: end.map_or_else(|| live_since(position), |it| it.answer),
+                    end,
                 }
             }
             answer => NoticeBody::Answered(answer),
@@ -66,4 +72,11 @@ impl World {
 fn live_since(position: Position) -> Answer {
     let result = Ok(Bytes::new());
     Answer::Ran(Outcome { position, result })
+}
+
+/// The end of an upgrade is kept for a receipt's lifetime, and is not retained as the receipt of its publish is.
+fn forgotten_end() -> Answer {
+    Answer::NeverRuns(ErrorCode::Superseded.because(
+        "this publish was taken long ago, and a later one has followed it; it has not been run again",
+    ))
 }

@@ -148,12 +148,15 @@ impl World {
         } else {
             3
         };
+        // One more is for those that it had retained.
+        let retains = self.retains_keys();
+        let rooms = rooms + u64::from(retains);
         let most_bytes = match caller {
             Identity::OWNER => u64::MAX,
             _ => rooms * room(self.room().quota_bytes, self.revision()),
         };
         self.is_carrying = true;
-        (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes)
+        (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes, retains)
     }
 
     /// The tables of a restore that never opened have been dropped. Its receipts would claim that calls

@@ -4,7 +4,7 @@
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Keyed, Packing, RequestHashes};
 use reprise_types::upgrade::Stage;
-use reprise_types::{Answer, ErrorCode, Identity, Outcome, Position, Type, probe, wire};
+use reprise_types::{Answer, ErrorCode, Identity, Outcome, Position, Timestamp, Type, probe, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::keyed::{hash, hash_call, key_reused};
@@ -16,6 +16,7 @@ impl World {
         &mut self,
         keyed: &Keyed,
         (digest, packing): (Option<u128>, &Packing),
+        date: Option<Timestamp>,
         out: &mut Output,
     ) -> Result<NoticeBody, HostFault> {
         let hashes = hashes(digest, packing);
@@ -59,6 +60,7 @@ impl World {
                 let receipt = KeyedReceipt {
                     action: hashes.packed.unwrap_or_default(),
                     answer,
+                    date,
                     sent: Some(sent),
                 };
                 let expires = self.clock.receipt_expiry();

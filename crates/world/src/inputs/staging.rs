@@ -7,10 +7,13 @@
 
 use reprise_types::input::{Import, Staging};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Answer, Bytes, Error, ErrorCode, Identity, Outcome, Timestamp, wire};
+use reprise_types::{
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Timestamp, wire,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::edit::{empty_replacement, has_other_options};
 use crate::keys::{KeyedReceipt, Keys};
 use crate::limits::{
     FULL_STAGED_IMPORTS, MAX_STAGED_BYTES, MAX_STAGED_IMPORTS, STAGED_PART_BYTES,
@@ -74,6 +77,9 @@ impl World {
                 Err(error) => Answer::NeverRuns(error),
             },
             Staging::Apply(parts) => match staged.join(parts, import, most_bytes, &self.keys) {
+                Ok(whole) if self.would_empty_unasked(parts, &whole) => {
+                    Answer::NeverRuns(empty_replacement())
+                }
                 Ok(whole) => self.game.import(&whole, &self.clock, out),
                 Err(error) => Answer::NeverRuns(error),
             },
@@ -81,6 +87,14 @@ impl World {
         };
         staged.forget(&mut self.keys);
         answer
+    }
+
+    /// A gateway refuses this itself if there are no parts, since it then has all the rows and knows what was asked.
+    fn would_empty_unasked(&self, parts: u32, whole: &Import) -> bool {
+        parts > 0
+            && whole.is_whole
+            && whole.rows.is_empty()
+            && Features::at(self.revision()).imports_edit_rows
     }
 
     fn keep_part(
@@ -190,6 +204,11 @@ impl Staged {
             let pieces = self.places_of(number, keys).into_iter();
             let encoded = Vec::from_iter(pieces.filter_map(|it| self.read(it, keys))).concat();
             let part: Import = wire::decode(&encoded).map_err(|_| incomplete())?;
+            if has_other_options(&part, last) {
+                let problem =
+                    "give every step of an import the same `columns`, `overwrite` and `replace`";
+                return Err(ErrorCode::BadArguments.because(problem));
+            }
             if (&part.table, &part.columns) != (&last.table, &last.columns) {
                 let problem = "the table has changed since some of the rows were sent";
                 return Err(ErrorCode::BadArguments.because(problem));

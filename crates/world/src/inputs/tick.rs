@@ -48,7 +48,7 @@ impl World {
         if !self.game.is_paused() {
             self.expire_sessions(cutoff, out)?;
         }
-        self.keys.expire(cutoff);
+        self.expire_keys(cutoff, out);
         Ok(())
     }
 

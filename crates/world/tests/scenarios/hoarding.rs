@@ -205,7 +205,10 @@ fn calls_without_a_key_take_next_to_no_room_whatever_they_return() {
     assert!(stage.world.receipt_bytes() < 10_000);
     assert!(asks(&mut stage, guest(20_000), 0));
     stage.wait(RECEIPT_LIFETIME + SECOND);
-    assert_eq!(stage.world.receipt_bytes(), 0);
+    // Only the owner's receipts from setting the world up are retained.
+    let mut unplayed = self::stage();
+    unplayed.wait(RECEIPT_LIFETIME + SECOND);
+    assert_eq!(stage.world.receipt_bytes(), unplayed.world.receipt_bytes());
 }
 
 #[test]

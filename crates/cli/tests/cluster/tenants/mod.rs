@@ -37,7 +37,12 @@ fn guest(stage: &Stage) -> String {
 #[track_caller]
 fn ask(stage: &Stage, token: &str, request: &str, body: &[u8]) -> Response {
     let (method, path) = request.split_once(' ').unwrap();
-    stage.insist([0], |node| stage.http(node, method, path, token, body))
+    let deletes_world =
+        method == "DELETE" && path.starts_with("worlds/") && path.matches('/').count() == 1;
+    stage.insist([0], |node| match deletes_world {
+        true => stage.http_with_nonce(node, method, path, token, body),
+        false => stage.http(node, method, path, token, body),
+    })
 }
 
 /// Calls `spin`, and again only if the node says that it could not begin it.

@@ -4,6 +4,8 @@
 mod answers;
 mod bodies;
 mod console;
+mod export;
+mod options;
 mod probes;
 mod restoration;
 mod routes;
@@ -37,11 +39,12 @@ use tokio_util::either::Either;
 use self::answers::Answers;
 pub(crate) use self::answers::{Caller, Charge, Unread};
 use self::bodies::{Bodies, Body};
-use self::console::Historian;
 pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
+use self::console::{Historian, HistoryRequest};
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
+use self::upgrade::Handshake;
 use crate::front::address_limiter::{AddressLimiter, Visit};
 use crate::front::clients::{Answer, Asked, Mail};
 use crate::front::metrics::Gauges;
@@ -56,6 +59,17 @@ type HttpResponse = hyper::Response<Full<Bytes>>;
 
 /// Held by each request and WebSocket that a gateway has.
 pub(crate) type Pass = OwnedRwLockReadGuard<()>;
+
+/// What a request asks for, once all of it has been read.
+enum Route {
+    Probe(Probe),
+    /// One of the console's files.
+    File(HttpResponse),
+    History(Box<HistoryRequest>),
+    Connect(Handshake),
+    /// Something that a gateway does, with the charge for its body if its caller has signed in.
+    Ask(Box<Request>, Option<Arc<Body>>),
+}
 
 pub(crate) struct Front {
     threads: Arc<Addresses>,
@@ -159,59 +173,90 @@ impl Front {
         mut request: HttpRequest,
         visit: &Arc<Visit>,
     ) -> Result<HttpResponse, Error> {
-        if let Some(probe) = Probe::of(&request) {
-            return self.probe(probe, &mut request, visit).await;
+        options::begin(&mut request);
+        let route = self.route(&mut request, visit).await?;
+        // A browser's preflight has the options of the request that is to follow it.
+        if request.method() != hyper::Method::OPTIONS {
+            options::refuse_unread(&mut request).await?;
         }
-        if let Some(response) = console::serve(&request) {
-            return Ok(response);
-        }
-        if let Some(world) = Historian::subject(&request) {
-            return self.history(&world, &mut request, visit).await;
-        }
-        let (world, token, kind, body) = match routes::read_open(&request) {
-            Some(Open::Connect(world)) => {
+        match route {
+            Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
+            Route::File(response) => Ok(response),
+            Route::History(asked) => self.history(*asked, visit).await,
+            Route::Connect(handshake) => {
                 let (gateway, seat) = self.seats.take(self.pass()?, visit.clone());
-                return upgrade::accept(
-                    request,
-                    world,
-                    self.threads.gateways[gateway].clone(),
-                    seat,
-                );
+                handshake.accept(request, self.threads.gateways[gateway].clone(), seat)
+            }
+            Route::Ask(asked, body) => self.relay(&mut request, asked, body, visit).await,
+        }
+    }
+
+    /// Reads a request and its options, and does nothing for it.
+    async fn route(&self, request: &mut HttpRequest, visit: &Visit) -> Result<Route, Error> {
+        if let Some(probe) = Probe::of(request) {
+            return Ok(Route::Probe(probe));
+        }
+        if let Some(response) = console::serve(request) {
+            return Ok(Route::File(response));
+        }
+        if let Some(world) = Historian::subject(request) {
+            let caller = self.authenticate(request, visit).await?;
+            return Ok(Route::History(
+                HistoryRequest::read(request, world, caller)?.into(),
+            ));
+        }
+        let (world, token, kind, body) = match routes::read_open(request) {
+            Some(Open::Connect(world)) => {
+                return Handshake::read(request, world).map(Route::Connect);
             }
             Some(Open::Ask(kind)) => {
                 visit.arrive()?;
                 (String::new(), None, kind, None)
             }
             None => {
-                let (bearer, token) = self.authenticate(&mut request, visit).await?;
-                if let Some((world, need)) = routes::need_for_body(&request)
-                    && let meant = (world.as_str(), routes::nonce(&request).ok().flatten())
+                let (bearer, token) = self.authenticate(request, visit).await?;
+                if let Some((world, need)) = routes::need_for_body(request)
+                    && let meant = (world.as_str(), routes::nonce(request).ok().flatten())
                     && let Err(error) = self.permit(&bearer, &token, meant, need).await
                 {
-                    _ = routes::body(&mut request, 0).await;
+                    _ = routes::body(request, 0).await;
                     return Err(error);
                 }
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
-                let (world, kind) = routes::read(&mut request, bearer.identity).await?;
+                let (world, kind) = routes::read(request, bearer.identity).await?;
                 body.grow(decoded_bytes(&kind))?;
                 (world, Some(token), kind, Some(body))
             }
         };
         let asked = Box::new(Request {
-            nonce: routes::nonce(&request)?,
+            nonce: routes::nonce(request)?,
             world,
             token,
             address: visit.address(),
             kind,
         });
-        let caller = body.as_ref().map(|it| it.caller());
+        Ok(Route::Ask(asked, body))
+    }
+
+    /// Asks a gateway, and writes its answer.
+    async fn relay(
+        self: &Arc<Self>,
+        request: &mut HttpRequest,
+        asked: Box<Request>,
+        body: Option<Arc<Body>>,
+        visit: &Visit,
+    ) -> Result<HttpResponse, Error> {
+        // Those who have not signed in get only small answers.
+        let caller = Caller(
+            body.as_ref().map_or(Identity::guest(0), |it| it.caller()),
+            visit,
+        );
         let answer = match body.filter(|it| it.is_large()) {
             Some(body) => self.ask_with_large(body, asked).await?,
+            None if routes::is_export(request) => self.export(caller.0, asked).await?,
             None => self.ask(asked).await?,
         };
-        // Those who have not signed in get only small answers.
-        let caller = Caller(caller.unwrap_or(Identity::guest(0)), visit);
         let hold = |text| self.answers.hold(caller, text, ErrorCode::Unknown);
         // A call has run by now, so its caller must not be told that it did not.
         let body = match answer {

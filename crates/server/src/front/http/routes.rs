@@ -1,13 +1,11 @@
 //! Turns an HTTP request into what it asks of a gateway.
 
-use std::str::FromStr;
-
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use reprise_auth::Need;
 use reprise_node::{
-    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
-    Until,
+    Duty, FleetRequest, Grant, ImportOptions, Newcomer, Publication, RecoveryRequest, RequestKind,
+    TokenRequest, Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::input::Staging;
@@ -24,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::HttpRequest;
 use super::bodies::{Collector, put_off};
+use super::options::{flag, header, json_body, list, malformed, parameter, text_body};
 use super::restoration::restoration;
 use crate::limits::{
     BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
@@ -39,7 +38,7 @@ pub(super) enum Open {
 pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
     Some(
         match (http.method().as_str(), &steps(http.uri().path())[..]) {
-            ("GET", ["v1", "health"]) => Open::Ask(RequestKind::Health),
+            ("GET" | "HEAD", ["v1", "health"]) => Open::Ask(RequestKind::Health),
             ("POST", ["v1", "guest"]) => Open::Ask(RequestKind::Guest),
             ("GET", &["v1", "worlds", world, "connect"]) => Open::Connect(world.to_owned()),
             _ => return None,
@@ -76,11 +75,19 @@ pub(super) async fn read(
     })
 }
 
+/// Whether the rows that a request asks for are to have stamps.
+pub(super) fn is_export(http: &HttpRequest) -> bool {
+    matches!(
+        steps(http.uri().path())[..],
+        ["v1", "worlds", _, "export", _]
+    )
+}
+
 async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
         ("GET", ["nodes"]) => RequestKind::Fleet(FleetRequest::Nodes),
         ("PUT", &["nodes", node]) => {
-            let newcomer = newcomer(node, &body(http, MAX_JSON_BYTES).await?)?;
+            let newcomer = newcomer(http, node).await?;
             RequestKind::Fleet(FleetRequest::Join(
                 newcomer,
                 parameter(http, "retirements")?,
@@ -99,7 +106,7 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         ("PUT", &["nodes", node, "lost"]) => RequestKind::Recover(RecoveryRequest::Lost {
             name: node.to_owned(),
             id: parameter(http, "id")?.map(NodeId),
-            disks: disks(http)?,
+            disks: list(http, "disks")?.map(|it| it.into_iter().map(DiskId).collect()),
         }),
         ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
         ("POST", ["accept-loss"]) => {
@@ -113,21 +120,12 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
-            let grant = grant(name, &body(http, MAX_JSON_BYTES).await?)?;
+            let grant = grant(http, name).await?;
             RequestKind::Tokens(TokenRequest::Issue(grant))
         }
         ("DELETE", &["tokens", name]) => RequestKind::Tokens(TokenRequest::Revoke(name.to_owned())),
         _ => return Err(unknown_path(http)),
     })
-}
-
-fn disks(http: &HttpRequest) -> Result<Option<Vec<DiskId>>, Error> {
-    let read = |text: String| {
-        let disks = text.split_terminator(',').map(|it| it.parse().map(DiskId));
-        let disks = disks.collect::<Result<_, _>>();
-        disks.map_err(|_| malformed("`disks` must be numbers, separated by commas"))
-    };
-    parameter(http, "disks")?.map(read).transpose()
 }
 
 fn surveyed_log(http: &HttpRequest) -> Result<(WorldId, EntryId), Error> {
@@ -159,12 +157,16 @@ async fn of_world(
         },
         ("POST", ["call", reducer]) => RequestKind::Call {
             reducer: (*reducer).to_owned(),
-            arguments: arguments(body(http, MAX_JSON_BYTES).await?)?,
-            key: header(http, "Idempotency-Key")?.map(str::to_owned),
+            arguments: arguments(text_body(http, MAX_JSON_BYTES).await?.into())?,
+            key: idempotency_key(http)?,
         },
         ("POST", ["sql"]) => RequestKind::Sql {
-            sql: String::from_utf8(body(http, MAX_SQL_BYTES).await?)
-                .map_err(|_| malformed("the query is not UTF-8"))?,
+            sql: text_body(http, MAX_SQL_BYTES).await?,
+            arguments: Vec::new(),
+            freshness: freshness(http)?,
+        },
+        ("GET", &["export", table]) => RequestKind::Sql {
+            sql: format!("SELECT * FROM \"{}\"", table.replace('"', "\"\"")),
             arguments: Vec::new(),
             freshness: freshness(http)?,
         },
@@ -175,12 +177,11 @@ async fn of_world(
                 Err(_) if !is_owner => Vec::new(),
                 module => module?,
             };
-            let destroy = parameter::<String>(http, "destroy")?.unwrap_or_default();
             RequestKind::Publish(Publication {
                 module: module.into(),
                 ceiling_us: parameter(http, "ceiling_us")?,
-                destroy: destroy.split_terminator(',').map(str::to_owned).collect(),
-                key: header(http, "Idempotency-Key")?.map(str::to_owned),
+                destroy: list(http, "destroy")?.unwrap_or_default(),
+                key: idempotency_key(http)?,
                 until: until(http)?,
             })
         }
@@ -189,7 +190,7 @@ async fn of_world(
         }
         ("POST", ["restore"]) => RequestKind::Restore {
             step: restoration(&body(http, MAX_RESTORE_BYTES).await?)?,
-            key: header(http, "Idempotency-Key")?.map(str::to_owned),
+            key: idempotency_key(http)?,
         },
         ("POST", &["import", table]) => import(http, table, None).await?,
         ("POST", &["import", table, step]) => {
@@ -215,12 +216,19 @@ async fn import(
     table: &str,
     staged: Option<(u128, Staging)>,
 ) -> Result<RequestKind, Error> {
+    let rows = text_body(http, MAX_JSON_BYTES).await?.into();
+    let options = ImportOptions {
+        is_whole: flag(http, "replace")?,
+        may_empty: flag(http, "allow_empty")?,
+        may_overwrite: flag(http, "overwrite")?,
+        columns: list(http, "columns")?,
+    };
     Ok(RequestKind::Import {
         table: table.to_owned(),
-        rows: body(http, MAX_JSON_BYTES).await?.into(),
-        is_whole: parameter(http, "replace")?.unwrap_or(false),
+        rows,
+        options,
         staged,
-        key: header(http, "Idempotency-Key")?.map(str::to_owned),
+        key: idempotency_key(http)?,
     })
 }
 
@@ -237,7 +245,7 @@ fn staging(http: &HttpRequest, step: &str) -> Result<(u128, Staging), Error> {
 }
 
 fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
-    let is_forced = parameter(http, "force")?.unwrap_or(false);
+    let is_forced = flag(http, "force")?;
     Ok(RequestKind::Fleet(match parameter(http, "bytes")? {
         bytes if is_forced => FleetRequest::ForceWorld(bytes.unwrap_or(0)),
         Some(bytes) => FleetRequest::CreateWorldFor(bytes),
@@ -246,7 +254,7 @@ fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
 }
 
 fn deletion(http: &HttpRequest) -> Result<RequestKind, Error> {
-    let is_forced = parameter(http, "force")?.unwrap_or(false);
+    let is_forced = flag(http, "force")?;
     let idle_at = parameter(http, "idle_at")?.map(Position);
     Ok(RequestKind::Fleet(FleetRequest::DeleteWorld {
         is_forced,
@@ -265,9 +273,11 @@ fn unknown_path(http: &HttpRequest) -> Error {
     ))
 }
 
-fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {
-    let text = http.headers().get(name).map(|value| value.to_str());
-    (text.transpose()).map_err(|_| malformed(format!("the {name} header is not ASCII")))
+fn idempotency_key(http: &HttpRequest) -> Result<Option<String>, Error> {
+    match header(http, "Idempotency-Key")? {
+        Some("") => Err(malformed("the Idempotency-Key header is empty")),
+        key => Ok(key.map(str::to_owned)),
+    }
 }
 
 pub(super) fn nonce(http: &HttpRequest) -> Result<Option<WorldNonce>, Error> {
@@ -280,15 +290,6 @@ pub(super) fn bearer_token(http: &HttpRequest) -> Result<&str, Error> {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
         _ => Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`")),
     }
-}
-
-pub(super) fn parameter<T: FromStr>(http: &HttpRequest, name: &str) -> Result<Option<T>, Error> {
-    let mut pairs = form_urlencoded::parse(http.uri().query().unwrap_or("").as_bytes());
-    let Some((_, text)) = pairs.find(|(key, _)| key == name) else {
-        return Ok(None);
-    };
-    let invalid = |_| malformed(format!("`{text}` is not a valid `{name}`"));
-    text.parse().map(Some).map_err(invalid)
 }
 
 fn freshness(http: &HttpRequest) -> Result<Freshness, Error> {
@@ -318,7 +319,7 @@ fn arguments(body: Vec<u8>) -> Result<Bytes, Error> {
     }
 }
 
-fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
+async fn newcomer(http: &mut HttpRequest, name: &str) -> Result<Newcomer, Error> {
     #[derive(Deserialize)]
     struct Body {
         url: String,
@@ -326,8 +327,7 @@ fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
         #[serde(default)]
         duty: Duty,
     }
-    let body: Body = serde_json::from_slice(body)
-        .map_err(|error| malformed(format!("that does not describe a node: {error}")))?;
+    let body: Body = json_body(http, "a node").await?;
     Ok(Newcomer {
         name: name.to_owned(),
         url: body.url,
@@ -336,9 +336,8 @@ fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
     })
 }
 
-fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
+async fn grant(http: &mut HttpRequest, name: &str) -> Result<Grant, Error> {
     #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
     struct Body {
         worlds: Vec<String>,
         #[serde(default)]
@@ -347,8 +346,7 @@ fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
         quota_bytes: Option<u64>,
         max_worlds: Option<u32>,
     }
-    let body: Body = serde_json::from_slice(body)
-        .map_err(|error| malformed(format!("that does not describe a token: {error}")))?;
+    let body: Body = json_body(http, "a token").await?;
     Ok(Grant {
         name: name.to_owned(),
         worlds: body.worlds,
@@ -386,8 +384,4 @@ pub(super) async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>
         Ok(()) => kept.finish(),
         Err(problem) => Err(malformed(problem)),
     }
-}
-
-fn malformed(message: impl Into<String>) -> Error {
-    ErrorCode::Malformed.because(message)
 }

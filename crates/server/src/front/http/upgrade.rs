@@ -7,46 +7,55 @@ use hyper::upgrade::OnUpgrade;
 use reprise_types::{Error, ErrorCode};
 use tungstenite::handshake::server::create_response_with_body;
 
-use super::routes::parameter;
+use super::options::{flag, parameter};
 use super::{HttpRequest, HttpResponse, Seat, stream};
 use crate::front::clients::{Mail, Upgraded};
 use crate::runtime::mailbox::Mailbox;
 
-pub(super) fn accept(
-    mut request: HttpRequest,
-    world: String,
-    gateway: Arc<Mailbox<Mail>>,
-    seat: Seat,
-) -> Result<HttpResponse, Error> {
-    let response = create_response_with_body(&request, Full::default).map_err(|error| {
-        ErrorCode::Malformed.because(format!("open this path as a WebSocket: {error}"))
-    })?;
-    let wants_pieces = parameter(&request, "pieces")?.unwrap_or(false);
-    let minor = parameter(&request, "minor")?.unwrap_or(0);
-    let upgrade = hyper::upgrade::on(&mut request);
-    tokio::spawn(async move {
-        if let Some(upgraded) = take_socket(upgrade, world, wants_pieces, minor, seat).await {
-            gateway.post([Mail::Upgraded(upgraded)]);
-        }
-    });
-    Ok(response)
-}
-
-async fn take_socket(
-    upgrade: OnUpgrade,
+/// What a client asks for in the path of its WebSocket.
+pub(super) struct Handshake {
     world: String,
     wants_pieces: bool,
     minor: u32,
-    seat: Seat,
-) -> Option<Upgraded> {
-    let (stream, tls, early) = stream::take_apart(upgrade.await.ok()?)?;
-    Some(Upgraded {
-        stream,
-        tls,
-        world,
-        wants_pieces,
-        minor,
-        early,
-        seat,
-    })
+}
+
+impl Handshake {
+    pub(super) fn read(request: &HttpRequest, world: String) -> Result<Self, Error> {
+        Ok(Self {
+            world,
+            wants_pieces: flag(request, "pieces")?,
+            minor: parameter(request, "minor")?.unwrap_or(0),
+        })
+    }
+
+    pub(super) fn accept(
+        self,
+        mut request: HttpRequest,
+        gateway: Arc<Mailbox<Mail>>,
+        seat: Seat,
+    ) -> Result<HttpResponse, Error> {
+        let response = create_response_with_body(&request, Full::default).map_err(|error| {
+            ErrorCode::Malformed.because(format!("open this path as a WebSocket: {error}"))
+        })?;
+        let upgrade = hyper::upgrade::on(&mut request);
+        tokio::spawn(async move {
+            if let Some(upgraded) = self.take_socket(upgrade, seat).await {
+                gateway.post([Mail::Upgraded(upgraded)]);
+            }
+        });
+        Ok(response)
+    }
+
+    async fn take_socket(self, upgrade: OnUpgrade, seat: Seat) -> Option<Upgraded> {
+        let (stream, tls, early) = stream::take_apart(upgrade.await.ok()?)?;
+        Some(Upgraded {
+            stream,
+            tls,
+            world: self.world,
+            wants_pieces: self.wants_pieces,
+            minor: self.minor,
+            early,
+            seat,
+        })
+    }
 }

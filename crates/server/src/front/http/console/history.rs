@@ -14,9 +14,9 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
-use reprise_auth::Need;
+use reprise_auth::{Bearer, Need};
 use reprise_past::{Filter, Past, Point, RowPattern};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, wire};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, WorldNonce, wire};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -24,7 +24,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::front::address_limiter::Visit;
-use crate::front::http::routes::parameter;
+use crate::front::http::options::{flag, parameter};
+use crate::front::http::routes::nonce;
 use crate::front::http::{Caller, Front, HttpRequest, HttpResponse, respond_with_text};
 use crate::limits::{
     HISTORY_PAGE_TRANSACTIONS, HISTORY_SEARCH_BYTES, HISTORY_TRANSACTION_BYTES, HISTORY_TURN,
@@ -98,33 +99,65 @@ impl Historian {
     }
 }
 
+/// A page that has been asked for.
+pub(in crate::front::http) struct HistoryRequest {
+    bearer: Bearer,
+    token: String,
+    nonce: Option<WorldNonce>,
+    /// It has yet to be given its archive's location and life.
+    order: Order,
+}
+
+impl HistoryRequest {
+    pub(in crate::front::http) fn read(
+        request: &HttpRequest,
+        world: String,
+        (bearer, token): (Bearer, String),
+    ) -> Result<Self, Error> {
+        parameter::<RowPattern>(request, "row")?;
+        let order = Order {
+            location: String::new(),
+            world,
+            life: String::new(),
+            to: parameter(request, "to")?.map(Position),
+            caller: caller(request)?,
+            reducer: parameter(request, "reducer")?,
+            row: parameter(request, "row")?,
+            has_failed: flag(request, "failed")?,
+        };
+        Ok(Self {
+            nonce: nonce(request)?,
+            bearer,
+            token,
+            order,
+        })
+    }
+}
+
 impl Front {
     pub(in crate::front::http) async fn history(
         &self,
-        world: &str,
-        request: &mut HttpRequest,
+        HistoryRequest {
+            bearer,
+            token,
+            nonce,
+            mut order,
+        }: HistoryRequest,
         visit: &Visit,
     ) -> Result<HttpResponse, Error> {
-        let (bearer, token) = self.authenticate(request, visit).await?;
+        let world = &*order.world.clone();
         self.permit(&bearer, &token, (world, None), Need::Inspect)
             .await?;
         let life = self.gauges.actors.life(&bearer, world)?;
+        if nonce.is_some_and(|it| it.0 != life.nonce) {
+            return Err(ErrorCode::UnknownWorld.because("that world has another nonce"));
+        }
         let archiving = self.config.archiving.as_ref();
         let location = (archiving.and_then(|it| it.bucket.location())).ok_or_else(|| {
             ErrorCode::UnknownPath
                 .because("history is read from the archive, and this node has none")
         })?;
-        parameter::<RowPattern>(request, "row")?;
-        let order = Order {
-            location: location.to_owned(),
-            world: world.to_owned(),
-            life: life.to_string(),
-            to: parameter(request, "to")?.map(Position),
-            caller: caller(request)?,
-            reducer: parameter(request, "reducer")?,
-            row: parameter(request, "row")?,
-            has_failed: parameter(request, "failed")?.unwrap_or(false),
-        };
+        (order.location, order.life) = (location.to_owned(), life.to_string());
 
         let (turn, is_ousted) = self.historian.take_turn().await?;
         let (sender, page) = oneshot::channel();

@@ -6,8 +6,8 @@ mod history;
 use hyper::Method;
 use hyper::header::{self, HeaderValue};
 
-pub(super) use self::history::Historian;
 pub use self::history::{HISTORIAN_ARGUMENT, make_page_for_parent};
+pub(super) use self::history::{Historian, HistoryRequest};
 use super::{HttpRequest, HttpResponse};
 
 macro_rules! files {

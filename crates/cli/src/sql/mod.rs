@@ -1,26 +1,32 @@
 //! `reprise sql`: one query, or a shell with history, completion and the world's tables.
 
+mod script;
+
 use std::collections::BTreeSet;
-use std::io::{self, IsTerminal};
+use std::io::{self, BufRead, IsTerminal};
+use std::ops::ControlFlow;
 use std::{env, fs};
 
-use anyhow::{Result, bail};
+use anyhow::{Context as _, Result, bail};
 use rustyline::completion::{Completer, extract_word};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{Context, Editor, Helper, Highlighter, Hinter, Validator};
 use serde_json::{Value, json};
 
+use self::script::Script;
 use crate::api::{Request, Target};
 use crate::output::{Output, list, plain, rows_table, table};
 use crate::past::live::state_at;
 use crate::past::{Namesakes, Source, only_with_at, point, show};
+use crate::text::decoded;
 use reprise_past::Point;
 
-const HELP: &str = "Type a SELECT on one line, or:
+const HELP: &str = "Type a SELECT and end it with a semicolon, or:
   .tables      list the tables and their columns
   .reducers    list the reducers
   .quit        leave, as Ctrl-D does";
+const COMMANDS: [&str; 4] = ["tables", "reducers", "quit", "help"];
 const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY DESC LIMIT OFFSET \
                         COUNT SUM .tables .reducers .quit .help";
 
@@ -33,7 +39,7 @@ const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
 #[command(mut_args(only_with_at))]
 pub(crate) struct Sql {
-    /// A SELECT. Without one, this is a shell
+    /// A SELECT. Without one, this is a shell, or runs the queries of its standard input
     query: Option<String>,
     /// Read the node's own copy as it is, which may lack the latest writes
     #[arg(long)]
@@ -60,8 +66,27 @@ impl Sql {
         match &self.query {
             Some(query) => self.select(query, output),
             None if io::stdin().is_terminal() => self.converse(output),
-            // A script stops at its first mistake.
-            None => (io::stdin().lines()).try_for_each(|line| self.obey(&line?, output)),
+            None => self.run_script(output),
+        }
+    }
+
+    /// It stops at its first mistake.
+    fn run_script(&self, output: Output) -> Result<()> {
+        let (mut input, mut script) = (decoded(io::stdin().lock()), Script::default());
+        loop {
+            let mut line = String::new();
+            if input
+                .read_line(&mut line)
+                .context("cannot read the queries")?
+                == 0
+            {
+                return script
+                    .finish()
+                    .map_or(Ok(()), |query| self.select(&query, output));
+            }
+            if self.take_line(&line, &mut script, output)?.is_break() {
+                return Ok(());
+            }
         }
     }
 
@@ -76,36 +101,60 @@ impl Sql {
         }
 
         println!("{HELP}");
+        let mut script = Script::default();
         loop {
-            let line = match editor.readline(&format!("{}> ", self.target.world)) {
-                Err(ReadlineError::Interrupted) => continue,
+            let mark = if script.is_empty() { ">" } else { "…" };
+            let line = match editor.readline(&format!("{}{mark} ", self.target.world)) {
+                Err(ReadlineError::Interrupted) => {
+                    script = Script::default();
+                    continue;
+                }
                 Err(ReadlineError::Eof) => return Ok(()),
                 line => line?,
             };
-            if line.trim() == ".quit" {
-                return Ok(());
-            }
             editor.add_history_entry(&line)?;
             _ = history.as_ref().map(|path| editor.append_history(path));
-            _ = self
-                .obey(&line, output)
-                .map_err(|error| output.fail(&error));
+            match self.take_line(&(line + "\n"), &mut script, output) {
+                Ok(ControlFlow::Break(())) => return Ok(()),
+                Ok(ControlFlow::Continue(())) => {}
+                Err(error) => {
+                    script = Script::default();
+                    output.fail(&error);
+                }
+            }
         }
     }
 
-    fn obey(&self, line: &str, output: Output) -> Result<()> {
-        match line.trim().trim_end_matches(';') {
-            "" | ".quit" => Ok(()),
-            ".help" => output.show(&json!(HELP), || HELP.to_owned()),
-            ".tables" => self.describe("tables", &["name", "columns"], output),
-            ".reducers" => self.describe(
-                "reducers",
-                &["name", "trigger", "parameters", "returns"],
-                output,
-            ),
-            word if word.starts_with('.') => bail!("there is no `{word}`; try `.help`"),
-            query => self.select(query, output),
+    /// Runs whatever the line completes.
+    fn take_line(
+        &self,
+        line: &str,
+        script: &mut Script,
+        output: Output,
+    ) -> Result<ControlFlow<()>> {
+        let command = script.command_in(line);
+        let queries = match command {
+            Some(_) => Vec::from_iter(script.finish()),
+            None => script.push(line)?,
+        };
+        queries
+            .iter()
+            .try_for_each(|query| self.select(query, output))?;
+        match command {
+            None => {}
+            Some("quit") => return Ok(ControlFlow::Break(())),
+            Some("help") => output.show(&json!(HELP), || HELP.to_owned())?,
+            Some("tables") => self.describe("tables", &["name", "columns"], output)?,
+            Some("reducers") => {
+                self.describe(
+                    "reducers",
+                    &["name", "trigger", "parameters", "returns"],
+                    output,
+                )?;
+            }
+            Some(word) => bail!("there is no `.{word}`; try `.help`"),
         }
+        Ok(ControlFlow::Continue(()))
     }
 
     fn select(&self, query: &str, output: Output) -> Result<()> {

@@ -1,0 +1,53 @@
+//! Idempotency keys that say when they were made, as a UUIDv7 does. A world can refuse such a key once it may
+//! have dropped its receipt, where it must take any other for new.
+
+use reprise_types::Timestamp;
+use uuid::fmt::Hyphenated;
+use uuid::{Builder, Variant, Version};
+
+/// The start of 2024, when UUIDv7 was standardised. A device that has lost its time gives an earlier one.
+const EARLIEST_DATE: Timestamp = Timestamp(1_704_067_200_000_000);
+
+/// When a key was made, if it says. The header's draft standard puts a key in double quotes.
+pub fn date_of_key(key: &str) -> Option<Timestamp> {
+    let uuid = key
+        .trim_matches('"')
+        .parse::<Hyphenated>()
+        .ok()?
+        .into_uuid();
+    let is_dated =
+        uuid.get_version() == Some(Version::SortRand) && uuid.get_variant() == Variant::RFC4122;
+    let milliseconds = (uuid.as_u128() >> 80) as i64;
+    Some(Timestamp(milliseconds * 1000)).filter(|&it| is_dated && it >= EARLIEST_DATE)
+}
+
+/// A UUIDv7 of this time, with 74 of the bits of `random`, among which are its lowest 62.
+pub fn dated_key(time: Timestamp, random: u128) -> String {
+    let [_, _, _, _, _, _, random @ ..] = random.to_be_bytes();
+    let milliseconds = (time.0 / 1000).max(0).unsigned_abs();
+    (Builder::from_unix_timestamp_millis(milliseconds, &random).into_uuid()).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_uuid_of_version_7_has_a_date() {
+        let time = Timestamp(1_800_000_000_123_000);
+        let key = dated_key(time, u128::MAX);
+
+        for spelling in [key.clone(), key.to_uppercase(), format!("\"{key}\"")] {
+            assert_eq!(date_of_key(&spelling), Some(time));
+        }
+        let version_4 = format!("{}4{}", &key[..14], &key[15..]);
+        for other in [
+            version_4,
+            key.replace('-', ""),
+            dated_key(Timestamp(0), 1),
+            "rent".into(),
+        ] {
+            assert_eq!(date_of_key(&other), None, "{other}");
+        }
+    }
+}

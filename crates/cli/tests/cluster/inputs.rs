@@ -1,0 +1,342 @@
+//! What people and their programs send is taken as it was meant, or is refused and changes nothing.
+
+use std::io::{Seek, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use reprise_builder::bundled_module;
+use reprise_node::dated_key;
+use reprise_types::Timestamp;
+use serde_json::{Value as Json, json};
+
+use crate::rig::{NODES, Stage, assert_says, find, held_request, output, read_status, send_raw};
+
+/// Runs a command on the stage's world, with this on its standard input.
+fn pipe(stage: &Stage, words: &str, input: impl AsRef<[u8]>) -> Result<String, String> {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(input.as_ref()).unwrap();
+    file.rewind().unwrap();
+    let mut command = stage.command();
+    output(
+        command
+            .env("REPRISE_WORLD", stage.world())
+            .args(words.split(' '))
+            .stdin(file),
+    )
+}
+
+fn bank() -> Stage {
+    let stage = Stage::with("bank");
+    stage.run("open", json!({"first": 1, "count": 3, "balance": 10}));
+    stage
+}
+
+fn balances(stage: &Stage) -> Vec<Json> {
+    let rows = stage.rows("SELECT balance FROM account ORDER BY id");
+    rows.as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["balance"].clone())
+        .collect()
+}
+
+#[test]
+fn an_import_empties_a_table_only_when_it_is_told_to_and_its_counts_are_true() {
+    let stage = bank();
+    let status = |path, body: &[u8]| stage.post(0, path, &stage.token, body).status;
+
+    for empty in ["", "\u{feff}\r\n"] {
+        assert_says(
+            pipe(&stage, "import account --replace", empty).unwrap_err(),
+            "--allow-empty",
+        );
+        assert_eq!(status("import/account?replace=true", empty.as_bytes()), 400);
+    }
+    assert_eq!(
+        status("import/account/apply?id=1&after=0&replace=true", b""),
+        400
+    );
+    assert_eq!(status("import/account/part?id=2&after=0", b""), 200);
+    assert_eq!(
+        status("import/account/apply?id=2&after=1&replace=true", b""),
+        400
+    );
+    let row = br#"{"id": 1, "balance": 1}"#;
+    assert_eq!(status("import/account/part?id=3&after=0", row), 200);
+    assert_eq!(
+        status("import/account/apply?id=3&after=1&columns=id", b""),
+        400
+    );
+    let twice = "{\"id\": 1, \"balance\": 1}\r{\"id\": 1, \"balance\": 2}\r";
+    assert_says(
+        pipe(&stage, "import account", twice).unwrap_err(),
+        "duplicate of row 1",
+    );
+    assert_eq!(balances(&stage), [10, 10, 10]);
+
+    let pretty = "\u{feff}{\n\"id\": 3,\n\"balance\": 5\n}\n{\n\"id\": 4,\n\"balance\": 6\n}\n";
+    let told = pipe(&stage, "import account --replace", pretty).unwrap();
+    assert_says(&told, "imported 2 rows");
+    assert_says(&told, "1 added, 1 changed, 0 unchanged, 2 deleted");
+
+    let many =
+        String::from_iter((0..90_000).map(|id| format!("{{\"id\": {id},\n\"balance\": 7}}\n")));
+    assert_says(
+        pipe(&stage, "import account --replace", many).unwrap(),
+        "89998 added, 2 changed",
+    );
+    pipe(&stage, "import account --replace --allow-empty", "").unwrap();
+    assert!(balances(&stage).is_empty());
+}
+
+#[test]
+fn mending_a_row_by_export_and_import_erases_no_change_made_meanwhile() {
+    let stage = Stage::start("mischief", &["live", "staging"], &[]);
+    let score =
+        |points, level| json!({"player": "ann", "level": level, "points": points, "ticket": 1});
+    pipe(&stage, "import score", score(5, 1).to_string()).unwrap();
+    let exported = pipe(&stage, "export score", "").unwrap();
+    pipe(&stage, "import score", score(500, 1).to_string()).unwrap();
+    let mended = exported.replace("\"ticket\":1", "\"ticket\":9");
+    let row = |world| stage.rows_from([0], world, "SELECT points, ticket FROM score");
+
+    assert_says(
+        pipe(&stage, "import score", &mended).unwrap_err(),
+        "`points` has changed",
+    );
+    assert_eq!(
+        stage
+            .post(0, "import/score", &stage.token, mended.as_bytes())
+            .status,
+        409
+    );
+    assert_eq!(row("live"), json!([{"points": 500, "ticket": 1}]));
+
+    pipe(&stage, "import score --columns ticket", &mended).unwrap();
+    assert_eq!(row("live"), json!([{"points": 500, "ticket": 9}]));
+    pipe(
+        &stage,
+        "import score --columns ticket",
+        r#"{"player": "ann", "level": 1, "ticket": 3}"#,
+    )
+    .unwrap();
+    assert_eq!(row("live"), json!([{"points": 500, "ticket": 3}]));
+
+    pipe(&stage, "import score -w staging", score(77, 1).to_string()).unwrap();
+    pipe(&stage, "import score -w staging", &mended).unwrap();
+    pipe(&stage, "import score --overwrite", &mended).unwrap();
+    for world in ["live", "staging"] {
+        assert_eq!(row(world), json!([{"points": 5, "ticket": 9}]));
+    }
+    stage.settle();
+}
+
+#[test]
+fn mending_beside_transfers_and_through_a_failover_makes_and_loses_no_money() {
+    let (stage, is_done) = (bank(), AtomicBool::new(false));
+    let mend = || {
+        let export =
+            |node| stage.http(node, "GET", "worlds/bank/export/account", &stage.token, b"");
+        let mut row = stage.insist(NODES, export).success().unwrap()["rows"][0].take();
+        row["balance"] = (row["balance"].as_i64().unwrap() + 1000).into();
+        let (key, path) = (
+            rand::random::<u128>().to_string(),
+            "worlds/bank/import/account",
+        );
+        let import =
+            |node| stage.post_as(node, path, (&stage.token, &key), row.to_string().as_bytes());
+        stage.insist(NODES, import).status
+    };
+
+    let mended = thread::scope(|scope| {
+        scope.spawn(|| {
+            let turns = [(1, 2), (1, 2), (2, 1), (2, 1)].into_iter().cycle();
+            for (from, to) in turns.take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                stage.run("transfer", json!({"from": from, "to": to, "amount": 1}));
+                thread::sleep(Duration::from_millis(rand::random_range(0..20)));
+            }
+        });
+        let mut statuses = Vec::new();
+        let count = |statuses: &[u16], status| statuses.iter().filter(|&&it| it == status).count();
+        while (count(&statuses, 200) < 10 || count(&statuses, 409) < 10) && statuses.len() < 10_000
+        {
+            statuses.push(mend());
+            if statuses.len() == 10 {
+                scope.spawn(|| stage.post(0, "failover", &stage.token, b""));
+            }
+        }
+        is_done.store(true, Ordering::Relaxed);
+        count(&statuses, 200) as i64
+    });
+
+    let total: i64 = balances(&stage).iter().filter_map(Json::as_i64).sum();
+    assert!(
+        mended >= 10 && total == 30 + 1000 * mended,
+        "{mended} mended, {total} in all"
+    );
+    stage.settle();
+}
+
+#[test]
+fn a_script_runs_whole_queries_however_it_was_saved() {
+    let stage = bank();
+    let script = "\u{feff}-- Who?\nSELECT id FROM account\nWHERE id = 1;\nSELECT id FROM account\n\nWHERE id = 2";
+    let utf_16 = Vec::from_iter(script.encode_utf16().flat_map(u16::to_le_bytes));
+
+    for file in [script.into(), script.replace('\n', "\r").into(), utf_16] {
+        let printed = pipe(&stage, "sql --json", file).unwrap();
+        let answers = printed
+            .lines()
+            .map(|it| it.parse::<Json>().unwrap()["rows"].take());
+        assert_eq!(
+            Vec::from_iter(answers),
+            [json!([{"id": 1}]), json!([{"id": 2}])]
+        );
+    }
+    for (path, body) in [
+        ("sql", "SELECT id FROM account"),
+        ("call/transfer", r#"{"from": 1, "to": 2, "amount": 1}"#),
+    ] {
+        assert_eq!(
+            stage
+                .post(0, path, &stage.token, format!("\u{feff}{body}").as_bytes())
+                .status,
+            200
+        );
+    }
+}
+
+#[test]
+fn a_call_reads_its_values_by_type_and_names_what_cannot_be_sent() {
+    let stage = Stage::with("mischief");
+
+    for _ in 0..2 {
+        pipe(&stage, "call write text=12345 --key once", "").unwrap();
+    }
+    assert_eq!(
+        stage.rows("SELECT text FROM note"),
+        json!([{"text": "12345"}])
+    );
+
+    assert_says(
+        pipe(&stage, "call write text=a --key gift-für-zoë", "").unwrap_err(),
+        "--key",
+    );
+    pipe(
+        &stage,
+        &format!("call write text=a --token {}\r\n", stage.token),
+        "",
+    )
+    .unwrap();
+    assert_says(
+        pipe(&stage, "call write text=a --token a\nb", "").unwrap_err(),
+        "REPRISE_TOKEN",
+    );
+}
+
+#[test]
+fn an_option_that_a_route_does_not_know_is_refused_and_nothing_is_done() {
+    let stage = bank();
+    let (module, before) = (bundled_module("bank").unwrap(), stage.settle());
+    let requests: [(&str, &[u8], &str); _] = [
+        ("POST worlds/new/publish?plan=true", &module, "`plan`"),
+        (
+            "POST worlds/bank/sql?at=5",
+            b"SELECT id FROM account",
+            "`freshness`",
+        ),
+        (
+            "POST worlds/bank/sql?freshness=local&freshness=latest",
+            b"SELECT id FROM account",
+            "more than once",
+        ),
+        (
+            "POST worlds/bank/call/transfer?dry_run",
+            br#"{"from": 1, "to": 2, "amount": 1}"#,
+            "`dry_run`",
+        ),
+        ("DELETE worlds/bank?dry_run=true", b"", "`dry_run`"),
+        ("DELETE worlds/bank?force", b"", "not a valid `force`"),
+        ("DELETE worlds/bank", br#"{"idle_at": 1}"#, "no body"),
+        (
+            "PUT nodes/d",
+            br#"{"url": "http://127.0.0.1:1", "peer": "127.0.0.1:2", "dutty": "reads"}"#,
+            "`dutty`",
+        ),
+        (
+            "POST tokens/shop",
+            br#"{"worlds": ["bank"], "read_only": true}"#,
+            "`read_only`",
+        ),
+        ("GET worlds/bank/history?from=3", b"", "`from`"),
+        ("GET worlds/bank/connect?token=a", b"", "`token`"),
+        ("POST guest?name=ann", b"", "`name`"),
+        ("GET ready?world=bank", b"", "`world`"),
+        ("GET metrics?format=json", b"", "`format`"),
+    ];
+
+    for (request, body, complaint) in requests {
+        let (method, path) = request.split_once(' ').unwrap();
+        let response = stage.insist([0], |node| {
+            stage.http(node, method, path, &stage.token, body)
+        });
+        assert_eq!(response.status, 400, "{request}: {}", response.body);
+        assert_says(&response.body, complaint);
+    }
+
+    assert_eq!((stage.settle(), stage.listed_worlds().len()), (before, 1));
+    assert_eq!(stage.post(0, "failover", &stage.token, b"{}").status, 200);
+}
+
+#[test]
+fn a_retry_that_comes_after_a_receipts_lifetime_and_a_restart_does_not_run_again() {
+    let mut stage = Stage::start("mischief", &["mischief"], &["--receipt-lifetime-ms=1000"]);
+    let guest = stage.insist([0], |node| stage.http(node, "POST", "guest", "", b""));
+    let guest = guest.body["token"].as_str().unwrap();
+    let write = |stage: &Stage, caller, text: &str| {
+        let body = json!({ "text": text }).to_string();
+        stage.insist([0], |node| {
+            stage.post_as(node, "worlds/mischief/call/write", caller, body.as_bytes())
+        })
+    };
+    let token = stage.token.clone();
+    let first = write(&stage, (&token, "rent-for-may"), "owner");
+    let mut command = stage.command();
+    command.args([
+        "call",
+        "write",
+        "text=command",
+        "-w",
+        "mischief",
+        "--token",
+        guest,
+    ]);
+    let late = held_request(&mut command, &stage.urls[0], "call/write");
+    let send_late = |stage: &Stage| {
+        read_status(&send_raw(&stage.urls[0], &late))
+            .ok()
+            .filter(|&it| it < 500)
+    };
+    assert_eq!(find("an answer", || send_late(&stage)), 200);
+
+    find("the guest's receipt to go", || {
+        send_late(&stage).filter(|&it| it == 410)
+    });
+    stage.kill_together(&[0, 1, 2]);
+    stage.restart_all(&[0, 1, 2]);
+
+    assert_eq!(find("an answer", || send_late(&stage)), 410);
+    assert_eq!(write(&stage, (&token, "rent-for-may"), "owner"), first);
+    let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let old = dated_key(now - Duration::from_secs(48 * 3600), 1);
+    assert_eq!(
+        write(&stage, (&token, &old), "old").body["error"]["code"],
+        "key_expired"
+    );
+    assert_eq!(
+        stage.rows("SELECT text FROM note ORDER BY id"),
+        json!([{"text": "owner"}, {"text": "command"}])
+    );
+    stage.settle();
+}

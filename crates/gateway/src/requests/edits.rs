@@ -1,0 +1,134 @@
+//! Reads the rows of an import, as edits that say which columns they write and what they may overwrite.
+
+use reprise_actor::ImportOptions;
+use reprise_types::{
+    Bytes, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce, json, row,
+    wire,
+};
+use reprise_world::edit::{Edit, Expected, STAMP_FIELD, Stamp};
+
+use crate::limits::MAX_IMPORT_BYTES;
+
+pub(super) struct EditReader<'a> {
+    options: &'a ImportOptions,
+    /// What a row of JSON has: the table's columns, which are optional unless they are written, and then a stamp.
+    fields: Vec<Field>,
+    /// A bit for each column that is written, or is in the primary key.
+    given: u64,
+    world: Option<WorldNonce>,
+    /// Whether the request may have been meant for an earlier world of the name.
+    is_ambiguous: bool,
+}
+
+impl<'a> EditReader<'a> {
+    pub(super) fn new(
+        table: &Table,
+        options: &'a ImportOptions,
+        world: Option<WorldNonce>,
+        is_ambiguous: bool,
+    ) -> Result<Self, Error> {
+        let given = given_columns(table, options)?;
+        let optional = |name, ty| Field::new(name, Type::Option(Box::new(ty)));
+        let fields =
+            table
+                .columns
+                .iter()
+                .enumerate()
+                .map(|(place, column)| match given >> place & 1 {
+                    1 => column.clone(),
+                    _ => optional(&column.name, column.ty.clone()),
+                });
+        let fields = fields
+            .chain([optional(STAMP_FIELD, Type::String)])
+            .collect();
+        Ok(Self {
+            options,
+            fields,
+            given,
+            world,
+            is_ambiguous,
+        })
+    }
+
+    /// Gives them encoded.
+    pub(super) fn read_edits(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
+        self.read(text, |edit| Ok(wire::encode(&edit).into()))
+    }
+
+    /// Gives packed rows, for a world whose revision knows no edits.
+    pub(super) fn read_whole_rows(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
+        self.read(text, |edit| match edit.expected {
+            Expected::Anything if self.options.columns.is_none() => Ok(edit.values),
+            Expected::NoRow => Err(WorldNonce::required_to("import rows")),
+            _ => Err(ErrorCode::Unavailable.because(format!(
+                "naming columns, and checking exported rows for changes, need revision {}; the world gets there \
+                 once every node runs a new enough binary, without --max-revision",
+                Features::SINCE.imports_edit_rows
+            ))),
+        })
+    }
+
+    fn read(
+        &self,
+        text: &[u8],
+        pack: impl Fn(Edit) -> Result<Bytes, Error>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let rows = json::pack_rows_text(&self.fields, text, MAX_IMPORT_BYTES)?;
+        let edits = rows.into_iter().zip(1_u64..).map(|(row, number)| {
+            self.edit(&row).map_err(|problem| {
+                ErrorCode::BadArguments.because(format!("row {number}: `{STAMP_FIELD}`: {problem}"))
+            })
+        });
+        edits.map(|edit| pack(edit?)).collect()
+    }
+
+    fn edit(&self, row: &[u8]) -> Result<Edit, Malformed> {
+        let mut columns = row::columns(&self.fields, row);
+        let mut values = Vec::with_capacity(row.len());
+        for (place, value) in columns.by_ref().take(self.fields.len() - 1).enumerate() {
+            if self.given >> place & 1 == 1 {
+                values.extend_from_slice(value);
+            }
+        }
+        let stamp =
+            Option::<String>::from_packed(columns.next().expect("the last field is the stamp"))?;
+        let stamp = stamp.map(|it| it.parse::<Stamp>()).transpose()?;
+
+        let expected =
+            match stamp.filter(|it| it.is_checked_in(self.world) && !self.options.may_overwrite) {
+                // A stamp that names this world says which is meant, as a nonce does.
+                Some(stamp) if stamp.world.is_some() || !self.is_ambiguous => {
+                    Expected::Exported(stamp.version)
+                }
+                _ if self.is_ambiguous => Expected::NoRow,
+                _ => Expected::Anything,
+            };
+        Ok(Edit {
+            columns: self.given,
+            values: values.into(),
+            expected,
+        })
+    }
+}
+
+fn given_columns(table: &Table, options: &ImportOptions) -> Result<u64, Error> {
+    let refuse = |problem: &str| ErrorCode::BadArguments.because(problem);
+    let named = match &options.columns {
+        None => (0..table.columns.len() as u16).collect(),
+        Some(_) if options.is_whole => {
+            return Err(refuse(
+                "a replacing import writes whole rows, so it takes no `columns`",
+            ));
+        }
+        Some(names) if names.is_empty() => return Err(refuse("`columns` names no column")),
+        Some(names) => {
+            let unknown = |name| refuse(&format!("`{}` has no column `{name:.64}`", table.name));
+            let places = names
+                .iter()
+                .map(|name| table.column_place(name).ok_or_else(|| unknown(name)));
+            places.collect::<Result<Vec<_>, _>>()?
+        }
+    };
+    let places = named.iter().chain(&table.indexes[0].columns);
+    Ok(places.fold(0, |bits, place| bits | 1 << place))
+}

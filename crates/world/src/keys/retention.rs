@@ -1,0 +1,267 @@
+//! What becomes of a keyed receipt whose lifetime is over.
+//!
+//! A player's is dropped. An administrator's is *retained* for a day more, in a room of its own. No call is refused
+//! for lack of that room: when it is full, the caller who holds the most of it loses their oldest receipts.
+//!
+//! A key may say when it was made, which is its *date*. Dropping such a key's receipt raises a *horizon* to that date,
+//! and a key that has no receipt is refused unless its date is beyond the horizon. So a dated key never runs twice.
+//! Dates are compared with other dates and not with the world's time, so no node's calendar can get a key refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use reprise_store::{Direction, KeyRange};
+use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
+use reprise_types::{Blob, Data, Identity, Timestamp, probe};
+
+use super::{BY_EXPIRY, Key, KeyedReceipt, Keys, RECEIPTS, unpack};
+use crate::limits::{
+    HORIZON_STEP, MAX_TICK_EXPIRED_KEYS, RETAINED_RECEIPT_BYTES, RETENTION_WARNING_INTERVAL,
+};
+
+/// In place of an expiry, a retained receipt has this plus the time when its lifetime ended. So the index of
+/// expiries has those in order, after all the others.
+const RETAINED: i64 = 1 << 62;
+/// The expiry of a row that holds a time, such as a horizon.
+const NEVER: Timestamp = Timestamp(i64::MAX);
+
+/// The keys of those rows. Under an administrator, the first is that caller's own horizon. Under
+/// [`Identity::WORLD`], it is everyone's. No receipt of the world's own has a key in this range.
+const HORIZON: u128 = 1 << 100;
+/// The horizon that all players share, since there is no end to their identities.
+const PLAYERS_HORIZON: u128 = HORIZON + 1;
+/// When an administrator was last warned that their undated keys are being dropped early.
+const WARNED: u128 = HORIZON + 2;
+
+/// Whether a row with this expiry is a receipt within its lifetime.
+pub(super) fn is_current(expires: Timestamp) -> bool {
+    expires.0 < RETAINED
+}
+
+/// The retained receipts of each caller. It follows from their rows.
+#[derive(Default)]
+pub(super) struct Retained {
+    by_caller: BTreeMap<Identity, Holding>,
+    /// Each caller of `by_caller`, after their holding's weight.
+    by_weight: BTreeSet<(u64, Identity)>,
+    weight: u64,
+}
+
+#[derive(Default)]
+struct Holding {
+    weight: u64,
+    receipts: BTreeSet<Rank>,
+}
+
+/// The order in which a caller's receipts make room. A dated key's goes first, since its retry is then still safe.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_undated: bool,
+    expires: Timestamp,
+    key: u128,
+}
+
+impl Retained {
+    /// `sign` is 1 for a row that has come, and -1 for one that has gone.
+    pub(super) fn count(&mut self, row: &[u8], sign: i64) {
+        let ((caller, Identity(key)), expires, Blob(receipt)) =
+            unpack::<(Key, Timestamp, Blob)>(row);
+        if expires == NEVER {
+            return;
+        }
+        let is_undated = !KeyedReceipt::decode(&receipt).is_ok_and(|it| it.date.is_some());
+        let rank = Rank {
+            is_undated,
+            expires,
+            key,
+        };
+        let weight = sign * (row.len() as u64 + RETAINED_RECEIPT_BYTES).cast_signed();
+
+        let holding = self.by_caller.entry(caller).or_default();
+        self.by_weight.remove(&(holding.weight, caller));
+        holding.weight = holding.weight.wrapping_add_signed(weight);
+        self.weight = self.weight.wrapping_add_signed(weight);
+        match sign > 0 {
+            true => holding.receipts.insert(rank),
+            false => holding.receipts.remove(&rank),
+        };
+        match holding.receipts.is_empty() {
+            true => drop(self.by_caller.remove(&caller)),
+            false => drop(self.by_weight.insert((holding.weight, caller))),
+        }
+    }
+
+    /// The receipt that must go first, if they weigh more than their room.
+    fn excess(&self, room_bytes: u64) -> Option<(Identity, u128)> {
+        let &(_, caller) = self.by_weight.last().filter(|_| self.weight > room_bytes)?;
+        Some((caller, self.by_caller.get(&caller)?.receipts.first()?.key))
+    }
+}
+
+impl Keys {
+    /// What the retained receipts weigh.
+    pub(crate) fn retained_bytes(&self) -> u64 {
+        self.retained.weight
+    }
+
+    pub(crate) fn is_retained(&self, caller: Identity, key: u128) -> bool {
+        let row = self
+            .tables()
+            .get(RECEIPTS, &(caller, Identity(key)).to_packed());
+        row.is_some_and(|it| !is_current(unpack::<(Key, Timestamp)>(it).1))
+    }
+
+    /// Whether a key of this date may have had a receipt that has been dropped.
+    pub(crate) fn may_have_dropped(&self, caller: Identity, date: Timestamp) -> bool {
+        let horizons = [(Identity::WORLD, HORIZON), own_horizon(caller)];
+        let is_behind = horizons
+            .into_iter()
+            .any(|it| self.time_in(it) >= Some(date));
+        is_behind && !probe::planted("keys-without-a-horizon")
+    }
+
+    /// Takes the date of a key that is about to be used, and gives it back if it can be believed. One that is far
+    /// ahead would raise a horizon beyond the keys of clients whose clocks are right.
+    ///
+    /// It also refuses keys from a day before it, so that an old key is refused in a new world as in any other.
+    pub(crate) fn believe(
+        &mut self,
+        caller: Identity,
+        date: Timestamp,
+        now: Timestamp,
+    ) -> Option<Timestamp> {
+        if date > now + MAX_KEY_LEAD {
+            return None;
+        }
+        let (everyone, day_before) = (
+            (Identity::WORLD, HORIZON),
+            date - KEY_RETENTION - HORIZON_STEP,
+        );
+        if caller.is_owner() && self.time_in(everyone) < Some(day_before - HORIZON_STEP) {
+            self.raise(everyone, day_before);
+            self.commit();
+        }
+        Some(date)
+    }
+
+    /// Does a tick's share of retaining the receipts whose expiry is no later than `cutoff`, and of dropping others.
+    /// Returns the administrators to warn that they have lost an undated key's receipt before its day was over.
+    pub(crate) fn expire_or_retain(
+        &mut self,
+        cutoff: Timestamp,
+        now: Timestamp,
+        room_bytes: u64,
+    ) -> Vec<Identity> {
+        let mut warned = Vec::new();
+        for _ in 0..MAX_TICK_EXPIRED_KEYS {
+            if let Some((caller, key)) = self.retained.excess(room_bytes) {
+                let is_safe = self.drop_receipt((caller, key), own_horizon(caller));
+                if !is_safe
+                    && self.time_in((caller, WARNED)) < Some(now - RETENTION_WARNING_INTERVAL)
+                {
+                    self.raise((caller, WARNED), now);
+                    warned.push(caller);
+                }
+            } else if let Some(((caller, key), _)) = self.oldest().filter(|it| it.1 <= cutoff) {
+                self.end_lifetime(caller, key.0, now);
+            } else if let Some((caller, key)) = self.retained_before(cutoff - KEY_RETENTION) {
+                self.drop_receipt((caller, key.0), (Identity::WORLD, HORIZON));
+            } else {
+                break;
+            }
+            self.commit();
+        }
+        warned
+    }
+
+    /// The expiry for a receipt that has come from another world, where it had this one. If the row is a horizon
+    /// instead, this world's is raised to it, and there is none. The caller commits.
+    pub(super) fn inherit(
+        &mut self,
+        ((caller, Identity(key)), expired): (Key, Timestamp),
+        receipt: &KeyedReceipt,
+        expires: Timestamp,
+    ) -> Option<Timestamp> {
+        if expired != NEVER {
+            let is_retained = !is_current(expired) && caller.is_owner();
+            return Some(if is_retained {
+                retained_since(expires)
+            } else {
+                expires
+            });
+        }
+        // Each caller's own is merged into everyone's, so that a restore cannot bring rows that never expire.
+        if let (HORIZON | PLAYERS_HORIZON, Some(date)) = (key, receipt.held_time()) {
+            self.raise((Identity::WORLD, key), date);
+        }
+        None
+    }
+
+    fn end_lifetime(&mut self, caller: Identity, key: u128, now: Timestamp) {
+        probe::reached("world: a keyed receipt expired");
+        // Without a digest, the key was a gateway's own.
+        let may_be_retried = |it: &KeyedReceipt| {
+            it.held().is_none() && it.sent.as_ref().is_none_or(|it| it.digest.is_some())
+        };
+        match self
+            .get(caller, key)
+            .filter(|it| caller.is_owner() && may_be_retried(it))
+        {
+            Some(receipt) => self.write(caller, key, retained_since(now), &receipt),
+            None => drop(self.drop_receipt((caller, key), own_horizon(caller))),
+        }
+    }
+
+    /// Says whether its key had a date, and so will be refused from now on.
+    fn drop_receipt(&mut self, (caller, key): (Identity, u128), horizon: (Identity, u128)) -> bool {
+        let date = self.get(caller, key).and_then(|it| it.date);
+        self.store
+            .delete(RECEIPTS, &(caller, Identity(key)).to_packed());
+        date.inspect(|&date| self.raise(horizon, date)).is_some()
+    }
+
+    /// The oldest retained receipt, if its lifetime ended before `time`.
+    fn retained_before(&self, time: Timestamp) -> Option<Key> {
+        if self.retained.weight == 0 {
+            return None;
+        }
+        let [from, to] = [Timestamp(RETAINED), retained_since(time)].map(|it| it.to_packed());
+        let range = KeyRange::new(Bound::Included(&from), Bound::Excluded(&to));
+        let mut rows = self
+            .tables()
+            .scan(RECEIPTS, BY_EXPIRY, &range, Direction::Forward);
+        rows.next().map(unpack)
+    }
+
+    fn time_in(&self, (caller, key): (Identity, u128)) -> Option<Timestamp> {
+        self.get(caller, key)?.held_time()
+    }
+
+    fn raise(&mut self, (caller, key): (Identity, u128), time: Timestamp) {
+        if self.time_in((caller, key)) < Some(time) {
+            self.write(
+                caller,
+                key,
+                NEVER,
+                &KeyedReceipt::holding(&time.to_packed()),
+            );
+        }
+    }
+}
+
+impl KeyedReceipt {
+    fn held_time(&self) -> Option<Timestamp> {
+        Timestamp::from_packed(self.held()?).ok()
+    }
+}
+
+fn own_horizon(caller: Identity) -> (Identity, u128) {
+    match caller.is_owner() {
+        true => (caller, HORIZON),
+        false => (Identity::WORLD, PLAYERS_HORIZON),
+    }
+}
+
+fn retained_since(time: Timestamp) -> Timestamp {
+    Timestamp(RETAINED + time.0.clamp(0, RETAINED - 2))
+}

@@ -1,0 +1,184 @@
+//! Keyed requests that are retried after their receipts' lifetime.
+
+use std::time::Duration;
+
+use reprise_types::input::{Action, Input};
+use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
+use reprise_types::{Answer, ErrorCode, Identity, Timestamp};
+use reprise_world::World;
+
+use crate::stage::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const PLAYER: Identity = Identity::account(2);
+const BACKEND: Identity = Identity::administrator(1);
+const SUPPORT: Identity = Identity::administrator(2);
+
+fn stage() -> Stage {
+    let mut stage = Stage::over(Stage::new().world.at_newest_revision());
+    stage.ran();
+    stage
+}
+
+fn request(caller: Identity, key: u128) -> Input {
+    keyed(caller, key, invoke("act", key as u8))
+}
+
+fn dated(input: Input, date: Timestamp) -> Input {
+    Input::Dated(Box::new(input.keyed().unwrap().clone()), date)
+}
+
+fn is_expired(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(it) if it.code == ErrorCode::KeyExpired)
+}
+
+/// Lets time pass in a world that has ticks for other reasons, and then takes it through a snapshot.
+fn wait(stage: &mut Stage, duration: Duration) {
+    stage.wait(duration);
+    stage.apply([Input::Tick]);
+    stage.world = World::restore(runtime(), stage.world.freeze()).unwrap();
+}
+
+#[test]
+fn an_administrators_key_is_kept_for_a_day_and_a_players_is_not() {
+    let mut stage = stage();
+    let first = stage.answer(request(BACKEND, 1));
+    stage.answer(request(PLAYER, 2));
+    wait(&mut stage, RECEIPT_LIFETIME + SECOND);
+    assert_eq!(stage.world.next_due(), None, "an idle world stays idle");
+
+    wait(&mut stage, KEY_RETENTION);
+    assert_eq!(stage.answer(request(BACKEND, 1)), first);
+    stage.answer(request(PLAYER, 2));
+    assert_eq!(stage.ran(), ["act(1)", "act(2)", "act(2)"]);
+
+    wait(&mut stage, RECEIPT_LIFETIME + SECOND);
+    assert_eq!(stage.world.receipt_bytes(), 0);
+}
+
+#[test]
+fn a_key_with_a_date_is_refused_once_its_receipt_has_gone() {
+    let mut stage = stage();
+    let requests = [(BACKEND, 1), (PLAYER, 2)].map(|(who, key)| dated(request(who, key), START));
+    stage.apply(requests.clone());
+
+    wait(&mut stage, HOUR);
+    assert!(matches!(stage.answer(requests[0].clone()), Answer::Ran(_)));
+    assert!(is_expired(&stage.answer(requests[1].clone())));
+    wait(&mut stage, KEY_RETENTION + HOUR);
+    assert!(is_expired(&stage.answer(requests[0].clone())));
+
+    value(stage.answer(dated(request(PLAYER, 3), stage.now)));
+    assert_eq!(stage.ran(), ["act(1)", "act(2)", "act(3)"]);
+}
+
+#[test]
+fn a_key_from_days_before_the_newest_is_refused_though_no_receipt_has_gone() {
+    let mut stage = stage();
+    value(stage.answer(dated(request(SUPPORT, 1), START)));
+
+    assert!(is_expired(
+        &stage.answer(dated(request(BACKEND, 2), START - KEY_RETENTION * 2))
+    ));
+    value(stage.answer(dated(request(BACKEND, 3), START - KEY_RETENTION)));
+}
+
+#[test]
+fn neither_the_worlds_clock_nor_another_callers_gets_a_new_key_refused() {
+    let year = KEY_RETENTION * 365;
+    let mut stage = stage();
+    for caller in [PLAYER, BACKEND] {
+        value(stage.answer(dated(request(caller, 1), START + year)));
+        value(stage.answer(dated(request(caller, 2), START)));
+    }
+
+    wait(&mut stage, year * 2);
+    wait(&mut stage, year);
+
+    for caller in [PLAYER, BACKEND] {
+        value(stage.answer(dated(request(caller, 3), START + SECOND)));
+    }
+}
+
+#[test]
+fn a_restored_world_knows_the_retained_receipts_and_the_horizons() {
+    let mut original = stage();
+    let first = original.answer(request(BACKEND, 1));
+    original.answer(dated(request(PLAYER, 2), START));
+    wait(&mut original, HOUR);
+
+    let mut restored = Stage::over(Stage::unpublished().world.at_newest_revision());
+    for step in original.world.restoration(100).unwrap() {
+        value(restored.ask(Action::Restore(step)));
+    }
+    wait(&mut restored, HOUR);
+
+    assert_eq!(restored.answer(request(BACKEND, 1)), first);
+    assert!(is_expired(
+        &restored.answer(dated(request(PLAYER, 2), START))
+    ));
+}
+
+/// A refusal is kept like a result, and adds no row to the game's tables.
+fn junk(key: u128) -> Input {
+    keyed(BACKEND, key, invoke("nothing", ()))
+}
+
+/// Gives the log lines of ten lifetimes in which the backend is busy, on nodes that are nearly full.
+fn be_busy(stage: &mut Stage, request: impl Fn(u128, Timestamp) -> Input) -> usize {
+    stage.apply([Input::Cap(Some(1 << 20))]);
+    let mut lines = 0;
+    for round in 1..=10 {
+        for key in round * 10_000..round * 10_000 + 5_000 {
+            let answer = stage.answer(request(key, stage.now));
+            assert_eq!(never_runs(answer), ErrorCode::UnknownReducer);
+        }
+        stage.now = stage.now + RECEIPT_LIFETIME + SECOND;
+        while stage.world.next_due().is_some() {
+            stage.apply([Input::Tick]);
+            lines += stage.out.logs.len();
+        }
+        assert!(stage.world.receipt_bytes() < 5 << 20);
+    }
+    lines
+}
+
+#[test]
+fn a_busy_backend_is_not_refused_and_takes_no_undated_keys_room() {
+    let mut stage = stage();
+    let rare = [request(BACKEND, 1), request(SUPPORT, 2)];
+    let first = stage.apply(rare.clone());
+
+    let lines = be_busy(&mut stage, |key, now| dated(junk(key), now));
+
+    assert_eq!((stage.apply(rare), lines), (first, 0));
+    assert!(is_expired(&stage.answer(dated(junk(10_000), START))));
+    value(stage.answer(dated(request(SUPPORT, 3), START)));
+}
+
+#[test]
+fn a_busy_backend_without_dates_loses_only_its_own_receipts_and_is_warned() {
+    let mut stage = stage();
+    let first = stage.answer(request(SUPPORT, 2));
+
+    let lines = be_busy(&mut stage, |key, _| junk(key));
+
+    assert_eq!(stage.answer(request(SUPPORT, 2)), first);
+    assert!((1..=2).contains(&lines), "{lines}");
+}
+
+#[test]
+fn a_late_retry_of_a_publish_that_was_superseded_is_not_told_that_it_is_live() {
+    let mut stage = stage();
+    let first = keyed(BACKEND, 1, publish(crate::recorder::failing("roll"), None));
+    stage.answer(first.clone());
+    stage
+        .upgrade(crate::recorder::failing("hoard"), None)
+        .unwrap();
+    wait(&mut stage, HOUR);
+
+    let reprise_world::NoticeBody::Concluded { end, .. } = stage.notice(first) else {
+        panic!("it was taken for new")
+    };
+    assert_eq!(never_runs(end), ErrorCode::Superseded);
+}
