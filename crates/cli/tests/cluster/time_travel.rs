@@ -159,9 +159,9 @@ fn a_duplicated_item_is_traced_to_one_call_which_the_fix_refuses_and_a_restore_u
         .reads(&["publish", "-w", "mended", fix.to_str().unwrap()])
         .unwrap();
     for table in ["item", "offer", "purse", "ledger"] {
-        let then = operator.reads(&["export", table, "--at", &before_theft]);
+        let then = operator.reads(&["export", table, "--plain", "--at", &before_theft]);
         assert!(
-            operator.reads(&["export", table, "-w", "mended"]) == then,
+            operator.reads(&["export", table, "--plain", "-w", "mended"]) == then,
             "{table} differs"
         );
     }

@@ -81,6 +81,11 @@ impl Simulation {
         }
     }
 
+    /// Whether a deletion that has no nonce may be refused.
+    pub(super) fn has_used_the_bare_name(&self) -> bool {
+        directory::last_position(self.directory(), BARE_NAME).is_some()
+    }
+
     /// Only a world that was meant is deleted. Unless that was forced, it has ended first.
     pub(crate) fn review_deletions(&self) -> Checked {
         let deletions = &self.fleet.deletions;

@@ -225,6 +225,7 @@ impl Simulation {
         use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
         let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
             || error.code.is_transient()
+            || error.code == ErrorCode::NonceRequired && self.has_used_the_bare_name()
             || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
             || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));
         require!(Promise::NoBreakdown, is_excused, "an order fails: {error}");

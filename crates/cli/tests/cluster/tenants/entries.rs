@@ -147,7 +147,7 @@ fn a_timer_with_a_large_row_does_not_fill_the_nodes() {
     wait_until("the timers", || {
         NODES.iter().any(|&it| position(it) > Some(enough))
     });
-    let path = "worlds/t-1/import/thing?replace=true";
+    let path = "worlds/t-1/import/thing?replace=true&allow_empty=true";
     let delete = |node| stage.http(node, "POST", path, &stage.token, b"");
     stage.insist(NODES, delete).success().unwrap();
 
