@@ -30,6 +30,7 @@ and the world's log warns of it once an hour.
 - Each administrator has a horizon for what lack of room has dropped, so a busy backend does not narrow the margin of anyone else's clock. Players share one, since their identities are free.
   A player whose clock is over ten minutes slow, and who sends UUIDv7s over HTTP, can therefore be refused. That cannot be told from a late retry.
 - The shared horizon also follows 25 to 26 hours behind the newest administrator's key. Otherwise a two-day-old key would work in a studio's tests, and be refused only in a world that had been live for a day.
+- If a client's clock and the world's time are far ahead together, a horizon follows them and stays there. Dated keys are then refused until the true time has caught up, and only undated ones work.
 - If the command's own new key is refused, no attempt was in doubt, so its clock is slow. It sends the request again with an undated key. An operator is never locked out by a clock.
 
 The end of a superseded publish is kept for only ten minutes. With its receipt retained and that gone, the first version would have told a late retry that its module was live. It is told `superseded`.
