@@ -8,9 +8,11 @@ pub(crate) const MAX_ADDRESS_BYTES: usize = 256;
 pub(crate) const MAX_TOKENS: usize = 4096;
 pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
 
-/// The rows in which the directory remembers how far deleted worlds had come.
+/// The rows that names share, in which the directory remembers how far their deleted worlds had come.
 pub(crate) const PREDECESSOR_ROWS: u64 = 1024;
-/// Names share those rows. A position beyond this has a row of its own, so that no tenant's claim can make
+/// Each name has a row of its own until there are this many rows in all, which take a few megabytes.
+pub(crate) const MAX_PREDECESSORS: u64 = 65_536;
+/// A position beyond this always has a row of its own, so that no tenant's claim can make
 /// another's world begin anywhere near the highest position to which a world may leap.
 pub(crate) const MAX_SHARED_POSITION: u64 = 3 << 50;
 

@@ -57,9 +57,9 @@ records! {
         count: u64,
     }
 
-    /// How far the deleted worlds of some names had come. Names share rows, so that there are only so many.
+    /// How far the deleted worlds of some names had come. Once there are many, names share rows.
     Predecessor {
-        /// A few bits of the hash of those names.
+        /// The hash of the name, or a few bits of it if the row is shared.
         names: u64,
         /// The highest position that any of them is known to have reached.
         position: u64,

@@ -125,6 +125,8 @@ features! {
     directory_notes_departures: 5,
     /// The directory joins the records of deleted worlds whose ids are adjacent.
     directory_joins_deletions: 5,
+    /// The directory gives each deleted name a row of its own while it has room, so no new name is taken for used.
+    directory_tells_names_apart: 6,
     /// The directory records the memory that each node uses beside its worlds.
     directory_notes_overhead: 5,
     /// A node may be drained only if a full set of voters remains, even while the cluster is still growing.

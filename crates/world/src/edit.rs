@@ -21,9 +21,30 @@ const OPTIONS_MARK: &str = "@options ";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// `None` if that is not known, in which case the row is checked in any world.
-    pub world: Option<WorldNonce>,
+    pub world: Option<StampedWorld>,
     /// What the row and its table held.
     pub version: Version,
+}
+
+/// What a stamp says of its world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StampedWorld {
+    nonce: WorldNonce,
+    /// A restore or a rewind changes the nonce, and keeps this.
+    name_hash: u32,
+}
+
+/// Where a stamped row comes from, as seen from the world that it is imported into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// That very world.
+    Same,
+    /// Another of its name, such as the one from which it was restored.
+    Namesake,
+    /// A world of another name. Its rows are written as a hand-written file's are.
+    Foreign,
+    /// Any of those.
+    Unknown,
 }
 
 /// Hashes of a row and its table, as they once were.
@@ -55,6 +76,8 @@ pub enum Expected {
     NoRow,
     /// Only the values that were exported.
     Exported(Version),
+    /// Only the values that were exported from another world of this name. It may also fill an empty table.
+    Inherited(Version),
 }
 
 /// What an import of edits did to its table. It is the import's result, packed in the order of [`Counts::ty`].
@@ -67,10 +90,30 @@ pub struct Counts {
 }
 
 impl Stamp {
-    /// Whether its row is checked for changes when it is imported into this world. Another world's rows have
-    /// nothing to do with this one's, and are written as a hand-written file's are.
-    pub fn is_checked_in(&self, world: Option<WorldNonce>) -> bool {
-        self.world.zip(world).is_none_or(|(from, to)| from == to)
+    /// Where its row comes from, for an import into this world.
+    pub fn provenance(&self, world: Option<StampedWorld>) -> Provenance {
+        match self.world.zip(world) {
+            None => Provenance::Unknown,
+            Some((from, to)) if from.nonce == to.nonce => Provenance::Same,
+            Some((from, to)) if from.name_hash == to.name_hash => Provenance::Namesake,
+            Some(_) => Provenance::Foreign,
+        }
+    }
+}
+
+impl StampedWorld {
+    /// The world that has this name and nonce.
+    pub fn new(name: &str, nonce: WorldNonce) -> Self {
+        let name_hash = xxh3_64(name.as_bytes()) as u32;
+        Self { nonce, name_hash }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (nonce, name_hash) = text.split_once('.')?;
+        Some(Self {
+            nonce: nonce.parse().ok()?,
+            name_hash: u32::from_str_radix(name_hash, 16).ok()?,
+        })
     }
 }
 
@@ -119,7 +162,7 @@ pub fn empty_replacement() -> Error {
 
 /// The stamp of each row of a whole table.
 pub fn stamps<'a, Rows: Iterator<Item = &'a [u8]>>(
-    world: Option<WorldNonce>,
+    world: Option<StampedWorld>,
     columns: &'a [Field],
     rows: impl Fn() -> Rows,
 ) -> impl Iterator<Item = Result<Stamp, Malformed>> {
@@ -147,7 +190,7 @@ pub(crate) fn hash_value(column: &Field, value: &[u8]) -> u32 {
 impl fmt::Display for Stamp {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.world {
-            Some(nonce) => write!(out, "{nonce}")?,
+            Some(world) => write!(out, "{}.{:08x}", world.nonce, world.name_hash)?,
             None => out.write_str(ANY_WORLD)?,
         }
         write!(out, "-{:016x}-", self.version.table)?;
@@ -170,10 +213,10 @@ impl FromStr for Stamp {
                 table: u64::from_str_radix(table, 16).ok()?,
                 values: values.iter().map(value).collect::<Option<_>>()?,
             };
-            let world = (world != ANY_WORLD)
-                .then(|| world.parse())
-                .transpose()
-                .ok()?;
+            let world = match world {
+                ANY_WORLD => None,
+                known => Some(StampedWorld::parse(known)?),
+            };
             Some(Self { world, version })
         };
         parse().ok_or(Malformed("it is not as an export wrote it"))

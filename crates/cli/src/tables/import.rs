@@ -6,6 +6,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use reprise_world::edit::StampedWorld;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
@@ -22,7 +23,7 @@ const NOTHING: &str = "nothing was imported";
   reprise import recipe recipes.jsonl --replace --world meadow
   reprise import account mended.jsonl --columns gold --world meadow")]
 pub(crate) struct Import {
-    /// The table. A row takes the place of any that has its primary key, unless it was exported from this world and
+    /// The table. A row takes the place of any that has its primary key, unless it was exported from a world of this name and
     /// that has changed since
     #[arg(value_parser = path_step)]
     table: String,
@@ -67,7 +68,8 @@ struct Transaction {
 impl Import {
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
         self.target = self.target.pinned().context(NOTHING)?;
-        let mut parts = Parts::new(self.open()?, self.target.nonce);
+        let world = (self.target.nonce).map(|it| StampedWorld::new(&self.target.world, it));
+        let mut parts = Parts::new(self.open()?, world);
         let (mut rows, mut foreign_rows) = (0, 0);
         let (mut position, mut counts) = (Json::Null, Some(Counts::default()));
         while position.is_null() || parts.has_more() {

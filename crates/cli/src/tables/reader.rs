@@ -6,8 +6,7 @@ use std::io::BufRead;
 use std::iter::Peekable;
 
 use anyhow::{Result, anyhow};
-use reprise_types::WorldNonce;
-use reprise_world::edit::{STAMP_FIELD, Stamp};
+use reprise_world::edit::{Provenance, STAMP_FIELD, Stamp, StampedWorld};
 use serde_json::{Map, Value};
 
 /// The most that a part has, unless one row is larger. It is nginx's default limit on a body.
@@ -35,7 +34,7 @@ pub(super) struct Part {
     /// JSON lines.
     pub(super) text: Vec<u8>,
     pub(super) rows: u64,
-    /// Those that were exported from another world, and so are not checked for changes.
+    /// Those that were exported from a world of another name, and so are not checked for changes.
     pub(super) foreign_rows: u64,
 }
 
@@ -45,7 +44,7 @@ pub(super) struct Parts {
 }
 
 impl Parts {
-    pub(super) fn new(rows: Rows, world: Option<WorldNonce>) -> Self {
+    pub(super) fn new(rows: Rows, world: Option<StampedWorld>) -> Self {
         let rows: Box<dyn Iterator<Item = _>> = Box::new(rows.map(move |row| {
             let row = row?;
             let stamp = row
@@ -56,7 +55,9 @@ impl Parts {
             Ok(Part {
                 text,
                 rows: 1,
-                foreign_rows: stamp.is_some_and(|it| !it.is_checked_in(world)).into(),
+                foreign_rows: stamp
+                    .is_some_and(|it| it.provenance(world) == Provenance::Foreign)
+                    .into(),
             })
         }));
         let rows = rows.peekable();

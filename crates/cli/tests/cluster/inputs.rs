@@ -133,6 +133,36 @@ fn mending_a_row_by_export_and_import_erases_no_change_made_meanwhile() {
 }
 
 #[test]
+fn an_export_erases_nothing_in_a_world_that_has_been_restored_under_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = format!("--archive={}/archive", folder.path().display());
+    let stage = Stage::start("bank", &["bank"], &[&archive]);
+    stage.run("open", json!({"first": 1, "count": 3, "balance": 10}));
+    let exported = pipe(&stage, "export account", "").unwrap();
+    let mended = exported.replace("\"balance\":10", "\"balance\":11");
+    stage.wait_for_archive();
+    stage.order("world delete bank --yes");
+    pipe(&stage, &format!("restore {archive}"), "").unwrap();
+    pipe(&stage, "import account", r#"{"id": 3, "balance": 500}"#).unwrap();
+
+    for words in ["import account", "import account --replace"] {
+        let refusal = pipe(&stage, words, &mended).unwrap_err();
+        assert_says(
+            &refusal,
+            "as from before a restore, and `balance` has changed",
+        );
+    }
+    assert_eq!(balances(&stage), [10, 10, 500]);
+    pipe(&stage, "import account", mended.lines().next().unwrap()).unwrap();
+    assert_eq!(balances(&stage), [11, 10, 500]);
+
+    // An empty table has nothing to lose.
+    pipe(&stage, "import account --replace --allow-empty", "").unwrap();
+    pipe(&stage, "import account", &exported).unwrap();
+    assert_eq!(balances(&stage), [10, 10, 10]);
+}
+
+#[test]
 fn mending_beside_transfers_and_through_a_failover_makes_and_loses_no_money() {
     let (stage, is_done) = (bank(), AtomicBool::new(false));
     let mend = || {

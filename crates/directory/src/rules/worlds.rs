@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use reprise_store::{Store, Tables};
 use reprise_types::membership::MAX_SEATS;
 use reprise_types::probe::planted;
-use reprise_types::{Data, NodeId, WorldId};
+use reprise_types::{Data, Features, NodeId, Revision, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies};
-use crate::limits::MAX_SHARED_POSITION;
+use crate::limits::{MAX_PREDECESSORS, MAX_SHARED_POSITION};
 use crate::placer::Placer;
 use crate::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
 use crate::{
@@ -96,11 +96,19 @@ pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> R
     put(store, &placement)
 }
 
-pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Ruled {
+pub(super) fn delete_at(
+    store: &mut Store,
+    (world, last): (WorldId, u64),
+    revision: Revision,
+) -> Ruled {
     if let Some(row) = crate::world(store.tables(), world) {
-        let names = match last <= MAX_SHARED_POSITION {
-            true => crate::shared_row(&row.name),
-            false => crate::own_row(&row.name),
+        let own = crate::own_row(&row.name);
+        let has_room = Features::at(revision).directory_tells_names_apart
+            && (store.tables().len(PREDECESSORS) < MAX_PREDECESSORS
+                || crate::position_in(store.tables(), own).is_some());
+        let names = match has_room || last > MAX_SHARED_POSITION {
+            true => own,
+            false => crate::shared_row(&row.name),
         };
         let before = crate::position_in(store.tables(), names);
         let predecessor = Predecessor {
@@ -115,9 +123,10 @@ pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Rul
 pub(super) fn delete_unmoved(
     store: &mut Store,
     (world, last, order): (WorldId, u64, u64),
+    revision: Revision,
 ) -> Ruled {
     match crate::placement(store.tables(), world) {
-        Some(placement) if placement.order == order => delete_at(store, (world, last)),
+        Some(placement) if placement.order == order => delete_at(store, (world, last), revision),
         _ => Ok(()),
     }
 }

@@ -5,7 +5,7 @@ use reprise_types::{
     Bytes, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce, json, row,
     wire,
 };
-use reprise_world::edit::{Edit, Expected, STAMP_FIELD, Stamp};
+use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp, StampedWorld};
 
 use crate::limits::MAX_IMPORT_BYTES;
 
@@ -15,7 +15,7 @@ pub(super) struct EditReader<'a> {
     fields: Vec<Field>,
     /// A bit for each column that is written, or is in the primary key.
     given: u64,
-    world: Option<WorldNonce>,
+    world: Option<StampedWorld>,
     /// Whether the request may have been meant for an earlier world of the name.
     is_ambiguous: bool,
 }
@@ -24,7 +24,7 @@ impl<'a> EditReader<'a> {
     pub(super) fn new(
         table: &Table,
         options: &'a ImportOptions,
-        world: Option<WorldNonce>,
+        world: Option<StampedWorld>,
         is_ambiguous: bool,
     ) -> Result<Self, Error> {
         let given = given_columns(table, options)?;
@@ -94,15 +94,15 @@ impl<'a> EditReader<'a> {
             Option::<String>::from_packed(columns.next().expect("the last field is the stamp"))?;
         let stamp = stamp.map(|it| it.parse::<Stamp>()).transpose()?;
 
-        let expected =
-            match stamp.filter(|it| it.is_checked_in(self.world) && !self.options.may_overwrite) {
-                // A stamp that names this world says which is meant, as a nonce does.
-                Some(stamp) if stamp.world.is_some() || !self.is_ambiguous => {
-                    Expected::Exported(stamp.version)
-                }
-                _ if self.is_ambiguous => Expected::NoRow,
-                _ => Expected::Anything,
-            };
+        let stamp = stamp.filter(|_| !self.options.may_overwrite);
+        let expected = match stamp.map(|it| (it.provenance(self.world), it.version)) {
+            // A stamp that names this world says which is meant, as a nonce does.
+            Some((Provenance::Same, version)) => Expected::Exported(version),
+            _ if self.is_ambiguous => Expected::NoRow,
+            Some((Provenance::Unknown, version)) => Expected::Exported(version),
+            Some((Provenance::Namesake, version)) => Expected::Inherited(version),
+            Some((Provenance::Foreign, _)) | None => Expected::Anything,
+        };
         Ok(Edit {
             columns: self.given,
             values: values.into(),

@@ -18,6 +18,8 @@ pub(crate) struct Deletions {
     orders: Vec<(WorldRow, bool)>,
     /// The worlds that some copy knows to have ended.
     ended: BTreeSet<WorldId>,
+    /// How many deletions have been sent without a nonce, less those that have been refused for that.
+    bare_requests: usize,
 }
 
 impl Deletions {
@@ -77,13 +79,16 @@ impl Simulation {
             idle_at: None,
         };
         if let Some(node) = self.choose_node_for(&order, &row.name) {
+            self.fleet.deletions.bare_requests += usize::from(nonce.is_none());
             self.ask_of_world(node, RequestKind::Fleet(order), row.name, nonce);
         }
     }
 
-    /// Whether a deletion that has no nonce may be refused.
-    pub(super) fn has_used_the_bare_name(&self) -> bool {
-        directory::last_position(self.directory(), BARE_NAME).is_some()
+    /// Counts a refusal for lack of a nonce, and says whether a deletion has earned it.
+    pub(super) fn excuse_nonce_refusal(&mut self) -> bool {
+        let left = self.fleet.deletions.bare_requests.checked_sub(1);
+        self.fleet.deletions.bare_requests = left.unwrap_or(0);
+        left.is_some() && directory::last_position(self.directory(), BARE_NAME).is_some()
     }
 
     /// Only a world that was meant is deleted. Unless that was forced, it has ended first.

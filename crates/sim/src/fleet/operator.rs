@@ -221,11 +221,11 @@ impl Simulation {
 
     /// An order may come too early for its world, or too late for its node. In a fleet the directory
     /// also says no to what would take a vote away.
-    pub(crate) fn order_refused(&self, error: &Error) -> Checked {
+    pub(crate) fn order_refused(&mut self, error: &Error) -> Checked {
         use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
         let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
             || error.code.is_transient()
-            || error.code == ErrorCode::NonceRequired && self.has_used_the_bare_name()
+            || error.code == ErrorCode::NonceRequired && self.excuse_nonce_refusal()
             || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
             || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));
         require!(Promise::NoBreakdown, is_excused, "an order fails: {error}");

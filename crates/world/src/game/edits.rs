@@ -42,10 +42,32 @@ impl<'a> CheckedEdit<'a> {
         key
     }
 
-    /// The row that takes the place of `current`, if this edit may overwrite that.
-    pub(super) fn apply_to(&self, current: Option<&[u8]>) -> Result<Vec<u8>, Error> {
+    /// The row that takes the place of `current`, if this edit may overwrite that. `was_empty` is true of a table
+    /// that had no rows when the import began.
+    pub(super) fn apply_to(
+        &self,
+        current: Option<&[u8]>,
+        was_empty: bool,
+    ) -> Result<Vec<u8>, Error> {
+        let Expected::Inherited(_) = self.edit.expected else {
+            return self.merge(current, true);
+        };
+        self.merge(current, !was_empty)
+            .map_err(|error| match error.code {
+                ErrorCode::RowChanged => error.code.because(format!(
+                    "it comes from another world of this name, as from before a restore, and {}",
+                    error.message
+                )),
+                _ => error,
+            })
+    }
+
+    fn merge(&self, current: Option<&[u8]>, heeds_stamp: bool) -> Result<Vec<u8>, Error> {
         let (columns, values) = (&self.table.columns, self.values());
-        let exported = self.exported_values(&values)?;
+        let exported = match heeds_stamp {
+            true => self.exported_values(&values)?,
+            false => None,
+        };
         let Some(current) = current else {
             return match values.iter().position(Option::is_none) {
                 _ if exported.is_some() => {
@@ -72,8 +94,12 @@ impl<'a> CheckedEdit<'a> {
 
     /// The hash of its table when it was exported, if it was.
     pub(super) fn exported_table(&self) -> Option<u64> {
+        self.version().map(|it| it.table)
+    }
+
+    fn version(&self) -> Option<&Version> {
         match &self.edit.expected {
-            Expected::Exported(version) => Some(version.table),
+            Expected::Exported(version) | Expected::Inherited(version) => Some(version),
             Expected::Anything | Expected::NoRow => None,
         }
     }
@@ -101,7 +127,7 @@ impl<'a> CheckedEdit<'a> {
 
     /// The hashes of what was exported. A line that has been given another primary key is a new row, and has none.
     fn exported_values(&self, values: &[Option<&[u8]>]) -> Result<Option<&[u32]>, Error> {
-        let Expected::Exported(Version { values: hashes, .. }) = &self.edit.expected else {
+        let Some(Version { values: hashes, .. }) = self.version() else {
             return Ok(None);
         };
         if hashes.len() != values.len() {

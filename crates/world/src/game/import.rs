@@ -73,6 +73,7 @@ impl Game {
             }
         }
         let mut writer = Writer {
+            was_empty: self.tables().len(id) == 0,
             store: &mut self.store,
             id,
             table,
@@ -96,6 +97,8 @@ struct Writer<'a> {
     id: TableId,
     table: &'a Table,
     revision: Revision,
+    /// Whether the table had no rows when the import began.
+    was_empty: bool,
     replaced_bytes: u64,
     counts: Counts,
 }
@@ -147,7 +150,9 @@ impl Writer<'_> {
         let key = edit.key();
         keys.push((xxh3_128(&key), number));
         let current = self.store.tables().get(self.id, &key);
-        let row = edit.apply_to(current).map_err(in_row(number))?;
+        let row = edit
+            .apply_to(current, self.was_empty)
+            .map_err(in_row(number))?;
         match current {
             Some(current) if current == row => {
                 self.counts.unchanged += 1;

@@ -46,6 +46,20 @@ fn a_position_that_only_a_claim_can_reach_moves_no_other_name() {
     assert_eq!(others.max(), Some(Position(7)));
 }
 
+#[test]
+fn a_new_name_is_not_taken_for_that_of_a_deleted_world() {
+    let mut stage = Stage::over(founded().world.at_newest_revision());
+    for number in 0..200 {
+        let created = value(stage.ask(create(&format!("old{number}"), number)));
+        let id = WorldId(u64::from_packed(&created).unwrap());
+        value(stage.ask(Action::Invoke(calls::delete_world(id, Position(number)))));
+    }
+
+    let last = |name: String| directory::last_position(stage.world.tables(), &name);
+    assert!((0..200).all(|it| last(format!("old{it}")) == Some(Position(it))));
+    assert!((0..20_000).all(|it| last(format!("new{it}")).is_none()));
+}
+
 fn newcomer(name: &str, duty: Duty) -> Newcomer {
     Newcomer {
         name: name.into(),
