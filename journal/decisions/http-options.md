@@ -20,8 +20,9 @@ A request that is held up outside the node cannot be told from a new one, so a b
 | Always require the nonce | Simple, and breaks every script that deletes a world or replaces a table, though most names are used once |
 | **Require it if the name may have had an earlier world** | Chosen. The directory already knows that, to keep positions from being used twice |
 
-The directory keeps that in 1,024 rows that names share, and after an accepted loss it takes every name for used. So a name that is new is sometimes refused too, and nearly always in a cluster that has deleted thousands of worlds.
-Programs should therefore always send the nonce, and the manual says so. Recording every deleted name would be exact, and would grow for ever.
+The directory kept that in 1,024 rows that names share. So after 100 deletions a new name was refused one time in eleven, and a script that had passed its tests would fail by chance. Recording every deleted name
+would be exact, and would grow for ever. From revision 6 each has a row of its own until there are 65,536, and only later ones share. Deletions from before that revision stay in shared rows,
+and after an accepted loss every name is taken for used. Programs should therefore always send the nonce, and the manual says so.
 
 A plain import destroys only if it overwrites a row, which only the world can tell. Without a nonce, its rows are marked as new, and the world refuses one that is not.
 A step of a restore cannot touch a live world, a quota belongs to the name, and a read copy has nothing of its own, so those need no nonce.

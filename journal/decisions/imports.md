@@ -21,17 +21,19 @@ The missing rule: an import overwrites only what its sender has seen or has aske
 | One hash of the row, in its line | It cannot tell a purchase of gems from a conflicting change of gold, so `--columns gold` would be refused for an active player nearly always |
 | **A hash of each column, in its line** | Chosen. It takes 8 digits a column, and misses a change once in 2³² |
 
-The stamp, `@exported`, also has the world's nonce and a hash of the whole table.
+The stamp, `@exported`, also has the world's nonce, a hash of its name and a hash of the whole table.
 
-- The nonce is what keeps staging-to-production easy: another world's stamps are passed over. The name would not do, since a developer's cluster and the live one use the same names.
-  The price is that a world which is restored between the export and the import counts as another. The command says so when it happens.
+- The stamps of a world of another name are passed over, which keeps staging-to-production easy. The first version went by the nonce alone, since a developer's cluster and the live one use the same names.
+  But a restore or a rewind changes the nonce, and is just when people mend rows: a purchase made after the restore was erased, with a note printed afterwards, and none over HTTP.
+  So the stamp has a hash of the name too, and a namesake's rows are checked. Copying a table from a developer's cluster then needs `--plain` or `--overwrite`, and the refusal says so, which is the cheaper mistake.
+  A namesake's rows may fill an empty table, as when a world has been made again. Letting them add any missing row would bring back an item that had been spent.
 - The table's hash is for `--replace`. A row that the file lacks may have been taken out of it, or added to the table since, and nothing in the lines that remain can say which.
 - A value that is already what the import would write is never a conflict, so importing a file again after an unknown outcome works.
 - A line whose key has been edited is a new row, which people make by copying one. It may not land on an existing row.
 
 Skipping the unedited lines of a file, as a three-way merge would, was rejected. Someone who imports an old export to put rows back would be told "imported", and have nothing put back.
 
-The stamp costs 57 bytes a line and 8 for each column after the first. For the bank's two columns that triples an export: 500,000 rows take 48 MB and not 16. On a busy machine, with debug builds, exporting them took 11.6 s
+The stamp costs 66 bytes a line (57 when these were measured) and 8 for each column after the first. For the bank's two columns that triples an export: 500,000 rows take 48 MB and not 16. On a busy machine, with debug builds, exporting them took 11.6 s
 against 4.0 s, importing them again 12.2 s against 4.3 s, and importing a hand-written file of them 7.3 s against 5.4 s. A thousand rows take 0.06 to 0.09 s either way. `--plain` gives the old file.
 
 ## The log
