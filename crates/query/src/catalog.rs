@@ -1,6 +1,6 @@
 //! The way in: a schema with its visibility rules, which turns text into queries for a viewer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::IndexPredicate;
@@ -9,9 +9,9 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
+use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::live::audit::{check, seal_of};
-use crate::plan::{Cover, Filter, RowRef, Scope};
+use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Condition, Select};
 use crate::{LiveQuery, Query, bad_query};
 
@@ -87,6 +87,39 @@ impl Catalog {
             let predicate = move |row: &[u8]| filter.accepts(RowRef::new(schema.table(id), row));
             Some((id, Arc::new(predicate) as IndexPredicate))
         })
+    }
+
+    /// Fails if a personal rule lacks an index that it needs, and names them all. It is for a module that is
+    /// about to be published. A world that has such a rule already must still load, so [`Self::new`] allows it.
+    pub fn check_indexes(&self) -> Result<(), Error> {
+        let missing = self.missing_indexes();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let needs = missing.iter().take(MAX_NAMED_INDEXES);
+        let needs = Vec::from_iter(needs.map(|it| it.describe(&self.schema))).join("; ");
+        Err(ErrorCode::BadModule.because(format!(
+            "{needs}. Declare an index that starts with those columns: without one, the cost of a \
+             player's query shows how many rows are hidden"
+        )))
+    }
+
+    /// The indexes without which a personal rule would have players' queries pay for hidden rows.
+    pub fn missing_indexes(&self) -> BTreeSet<MissingIndex> {
+        let visible_rows = |id| {
+            let rule = self.rule(id).filter(|it| it.has_personal_test())?;
+            let mut scope = Scope::new(self, Identity::account(1));
+            scope.add(&self.schema.table(id).name, id).ok()?;
+            // A rule that is too large to bind lets no query run.
+            let filter = scope.bind_rule(rule).ok()?.into_rule();
+            Some(Selection::new(&scope.sources[0], filter))
+        };
+        let ruled = (0..self.rules.len() as u16)
+            .map(TableId)
+            .filter_map(visible_rows);
+        ruled
+            .flat_map(|it| it.missing_indexes(&self.schema))
+            .collect()
     }
 
     fn seal_of_rules(&self) -> u64 {

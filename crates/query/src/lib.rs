@@ -21,6 +21,7 @@ pub use live::{
     Watcher, merge_delta,
 };
 pub use once::Query;
+pub use plan::MissingIndex;
 
 use reprise_types::{Error, ErrorCode};
 

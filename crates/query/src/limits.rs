@@ -30,6 +30,10 @@ pub(crate) const MAX_REGIONS: usize = 32;
 pub(crate) const MAX_REGION_SPANS: usize = 2 * MAX_LISTED_VALUES;
 /// Index ranges that the lists on several columns may multiply to.
 pub(crate) const MAX_INDEX_RANGES: usize = 1024;
+/// The values that stand for what a subquery finds, when a rule is checked for the indexes that it needs.
+pub(crate) const MAX_SAMPLES: usize = 32;
+/// The missing indexes that the refusal of one module names.
+pub(crate) const MAX_NAMED_INDEXES: usize = 20;
 /// A row counts against a budget once more for each this many bytes.
 pub(crate) const BYTES_PER_ROW_CHARGE: usize = 1024;
 /// Trying a filter on a row counts as one more row for each this much work beyond the first. A pattern

@@ -3,7 +3,9 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use super::{Column, ColumnSet, Filter};
+use reprise_types::{Table, Type};
+
+use super::{Column, ColumnSet, Filter, without_option};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Cover {
@@ -53,6 +55,16 @@ impl Cover {
 }
 
 impl Filter {
+    /// The columns by which it finds one player's rows: identities, and those that it tests against a subquery.
+    pub(super) fn personal_columns(&self, side: usize, table: &Table) -> ColumnSet {
+        let is_identity =
+            |&place: &u16| *without_option(&table.columns[usize::from(place)].ty) == Type::Identity;
+        let identities = self.columns(side).places().filter(is_identity);
+        let subqueries = self.subqueries().into_iter();
+        let looked_up = subqueries.filter_map(|it| Some(it.subject.column()?.place));
+        identities.chain(looked_up).collect()
+    }
+
     /// A filter on the first side, as it would be on another.
     pub(crate) fn on_side(&self, side: usize) -> Self {
         let Ok(filter) = self.with_columns(|it| Ok::<_, Infallible>(Column { side, ..it }));

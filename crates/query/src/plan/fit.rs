@@ -15,7 +15,7 @@ pub(crate) struct Merit {
     /// Each range holds at most one row.
     pub(super) is_unique: bool,
     /// It keeps to the viewer's own rows, which are mostly few.
-    is_guarded: bool,
+    pub(super) is_guarded: bool,
     pub(super) narrowness: u32,
     is_ordered: bool,
 }

@@ -169,13 +169,7 @@ impl<'a> Scope<'a> {
         .bind(rule)?
         .with_variants_listed(source.table);
 
-        let is_identity = |&place: &u16| {
-            *without_option(&self.field(Column { side, place }).ty) == Type::Identity
-        };
-        let identities = filter.columns(side).places().filter(is_identity);
-        let subqueries = filter.subqueries().into_iter();
-        let looked_up = subqueries.filter_map(|it| Some(it.subject.column()?.place));
-        self.sources[side].guarded = identities.chain(looked_up).collect();
+        self.sources[side].guarded = filter.personal_columns(side, source.table);
         self.sources[side].cover = self.catalog.cover(source.id).clone();
         Ok(filter)
     }

@@ -157,6 +157,21 @@ impl Subquery {
         }
     }
 
+    /// A set of the shape that its subject will be tested against, for judging a rule before there are any
+    /// rows. Unlike an [example](Self::example), it is as wide as it can be, so that it contradicts no other test.
+    pub(super) fn most_passing(&self, found: &ValueSet) -> ValueSet {
+        use Comparison::{AtLeast, AtMost, Equal, Greater, Less, NotEqual};
+
+        // These lie below and above the values of every type.
+        let (low, high) = (Datum::Number(0), Datum::Bytes(vec![u8::MAX].into()));
+        match self.test {
+            Test::In | Test::Compare(Equal) => found.clone(),
+            Test::NotIn | Test::Compare(NotEqual) => ValueSet::list([high]).complement(),
+            Test::Compare(Less | AtMost) => ValueSet::that_compare(AtMost, Cut::around(high)),
+            Test::Compare(Greater | AtLeast) => ValueSet::that_compare(AtLeast, Cut::around(low)),
+        }
+    }
+
     fn shifted(&self, value: &Datum<'static>, ty: &Type) -> [Cut; 2] {
         match (value, integer_range(without_option(ty))) {
             (Datum::Number(from_least), Some(range)) => {

@@ -140,6 +140,15 @@ impl Condition {
         }
     }
 
+    /// Whether any of its tests names the caller or has a subquery.
+    pub(crate) fn has_personal_test(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_personal_test),
+            Self::Not(inner) => inner.has_personal_test(),
+            test => test.is_personal_test(),
+        }
+    }
+
     /// Whether it is a single test, perhaps negated, that names the caller or has a subquery.
     pub(crate) fn is_personal_test(&self) -> bool {
         let is_caller = |it: &Literal| matches!(it, Literal::Caller);

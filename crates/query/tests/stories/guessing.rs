@@ -164,16 +164,18 @@ fn a_guess_at_what_a_rule_finds_costs_the_same_whether_it_is_right_or_wrong() {
     }
 }
 
-/// What is left of N40.
 #[test]
-#[should_panic = "N40"]
-fn a_query_costs_the_same_however_many_rows_a_rule_hides_where_no_index_suits_it() {
+fn a_query_costs_the_same_however_many_rows_a_rule_hides_or_the_rule_cannot_be_published() {
+    let unindexed = sea("owner = :caller", SHIP_INDEXES[0]);
+    unindexed.catalog.check_indexes().unwrap_err();
+
     let [few, many] = [1, 1000].map(|count| {
-        let mut game = sea("owner = :caller", SHIP_INDEXES[0]);
+        let mut game = sea("owner = :caller", SHIP_INDEXES[1]);
+        game.catalog.check_indexes().unwrap();
         (0..count).for_each(|id| launch(&mut game, id, 7, BOB));
         cost(&game, "SELECT * FROM ship WHERE x = 8")
     });
-    assert_eq!(few, many, "N40");
+    assert_eq!(few, many);
 }
 
 #[test]

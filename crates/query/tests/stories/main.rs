@@ -11,6 +11,7 @@ mod game;
 mod greed;
 mod guessing;
 mod many_to_one;
+mod needed_indexes;
 mod prying;
 mod refits;
 mod refusals;

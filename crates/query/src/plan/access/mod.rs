@@ -107,12 +107,17 @@ impl Access {
     ) -> Self {
         let rule = filter.rule_of(side);
         let predicate = source.cover.predicate_for(&rule).map(|it| &**it);
-        let ways = [
-            Self::level_by_level((source, &rule), side, filter, order),
-            Self::around_exceptions((source, &rule), side, filter, order),
-            Self::covering((source, &rule), predicate, side, filter, order),
-        ];
-        let chosen = ways.into_iter().flatten().max_by_key(|it| it.merit);
+        let best_for = |filter: &Filter, order| {
+            let ways = [
+                Self::level_by_level((source, &rule), side, filter, order),
+                Self::around_exceptions((source, &rule), side, filter, order),
+                Self::covering((source, &rule), predicate, side, filter, order),
+            ];
+            ways.into_iter().flatten().max_by_key(|it| it.merit)
+        };
+        // A viewer's conditions can be so many that the rule's regions are blurred along with theirs.
+        // The rule alone may then still keep to visible rows.
+        let chosen = best_for(filter, order).or_else(|| best_for(&rule, None));
         let plan = chosen.unwrap_or_else(|| {
             let by_rule = Self::covering((source, &Filter::ALWAYS), None, side, &rule, None);
             Self {
@@ -188,6 +193,11 @@ impl Access {
 
     pub(crate) fn is_ordered(&self) -> bool {
         self.order.is_some()
+    }
+
+    /// Whether it steps over rows that the viewer may not see, so that its cost shows about how many.
+    pub(super) fn has_hidden_rows(&self) -> bool {
+        self.has_hidden_rows
     }
 
     pub(crate) fn reads_nothing(&self) -> bool {
