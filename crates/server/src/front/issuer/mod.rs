@@ -3,6 +3,7 @@
 //! A thread fetches the keys, so that checking a token never waits for the network.
 
 mod keys;
+mod worlds;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -15,16 +16,26 @@ use jsonwebtoken::{Validation, decode, decode_header};
 use parking_lot::RwLock;
 use reprise_auth::{Account, Issuer};
 use reprise_types::{Error, ErrorCode};
-use serde::Deserialize;
+use serde_json::Value as Json;
 
 pub use self::keys::KeySource;
 use self::keys::Keys;
+pub use self::worlds::WorldsClaim;
 use crate::limits::{KEY_FETCH_GAP, KEY_REFRESH, TOKEN_LEEWAY};
 
-/// Checks the JWTs that one issuer makes for one audience.
+/// What a studio's tokens must say.
+pub struct ExpectedClaims {
+    /// Their `iss`.
+    pub issuer: String,
+    /// Their `aud` must include one of these.
+    pub audiences: Vec<String>,
+    /// Where they name their worlds.
+    pub worlds: WorldsClaim,
+}
+
+/// Checks the JWTs that one issuer makes.
 pub struct JwtIssuer {
-    name: String,
-    audience: String,
+    expected: ExpectedClaims,
     fetched: Arc<RwLock<Fetched>>,
     /// Asks for the keys again.
     wanted: SyncSender<()>,
@@ -36,15 +47,9 @@ struct Fetched {
     at: Option<Instant>,
 }
 
-#[derive(Deserialize)]
-struct Claims {
-    sub: String,
-    worlds: Option<Vec<String>>,
-}
-
 impl JwtIssuer {
     /// A file must be good at once. An issuer that is down does not keep a node from starting.
-    pub fn start(name: String, audience: String, source: KeySource) -> Result<Self> {
+    pub fn start(expected: ExpectedClaims, source: KeySource) -> Result<Self> {
         if let KeySource::File(_) = source {
             source.fetch()?;
         }
@@ -53,44 +58,79 @@ impl JwtIssuer {
         let thread = thread::Builder::new().name("keys".to_owned());
         thread.spawn(move || keep_fresh(&source, &shared, &wants))?;
         Ok(Self {
-            name,
-            audience,
+            expected,
             fetched,
             wanted,
         })
     }
 
-    /// The issuer may have begun to use a key since it was last asked.
-    fn unknown_key(&self, fetched: &Fetched) -> Error {
-        if fetched.at.is_some_and(|at| at.elapsed() < KEY_FETCH_GAP) {
-            return ErrorCode::Unauthenticated.because("the issuer has no key for that token");
+    /// The claims of a token that is genuine and in date. Each key that may have signed it is tried.
+    fn decode(&self, token: &str) -> Result<Json, Error> {
+        let header = decode_header(token).map_err(|it| self.refuse(&it))?;
+        let fetched = self.fetched.read();
+        let mut problem = "the issuer has no key for that token";
+        for key in fetched.keys.candidates(&header) {
+            // The key decides the kind of signature. A token must not, or a public key could be passed
+            // off as a shared secret.
+            let mut rules = Validation::new_for_family(key.family());
+            rules.set_required_spec_claims(&["iss", "aud", "sub", "exp"]);
+            rules.set_issuer(&[&self.expected.issuer]);
+            rules.set_audience(&self.expected.audiences);
+            (rules.validate_nbf, rules.leeway) = (true, TOKEN_LEEWAY.as_secs());
+
+            match decode(token, key, &rules) {
+                Ok(decoded) => return Ok(decoded.claims),
+                Err(error) if is_of_another_key(error.kind()) => {
+                    problem = "the token's signature is wrong";
+                }
+                Err(error) => return Err(self.refuse(&error)),
+            }
+        }
+
+        // Unless the token names a key that is known, the issuer may have begun to use a new one.
+        let is_fresh = fetched.at.is_some_and(|at| at.elapsed() < KEY_FETCH_GAP);
+        if is_fresh || fetched.keys.has_key_named_by(&header) {
+            return Err(ErrorCode::Unauthenticated.because(problem));
         }
         _ = self.wanted.try_send(());
-        ErrorCode::Unavailable.because("this node is asking the token's issuer for its keys")
+        Err(ErrorCode::Unavailable.because("this node is asking the token's issuer for its keys"))
+    }
+
+    fn refuse(&self, error: &jsonwebtoken::errors::Error) -> Error {
+        ErrorCode::Unauthenticated.because(match error.kind() {
+            ErrorKind::ExpiredSignature => "the token has expired".to_owned(),
+            ErrorKind::ImmatureSignature => "the token is not valid yet".to_owned(),
+            ErrorKind::InvalidIssuer => format!(
+                "the token is from another issuer; its `iss` must be exactly `{}`",
+                self.expected.issuer
+            ),
+            ErrorKind::InvalidAudience => "the token is for another audience".to_owned(),
+            ErrorKind::MissingRequiredClaim(claim) => format!("the token has no `{claim}`"),
+            _ => format!("the token is not a valid JWT: {:.200}", error.to_string()),
+        })
     }
 }
 
 impl Issuer for JwtIssuer {
     fn verify(&self, token: &str) -> Result<Account, Error> {
-        let header = decode_header(token).map_err(refuse)?;
-        let fetched = self.fetched.read();
-        let key = (fetched.keys.find(&header)).ok_or_else(|| self.unknown_key(&fetched))?;
-
-        // The key decides the kind of signature. A token must not, or a public key could be passed
-        // off as a shared secret.
-        let mut rules = Validation::new_for_family(key.family());
-        rules.set_required_spec_claims(&["iss", "aud", "sub", "exp"]);
-        rules.set_issuer(&[&self.name]);
-        rules.set_audience(&[&self.audience]);
-        (rules.validate_nbf, rules.leeway) = (true, TOKEN_LEEWAY.as_secs());
-
-        let Claims { sub, worlds } = decode(token, key, &rules).map_err(refuse)?.claims;
+        let claims = self.decode(token)?;
+        let no_subject = || ErrorCode::Unauthenticated.because("the token has no `sub`");
         Ok(Account {
-            issuer: self.name.clone(),
-            subject: sub,
-            worlds: worlds.unwrap_or_else(|| vec!["*".to_owned()]),
+            issuer: self.expected.issuer.clone(),
+            subject: claims["sub"].as_str().ok_or_else(no_subject)?.to_owned(),
+            worlds: self.expected.worlds.read(&claims)?,
         })
     }
+}
+
+/// Whether a failure may mean only that the wrong key was tried.
+fn is_of_another_key(failure: &ErrorKind) -> bool {
+    use ErrorKind::{InvalidEcdsaKey, InvalidKeyFormat, InvalidRsaKey, InvalidSignature};
+
+    matches!(
+        failure,
+        InvalidSignature | InvalidKeyFormat | InvalidEcdsaKey | InvalidRsaKey(_)
+    )
 }
 
 /// While the issuer cannot be reached, the keys that it last gave stay in use.
@@ -98,6 +138,9 @@ fn keep_fresh(source: &KeySource, fetched: &RwLock<Fetched>, wants: &Receiver<()
     loop {
         match source.fetch() {
             Ok(keys) => {
+                if keys.warnings != fetched.read().keys.warnings {
+                    (keys.warnings.iter()).for_each(|warning| tracing::warn!("{warning}"));
+                }
                 let at = Some(Instant::now());
                 *fetched.write() = Fetched { keys, at };
                 wants.try_iter().for_each(drop);
@@ -112,16 +155,4 @@ fn keep_fresh(source: &KeySource, fetched: &RwLock<Fetched>, wants: &Receiver<()
             return;
         }
     }
-}
-
-fn refuse(error: jsonwebtoken::errors::Error) -> Error {
-    ErrorCode::Unauthenticated.because(match error.kind() {
-        ErrorKind::ExpiredSignature => "the token has expired".to_owned(),
-        ErrorKind::ImmatureSignature => "the token is not valid yet".to_owned(),
-        ErrorKind::InvalidIssuer => "the token is from another issuer".to_owned(),
-        ErrorKind::InvalidAudience => "the token is for another audience".to_owned(),
-        ErrorKind::InvalidSignature => "the token's signature is wrong".to_owned(),
-        ErrorKind::MissingRequiredClaim(claim) => format!("the token has no `{claim}`"),
-        _ => format!("the token is not a valid JWT: {:.200}", error.to_string()),
-    })
 }
