@@ -229,8 +229,11 @@ pub(crate) const HISTORY_SEARCH_BYTES: u64 = 32 << 20;
 pub(crate) const HISTORY_TURN: Duration = Duration::from_secs(30);
 /// The JSON of one of them, beyond which its parts are left out.
 pub(crate) const HISTORY_TRANSACTION_BYTES: usize = 512 << 10;
-/// How long a scrape waits to hear from the directory that its token has not been revoked.
-pub(crate) const METRICS_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a scrape waits to hear from the directory that its token has not been revoked. That outlasts an
+/// election, and is within Prometheus's usual time-out.
+pub(crate) const METRICS_CHECK_TIMEOUT: Duration = Duration::from_secs(7);
+/// The shortest secret that a scraper may be given, so that none can be guessed.
+pub(crate) const LEAST_METRICS_TOKEN_BYTES: usize = 16;
 /// For how long a PostgreSQL portal gives out rows before an issued token is checked again. It must
 /// be within `Tuning::token_lease`.
 pub(crate) const PORTAL_LEASE: Duration = Duration::from_secs(1);

@@ -49,6 +49,8 @@ pub struct Defences {
     pub expiry: Option<Duration>,
     /// What one address may take of the public port.
     pub addresses: AddressLimits,
+    /// What a scraper may show for the metrics, in place of a token that the directory must vouch for.
+    pub metrics_tokens: crate::MetricsTokens,
 }
 
 /// What every node of a cluster but a confined reader shares, and nobody else may know.

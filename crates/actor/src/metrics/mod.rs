@@ -58,7 +58,7 @@ impl Metrics {
     }
 
     /// Fails unless the bearer may see every world. It goes by what this node has heard so far,
-    /// since it must work while the directory does not.
+    /// so the directory must first have been asked about an issued token.
     pub fn check(&self, bearer: &Bearer) -> Result<(), Error> {
         match self.directory() {
             Some(directory) => bearer.check(Need::Oversee, "", directory.tables()),

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use ipnet::IpNet;
 use reprise_auth::{Issuer, Keys, SignIn};
-use reprise_server::{AddressLimits, Defences, JwtIssuer, KeySource};
+use reprise_server::{
+    AddressLimits, Defences, ExpectedClaims, JwtIssuer, KeySource, MetricsTokens, WorldsClaim,
+};
 use reprise_tls::{CertificateFolder, Certified};
 
 const PRIVATE_NETWORKS: &str =
@@ -29,9 +32,17 @@ pub(super) struct Security {
     /// Accept players' JWTs whose `iss` is this
     #[arg(long, value_name = "URL", requires = "audience")]
     issuer: Option<String>,
-    /// Their `aud` must include this
+    /// Their `aud` must include this. Repeat it to accept any of several
     #[arg(long, requires = "issuer")]
-    audience: Option<String>,
+    audience: Vec<String>,
+    /// The claim in which they name their worlds, such as `custom:worlds`, or a JSON pointer such as
+    /// `/app_metadata/worlds`. If this is given, a token without that claim is refused [default: worlds]
+    #[arg(long, value_name = "NAME", requires = "issuer", value_parser = NonEmptyStringValueParser::new())]
+    worlds_claim: Option<String>,
+    /// The worlds of a token that lacks that claim. A name that ends in `*` stands for all that begin as it
+    /// does [default: all, unless --worlds-claim is given or another claim seems to name worlds]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "issuer")]
+    default_worlds: Option<Vec<String>>,
     /// The issuer's keys, as a JWKS [default: found by OpenID Connect discovery]
     #[arg(long, value_name = "FILE|URL", requires = "issuer")]
     issuer_keys: Option<String>,
@@ -41,6 +52,10 @@ pub(super) struct Security {
     /// Whether players with no token are let in [default: only if there is no --issuer]
     #[arg(long)]
     guests: Option<Guests>,
+    /// A file with a secret that opens `/metrics` and nothing else, even while the node is cut off.
+    /// It is read at the start, and may have several, one on each line
+    #[arg(long, value_name = "FILE")]
+    metrics_token_file: Option<PathBuf>,
     /// The connections that one address may have open
     #[arg(long, value_name = "COUNT", default_value_t = 256)]
     connections_per_address: usize,
@@ -106,7 +121,9 @@ impl Security {
 
         let peers = own.as_ref().zip(self.folder());
         let peers = peers.map(|(own, folder)| own.for_peers(&folder.authority()));
+        let metrics_tokens = self.metrics_token_file.as_deref().map(MetricsTokens::read);
         Ok(Defences {
+            metrics_tokens: metrics_tokens.transpose()?.unwrap_or_default(),
             expiry: own.iter().chain(&public).map(|it| it.expiry).min(),
             peer_tls: peers.transpose()?,
             public_tls: public.or(own).map(|it| it.for_clients()).transpose()?,
@@ -119,14 +136,21 @@ impl Security {
     }
 
     pub(super) fn sign_in(&self, keys: Keys) -> Result<SignIn> {
-        let issuer = self.issuer.clone().zip(self.audience.clone());
-        let issuer = issuer.map(|(name, audience)| {
+        let issuer = self.issuer.clone().map(|name| {
             let source = match self.issuer_keys.clone() {
                 None => KeySource::Discovered(name.clone()),
                 Some(url) if url.contains("://") => KeySource::Url(url),
                 Some(file) => KeySource::File(file.into()),
             };
-            JwtIssuer::start(name, audience, source).map(|it| Arc::new(it) as Arc<dyn Issuer>)
+            let expected = ExpectedClaims {
+                issuer: name,
+                audiences: self.audience.clone(),
+                worlds: WorldsClaim {
+                    name: self.worlds_claim.clone(),
+                    fallback: self.default_worlds.clone(),
+                },
+            };
+            JwtIssuer::start(expected, source).map(|it| Arc::new(it) as Arc<dyn Issuer>)
         });
         let lifetime = self.pass_seconds.map(|it| Duration::from_secs(it.into()));
         Ok(SignIn {

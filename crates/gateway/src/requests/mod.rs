@@ -392,7 +392,7 @@ impl Gateway {
                     .pending_requests
                     .remove(&ticket)
                     .expect("it was just prodded");
-                self.fail_or_show_less(pending, error);
+                self.fail(pending.requester, error);
             }
         }
         !self.pending_requests.is_empty()

@@ -2,7 +2,7 @@
 //! revoke them.
 
 use rand::Rng;
-use reprise_actor::{RequestKind, Ticket, TokenRequest};
+use reprise_actor::{Ticket, TokenRequest};
 use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
 use reprise_types::input::Action;
@@ -32,23 +32,6 @@ impl Gateway {
             self.leases.keep_renewing(self.now);
         }
         self.check_still_allowed(pending).map(|()| true)
-    }
-
-    /// For a request that has waited long enough. A status is wanted most when the directory does not
-    /// answer, so a token that is good as far as this node has heard gets the one that a player would.
-    pub(super) fn fail_or_show_less(&mut self, mut pending: PendingRequest, error: Error) {
-        let seems_good = (pending.unchecked.take()).is_some_and(|(bearer, need)| {
-            bearer
-                .check(need, &pending.name, self.directory.tables())
-                .is_ok()
-        });
-        if !(seems_good && matches!(pending.kind, RequestKind::Status)) {
-            return self.fail(pending.requester, error);
-        }
-        pending.caller = Identity::guest(0);
-        // The directory may yet answer under the old one.
-        let ticket = self.issue_ticket(0);
-        self.proceed(ticket, pending);
     }
 
     /// A request can take a minute. It takes no step, and is shown nothing, on an old check of its token.

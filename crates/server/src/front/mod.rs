@@ -6,3 +6,4 @@ pub(crate) mod http;
 pub(crate) mod issuer;
 pub(crate) mod metrics;
 pub(crate) mod postgres;
+pub(crate) mod scrapers;

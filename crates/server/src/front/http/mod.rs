@@ -65,6 +65,7 @@ pub(crate) struct Front {
     config: Config,
     tls: Option<Arc<ServerConfig>>,
     address_limiter: AddressLimiter,
+    metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     bodies: Arc<Bodies>,
@@ -90,6 +91,7 @@ impl Front {
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
+            metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),

@@ -10,9 +10,10 @@ use reprise_types::{Error, ErrorCode};
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{Front, HttpRequest, HttpResponse, respond};
+use super::{Front, HttpRequest, HttpResponse, respond, routes};
 use crate::front::address_limiter::Visit;
 use crate::limits::METRICS_CHECK_TIMEOUT;
+use crate::runtime::clock;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -44,18 +45,7 @@ impl Front {
     ) -> Result<HttpResponse, Error> {
         match probe {
             Probe::Metrics => {
-                let (bearer, token) = self.authenticate(request, visit).await?;
-                // The page is wanted most when no word can be had, and this node's listing must then do.
-                let permit = self.permit(&bearer, &token, ("", None), Need::Oversee);
-                if let Ok(Err(error)) = timeout(METRICS_CHECK_TIMEOUT, permit).await
-                    && matches!(
-                        error.code,
-                        ErrorCode::Unauthenticated | ErrorCode::Forbidden
-                    )
-                {
-                    return Err(error);
-                }
-                self.gauges.actors.check(&bearer)?;
+                self.check_scraper(request, visit).await?;
                 return self.metrics().await;
             }
             // A gateway that answers at all is turning.
@@ -66,6 +56,26 @@ impl Front {
             }
         }
         Ok(respond(200, &json!({"node": self.config.name})))
+    }
+
+    /// Fails unless the request may read the metrics. Only the owner's token and the node's own metrics
+    /// tokens are good without word from the directory.
+    async fn check_scraper(&self, request: &mut HttpRequest, visit: &Visit) -> Result<(), Error> {
+        // An address that has been guessing is not told whether this guess is right.
+        visit.check(clock::now().steady)?;
+        if routes::bearer_token(request).is_ok_and(|it| self.metrics_tokens.contains(it)) {
+            return Ok(());
+        }
+        let (bearer, token) = self.authenticate(request, visit).await?;
+        let permit = self.permit(&bearer, &token, ("", None), Need::Oversee);
+        match timeout(METRICS_CHECK_TIMEOUT, permit).await {
+            Ok(Ok(())) => self.gauges.actors.check(&bearer),
+            Ok(Err(error)) if error.code != ErrorCode::Unavailable => Err(error),
+            Ok(Err(_)) | Err(_) => Err(ErrorCode::Unavailable.because(
+                "this node cannot check with the directory that the token is still good; to read \
+                 metrics in an outage, use the secret in the node's --metrics-token-file",
+            )),
+        }
     }
 
     async fn health(&self, visit: &Visit) -> Result<(), Error> {

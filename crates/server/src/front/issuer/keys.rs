@@ -127,7 +127,10 @@ fn in_standard_form(listed: &Json) -> Result<Json> {
         let Some(text) = listed[part].as_str() else {
             continue;
         };
-        let text = text.trim_end_matches('=').replace('+', "-").replace('/', "_");
+        let text = text
+            .trim_end_matches('=')
+            .replace('+', "-")
+            .replace('/', "_");
         let bytes = URL_SAFE_NO_PAD.decode(text);
         let mut bytes = bytes.map_err(|_| anyhow!("its `{part}` is not Base64"))?;
         if listed["kty"] == "RSA" || listed["kty"] == "EC" {

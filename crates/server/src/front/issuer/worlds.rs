@@ -87,7 +87,9 @@ fn path_to_lookalike(value: &Json) -> Option<Vec<String>> {
     };
     match value {
         Json::Object(fields) => (fields.iter()).find_map(|(name, it)| through(name.clone(), it)),
-        Json::Array(items) => (0..).zip(items).find_map(|(place, it): (usize, _)| through(place.to_string(), it)),
+        Json::Array(items) => (0..)
+            .zip(items)
+            .find_map(|(place, it): (usize, _)| through(place.to_string(), it)),
         _ => None,
     }
 }
@@ -139,8 +141,14 @@ mod tests {
         ];
         let flat = flat.map(|name| (json!({name: ["ember"]}), name));
         let nested = [
-            (json!({"app_metadata": {"worlds": "ember"}}), "/app_metadata/worlds"),
-            (json!({"https://a.example/c": [{"World": "ember"}]}), "/https:~1~1a.example~1c/0/World"),
+            (
+                json!({"app_metadata": {"worlds": "ember"}}),
+                "/app_metadata/worlds",
+            ),
+            (
+                json!({"https://a.example/c": [{"World": "ember"}]}),
+                "/https:~1~1a.example~1c/0/World",
+            ),
         ];
 
         for (claims, name) in flat.into_iter().chain(nested) {
@@ -166,7 +174,12 @@ mod tests {
     fn a_list_may_be_written_in_a_string() {
         let read = |value| WorldsClaim::default().read(&json!({"worlds": value}));
 
-        for text in ["ember,eu-*", "ember eu-*", "[ember, eu-*]", r#"["ember","eu-*"]"#] {
+        for text in [
+            "ember,eu-*",
+            "ember eu-*",
+            "[ember, eu-*]",
+            r#"["ember","eu-*"]"#,
+        ] {
             assert_eq!(read(json!(text)).unwrap(), ["ember", "eu-*"]);
         }
         for nothing in [json!(""), json!("[]"), json!([])] {
