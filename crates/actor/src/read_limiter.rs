@@ -180,6 +180,7 @@ impl TokenBucket {
             .saturating_sub(READER_BURST);
         match purpose {
             Purpose::FirstView => wait.min(self.next_first_view_at.since(now)),
+            Purpose::Unsubscribe => Duration::ZERO,
             Purpose::Other => wait,
         }
     }
@@ -279,6 +280,22 @@ mod tests {
         assert!(ask(Purpose::FirstView, FIRST_VIEW_GAP / 2).is_err());
         assert!(ask(Purpose::Other, FIRST_VIEW_GAP).is_err());
         assert!(ask(Purpose::FirstView, FIRST_VIEW_GAP).is_ok());
+    }
+
+    #[test]
+    fn a_barred_player_may_unsubscribe_which_leaves_the_bar_and_their_next_first_view_alone() {
+        let (mut debts, tuning) = (Debts::default(), Tuning::default());
+        let reader = (Identity(7), Principal::One(Identity(7)));
+        debts.penalise(reader.0, Moment(0));
+        let mut ask = |purpose, after| debts.permit(reader, purpose, &tuning, Moment(0) + after);
+
+        assert!(ask(Purpose::Unsubscribe, Duration::ZERO).is_ok());
+        assert!(ask(Purpose::FirstView, Duration::ZERO).is_err());
+        let a_minute_of_rows = tuning.reader_rows_per_s as usize * 60;
+        (ask(Purpose::Unsubscribe, OVERRUN_PENALTY).unwrap()).charge(a_minute_of_rows);
+
+        assert!(ask(Purpose::Other, OVERRUN_PENALTY).is_err());
+        assert!(ask(Purpose::FirstView, OVERRUN_PENALTY).is_ok());
     }
 
     fn ask(debts: &mut Debts, guest: u16, address: Option<u8>) -> Result<Permit, Error> {

@@ -115,5 +115,7 @@ pub struct CatalogVersion {
 pub enum Purpose {
     /// The view of a connection that has none, as after reconnecting.
     FirstView,
+    /// A change of view that adds no query. It reads nothing, and is how a player in debt watches less.
+    Unsubscribe,
     Other,
 }

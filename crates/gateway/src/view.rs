@@ -120,8 +120,10 @@ impl View {
         }
     }
 
-    fn purpose(&self) -> Purpose {
+    fn purpose(&self, change: &Subscribe) -> Purpose {
         match self.queries.is_empty() {
+            // A resume searches the history even if it has no query.
+            _ if change.add.is_empty() && change.resume_from.is_none() => Purpose::Unsubscribe,
             true => Purpose::FirstView,
             false => Purpose::Other,
         }
@@ -256,7 +258,7 @@ impl Gateway {
                     recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,
-                    purpose: view.purpose(),
+                    purpose: view.purpose(change),
                 };
                 self.tell_view_actor(world, ToViews::Watch(watch));
             }
