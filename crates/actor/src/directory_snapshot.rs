@@ -11,6 +11,7 @@ use reprise_archive::Timeline;
 use reprise_directory as directory;
 use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Revision;
+use reprise_types::probe::planted;
 use reprise_types::{Error, ErrorCode, NodeId, Position, WorldId};
 use reprise_world::World;
 
@@ -20,7 +21,10 @@ use crate::{Config, Member};
 #[derive(Clone)]
 pub struct DirectorySnapshot {
     position: Position,
-    revision: Revision,
+    /// That of this node's copy of the directory, which may be wrong.
+    own_revision: Revision,
+    /// The latest that a majority of its voters have been seen to reach.
+    agreed_revision: Revision,
     tables: Arc<Tables>,
 }
 
@@ -39,14 +43,15 @@ impl UnauditedDirectory {
     pub fn of(directory: &World) -> Self {
         Self(DirectorySnapshot {
             position: directory.position(),
-            revision: directory.revision(),
+            own_revision: directory.revision(),
+            agreed_revision: Revision::FIRST,
             tables: Arc::new(directory.tables().clone()),
         })
     }
 
     /// Whether it is of the same point in the directory's history as that one.
     pub fn is_at(&self, other: &DirectorySnapshot) -> bool {
-        (self.0.position, self.0.revision) == (other.position, other.revision)
+        (self.0.position, self.0.own_revision) == (other.position, other.own_revision)
     }
 
     /// Checks every row against the hash, and every index against the rows.
@@ -83,9 +88,25 @@ impl DirectorySnapshot {
         self.position
     }
 
-    /// The directory's own, which no world goes beyond.
+    /// The cluster's revision, which no world goes beyond. What is done on the strength of a revision cannot
+    /// be undone, so a rise counts only once a majority of the directory's voters have borne it out.
     pub fn revision(&self) -> Revision {
-        self.revision
+        self.agreed_revision
+    }
+
+    /// The same snapshot, once a majority has had the hashes that this copy had there.
+    pub fn into_agreed(mut self) -> Self {
+        self.agreed_revision = self.own_revision;
+        self
+    }
+
+    /// Takes the cluster's revision from a snapshot that is agreed. Returns whether that changes it.
+    pub fn adopt_revision(&mut self, agreed: &Self) -> bool {
+        let revision = match planted("revise-by-an-unagreed-directory") {
+            true => self.own_revision,
+            false => agreed.agreed_revision,
+        };
+        std::mem::replace(&mut self.agreed_revision, revision) != revision
     }
 
     /// The directory's tables.

@@ -104,11 +104,16 @@ impl Running {
         }
         if let Some(agreed) = self.checks.take_agreed_directory() {
             let audited = self.directory.clone().filter(|it| agreed.is_at(it));
-            self.agreed_directory = Some(audited.map_or_else(|| self.audit(agreed), Ok)?);
+            let agreed = audited.map_or_else(|| self.audit(agreed), Ok)?;
+            self.agreed_directory = Some(agreed.into_agreed());
         }
         let latest = UnauditedDirectory::of(&self.world);
-        if !self.directory.as_ref().is_some_and(|it| latest.is_at(it)) {
-            let directory = self.audit(latest)?;
+        let unchanged = self.directory.clone().filter(|it| latest.is_at(it));
+        let has_moved = unchanged.is_none();
+        let mut directory = unchanged.map_or_else(|| self.audit(latest), Ok)?;
+        let has_risen =
+            (self.agreed_directory.as_ref()).is_some_and(|it| directory.adopt_revision(it));
+        if has_moved || has_risen {
             self.directory = Some(directory.clone());
             let world = WorldId::DIRECTORY;
             self.process.metrics.on_listed(&directory);

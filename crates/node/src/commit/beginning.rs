@@ -49,14 +49,17 @@ impl Beginner {
 
         let directory = &context.host.directory;
         let row = directory::world(directory.tables(), context.world);
+        // After a restart, the cluster's revision is not known until the directory has been borne out again.
+        let agreed = &context.host.agreed_directory;
+        let is_listed = row.is_some() && directory::world(agreed.tables(), context.world).is_some();
         // An executor that is replaying soon shows that its world is not new.
         let is_replaying = delivery.is_running() && progress.index < self.reign.1;
-        if may_be_new && progress.era >= era && (is_replaying || row.is_none()) {
+        if may_be_new && progress.era >= era && (is_replaying || !is_listed) {
             return false;
         }
         let beginning = Beginning {
             era,
-            revision: directory.revision(),
+            revision: agreed.revision(),
             predecessors: row.and_then(|it| directory::last_position(directory.tables(), &it.name)),
         };
         if may_be_new && delivery.is_running() && !is_replaying {

@@ -4,6 +4,8 @@
 //! holds the directory, and no world goes beyond it: until the last node is ready any can be rolled
 //! back, and afterwards any can take any world.
 //!
+//! One node's copy of the directory may be wrong, so its revision counts only once a majority has borne it out.
+//!
 //! A machine that has been declared lost will run nothing again, so the primary pledges in its place.
 //!
 //! None of this bears on safety. A copy that meets a revision beyond its node's refuses the world.
