@@ -134,10 +134,10 @@ pub struct Progress {
     /// What an upgrade holds beside that.
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,
-    /// What its indexes of visible rows take, which no quota counts.
-    pub partial_index_bytes: u64,
-    /// The part of that which an upgrade has made.
-    pub draft_partial_index_bytes: u64,
+    /// What its indexes of visible rows would take if no row were hidden. No quota counts them.
+    pub partial_index_reserve: u64,
+    /// The same for those that an upgrade is making beside them.
+    pub draft_partial_index_reserve: u64,
     /// What its keyed receipts weigh, and what they may come to.
     pub receipt_bytes: u64,
     pub receipt_limit_bytes: u64,

@@ -71,6 +71,19 @@ impl Draft {
         self.table.partial_trees().iter().map(|it| it.weight).sum()
     }
 
+    /// What the copies that it makes would weigh if every row were visible. That of an index which is kept
+    /// counts in full from the start, and that of one which is being built counts as far as it has come.
+    pub(crate) fn partial_index_reserve(&self, descent: &Descent, old: &Tables) -> u64 {
+        let full_bytes = |&index: &IndexId| match descent.indexes[usize::from(index.0)] {
+            Some(kept) => old.table(self.from).full_copy_bytes(kept),
+            None => self.table.full_copy_bytes(index),
+        };
+        match self.table.partial_trees() {
+            [] => 0,
+            _ => self.copying.iter().map(full_bytes).sum(),
+        }
+    }
+
     /// Begins to make copies, with the rows that it has been given so far. Those came from the old keys
     /// below `end`.
     pub(crate) fn add_partial_index(

@@ -97,6 +97,14 @@ impl Migration {
         self.drafts.values().map(Draft::partial_index_bytes).sum()
     }
 
+    /// What [`Tables::partial_index_reserve`] is to those copies.
+    pub fn partial_index_reserve(&self, tables: &Tables) -> u64 {
+        let reserve = |(id, descent): (TableId, &Descent)| {
+            Some(self.drafts.get(&id)?.partial_index_reserve(descent, tables))
+        };
+        self.plan.descents().filter_map(reserve).sum()
+    }
+
     /// Bounds the memory that converted rows take from now on. It changes no result but
     /// [`Self::index_bytes`].
     pub fn set_room(&mut self, bytes: u64) {

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Sweep;
 use crate::plan::Plan;
 use crate::table::{Scratch, StoredTable};
-use crate::tree::{Builder, Edit, Generation, Layout, Tree};
+use crate::tree::{Builder, Edit, Generation, Layout, Tree, weigh};
 
 /// Which checked rows are kept. It is tried on each write, so it must be quick on any row.
 pub type IndexPredicate = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
@@ -45,6 +45,22 @@ fn layout(plan: &Plan, index: IndexId) -> Layout {
             value_start: 0,
         },
         (_, layout) => layout,
+    }
+}
+
+impl StoredTable {
+    /// What the partial copy of one of its indexes would weigh if every row passed the predicate.
+    pub(crate) fn full_copy_bytes(&self, index: IndexId) -> u64 {
+        let (weight, rows) = (self.trees[usize::from(index.0)].weight, self.totals);
+        match (index, self.plan.layout(index)) {
+            (IndexId::PRIMARY, Layout::Fixed { key_end, .. }) => rows.count * weigh(key_end.into()),
+            // The copy has each key a second time, in place of its row.
+            (IndexId::PRIMARY, layout @ Layout::Framed) => {
+                let frames = rows.count * weigh(layout.entry_bytes(&[], &[]));
+                frames + 2 * weight.saturating_sub(rows.bytes + frames)
+            }
+            _ => weight,
+        }
     }
 }
 

@@ -81,6 +81,16 @@ impl Tables {
         trees.map(|tree| tree.weight).sum()
     }
 
+    /// What those copies would take if every row became visible. A write that makes a row visible leaves the
+    /// world no larger, so nothing can refuse it, and the memory for it must be reserved beforehand.
+    pub fn partial_index_reserve(&self) -> u64 {
+        let of_table = |table: &StoredTable| {
+            let copied = (0..table.partial_trees().len() as u16).map(IndexId);
+            copied.map(|it| table.full_copy_bytes(it)).sum::<u64>()
+        };
+        self.tables.iter().map(of_table).sum()
+    }
+
     /// The size of one table's rows, packed.
     pub fn table_bytes(&self, table: TableId) -> u64 {
         self.table(table).totals.bytes

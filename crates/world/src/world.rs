@@ -154,12 +154,12 @@ impl World {
 
     /// What the copies of indexes for visible rows weigh, with those that an upgrade has made.
     pub fn partial_index_bytes(&self) -> u64 {
-        self.tables().partial_index_bytes() + self.draft_partial_index_bytes()
+        self.tables().partial_index_bytes() + self.game.upgrades.partial_index_bytes()
     }
 
-    /// What those weigh that an upgrade has made.
-    pub fn draft_partial_index_bytes(&self) -> u64 {
-        self.game.upgrades.partial_index_bytes()
+    /// What [`Tables::partial_index_reserve`] is to the copies that an upgrade is making.
+    pub fn draft_partial_index_reserve(&self) -> u64 {
+        self.game.upgrades.partial_index_reserve(self.tables())
     }
 
     /// Whether the world has rules.

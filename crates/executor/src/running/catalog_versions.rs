@@ -28,9 +28,7 @@ impl Running {
         let catalog = Catalog::new(self.world.tables().schema().clone());
         let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
         self.catalog_version.publishes += 1;
-        for (table, predicate) in catalog.index_predicates() {
-            self.world.add_partial_index(table, predicate);
-        }
+        self.add_predicates(&catalog);
 
         let (changes, events) = (&mut self.output.changes, &mut self.output.events);
         let is_written = |table: TableId| {
@@ -59,6 +57,24 @@ impl Running {
         (self.world).add_upgrade_predicates(|new| {
             Catalog::new(new.clone()).map_or(Vec::new(), index_predicates)
         });
+    }
+
+    /// Has a restore make its copies of indexes as its rows come, so that they are counted before it opens.
+    #[inline]
+    pub(super) fn add_restore_predicates(&mut self) {
+        if self.world.is_published() {
+            return;
+        }
+        // Rules that do not compile are reported if the world ever opens.
+        if let Ok(catalog) = Catalog::new(self.world.tables().schema().clone()) {
+            self.add_predicates(&catalog);
+        }
+    }
+
+    fn add_predicates(&mut self, catalog: &Catalog) {
+        for (table, predicate) in catalog.index_predicates() {
+            self.world.add_partial_index(table, predicate);
+        }
     }
 
     /// This comes before the answer to the publish that began the upgrade.

@@ -151,6 +151,7 @@ impl Running {
             self.replan(None, effects)?;
         }
         self.add_upgrade_predicates();
+        self.add_restore_predicates();
         self.list(effects)?;
         // No entry may follow for as long as the directory is down.
         if self.agreed_directory.is_some() {
@@ -286,6 +287,7 @@ impl Running {
         }
 
         self.add_upgrade_predicates();
+        self.add_restore_predicates();
         self.checks.follow(&mut self.output.footprints);
         if !has_ended {
             self.unfinished = Some((sealed, batch, done));

@@ -143,7 +143,7 @@ impl Upgrade {
                 upgrade,
                 budget_us,
                 // Not every copy has indexes of visible rows, so the world cannot count them itself.
-                room_bytes: room_bytes.saturating_sub(progress.draft_partial_index_bytes),
+                room_bytes: room_bytes.saturating_sub(progress.draft_partial_index_reserve),
             },
             None => Input::Upgrade { upgrade, budget_us },
         };

@@ -3,6 +3,9 @@
 //! Each node says in its pings how much room it has left. Copies must fail the same calls, so the primary
 //! logs a *cap*, and lifts it when there is room again. The largest worlds are capped first. An upgrade can
 //! grow a small world faster than that, so each of its steps says how much room there is.
+//!
+//! No cap can refuse a write that only makes a row visible, though that adds to the indexes of visible rows. So
+//! a node reserves memory for those indexes as if no row were hidden.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -42,6 +45,8 @@ pub(crate) struct Memory {
 #[derive(Default)]
 pub(crate) struct Capper {
     look_at: Moment,
+    /// While the world is capped, the most that has been reserved for its indexes of visible rows.
+    highest_reserve: Option<u64>,
 }
 
 impl Replicator {
@@ -113,7 +118,9 @@ impl Capper {
         if context.now() >= self.look_at {
             self.look_at = context.now() + context.tuning().peer_retry;
             let free = free_but_for_drafts(progress, context);
-            cap = free.map_or(cap, |free| cap_for(progress.bytes, free, cap));
+            let (bytes, reserve) = (progress.bytes, progress.partial_index_reserve);
+            cap = free.map_or(cap, |free| cap_for(bytes, reserve, free, cap));
+            cap = self.make_way_for(reserve, cap);
         }
         if planted("keep-a-cap") {
             cap = cap.or(progress.cap_bytes);
@@ -123,6 +130,15 @@ impl Capper {
             context.wake_after(context.tuning().input_retry);
         }
         (cap != progress.cap_bytes).then_some(Input::Cap(cap))
+    }
+
+    /// A capped world may still trade some rows for others that need more of the reserve, which the cap does
+    /// not count. So the cap falls by as much as the reserve grows.
+    fn make_way_for(&mut self, reserve: u64, cap: Option<u64>) -> Option<u64> {
+        let before = self.highest_reserve.take().unwrap_or(reserve);
+        let lowered = cap?.saturating_sub(reserve.saturating_sub(before));
+        self.highest_reserve = Some(before.max(reserve));
+        Some(lowered.max(LEAST_CAP_BYTES))
     }
 }
 
@@ -137,7 +153,7 @@ pub(crate) fn room_for_upgrade(progress: &Progress, context: &Context<'_>) -> Op
 fn free_but_for_drafts(progress: &Progress, context: &Context<'_>) -> Option<u64> {
     least_of_voters(context, |it| match it.free_bytes {
         0 => 0,
-        free => free.saturating_add(progress.draft_bytes + progress.draft_partial_index_bytes),
+        free => free.saturating_add(progress.draft_bytes + progress.draft_partial_index_reserve),
     })
 }
 
@@ -156,9 +172,9 @@ pub(crate) fn least_of_voters(context: &Context<'_>, bytes: impl Fn(Memory) -> u
 }
 
 /// A cap never rises, since timers may go beyond it. It follows a world down, since others take what is freed.
-fn cap_for(bytes: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
+fn cap_for(bytes: u64, reserve: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
     let is_near = |cap: &u64| bytes >= cap - cap / WORLD_BYTES_PER_FREE_BYTE;
-    (bytes / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
+    ((bytes + reserve) / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
         .then(|| cap.filter(is_near).unwrap_or(bytes).max(LEAST_CAP_BYTES))
 }
 
@@ -170,14 +186,27 @@ mod tests {
 
     #[test]
     fn a_large_world_is_capped_before_a_small_one_and_no_longer_than_it_must_be() {
-        assert_eq!(cap_for(20 * GB, 4 * GB, None), None);
-        assert_eq!(cap_for(20 * GB, GB, None), Some(20 * GB));
-        assert_eq!(cap_for(GB, GB, None), None);
-        assert_eq!(cap_for(0, 0, None), Some(LEAST_CAP_BYTES));
+        assert_eq!(cap_for(20 * GB, 0, 4 * GB, None), None);
+        assert_eq!(cap_for(20 * GB, 0, GB, None), Some(20 * GB));
+        assert_eq!(cap_for(GB, 0, GB, None), None);
+        assert_eq!(cap_for(0, 0, 0, None), Some(LEAST_CAP_BYTES));
 
         let cap = Some(20 * GB);
-        assert_eq!(cap_for(21 * GB, 0, cap), cap);
-        assert_eq!(cap_for(10 * GB, 0, cap), Some(10 * GB));
-        assert_eq!(cap_for(20 * GB, 4 * GB, cap), None);
+        assert_eq!(cap_for(21 * GB, 0, 0, cap), cap);
+        assert_eq!(cap_for(10 * GB, 0, 0, cap), Some(10 * GB));
+        assert_eq!(cap_for(20 * GB, 0, 4 * GB, cap), None);
+    }
+
+    #[test]
+    fn the_reserve_for_visible_rows_brings_a_cap_sooner_and_lowers_it_as_it_grows() {
+        assert_eq!(cap_for(10 * GB, 8 * GB, GB, None), Some(10 * GB));
+
+        let mut capper = Capper::default();
+        assert_eq!(capper.make_way_for(2 * GB, Some(9 * GB)), Some(9 * GB));
+        assert_eq!(capper.make_way_for(3 * GB, Some(9 * GB)), Some(8 * GB));
+        assert_eq!(capper.make_way_for(GB, Some(8 * GB)), Some(8 * GB));
+        assert_eq!(capper.make_way_for(3 * GB, Some(8 * GB)), Some(8 * GB));
+        assert_eq!(capper.make_way_for(3 * GB, None), None);
+        assert_eq!(capper.make_way_for(5 * GB, Some(9 * GB)), Some(9 * GB));
     }
 }

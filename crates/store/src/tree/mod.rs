@@ -98,7 +98,7 @@ impl Tree {
 }
 
 #[inline]
-fn weigh(entry_bytes: usize) -> u64 {
+pub(crate) fn weigh(entry_bytes: usize) -> u64 {
     (entry_bytes + ENTRY_WEIGHT) as u64
 }
 

@@ -205,11 +205,11 @@ fn an_upgrade_makes_no_indexes_of_visible_rows_that_its_nodes_have_no_room_for()
     stage.settle();
 }
 
-/// The first rule has no copies, and those of the second take 3 MB of the 7 that are left.
+/// The first rule has no copies, and those of the second take at most 7 MB of the 15 that are left.
 #[test]
-fn an_upgrade_needs_room_only_for_the_rows_that_its_rule_shows_to_everyone() {
-    for rule in ["id IN (SELECT id FROM note)", "id < 2000"] {
-        let stage = with_notes(4);
+fn an_upgrade_needs_room_only_for_the_copies_that_its_rule_could_call_for() {
+    for (megabytes, rule) in [(4, "id IN (SELECT id FROM note)"), (2, "id < 2000")] {
+        let stage = with_notes(megabytes);
         publish_notes(&stage, 3, 0).success().unwrap();
 
         let answer = publish_notes_as(&stage, Visibility::Rule(rule.into()), 3, 0);
@@ -217,6 +217,18 @@ fn an_upgrade_needs_room_only_for_the_rows_that_its_rule_shows_to_everyone() {
         answer.success().unwrap();
         stage.settle();
     }
+}
+
+/// Every row is hidden, but writes that no cap refuses could then make 13 MB of copies.
+#[test]
+fn an_upgrade_needs_room_for_the_rows_that_its_rule_hides_for_now() {
+    let stage = with_notes(4);
+    publish_notes(&stage, 3, 0).success().unwrap();
+
+    let answer = publish_notes_as(&stage, Visibility::Rule("id > 9000".into()), 3, 0);
+
+    assert_says(answer.body, "nearly full");
+    stage.settle();
 }
 
 /// Neither makes new copies, so an operator can always mend the code, or hide what a rule should not have shown.
@@ -246,9 +258,8 @@ fn full_nodes_take_new_code_under_the_same_rule_and_let_its_table_be_made_privat
     stage.settle();
 }
 
-/// N94. The world takes 17 MB, and the copies of its indexes would take 13 more.
+/// The world would take 17 MB, and the copies of its indexes 13 more.
 #[test]
-#[should_panic = "every row became visible"]
 fn rows_do_not_become_visible_beyond_the_room_that_their_nodes_have() {
     let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
     let rule = Visibility::Rule("more_0 <> 0".into());

@@ -11,7 +11,7 @@ mod jobs;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
-use reprise_store::{Change, Frontier, IndexPredicate};
+use reprise_store::{Change, Frontier, IndexPredicate, Tables};
 use reprise_types::upgrade::{Plan, Stage, Standing};
 use reprise_types::{
     Bytes, Features, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire,
@@ -188,6 +188,11 @@ impl Upgrades {
     pub(crate) fn partial_index_bytes(&self) -> u64 {
         let conversion = self.pending.as_ref().and_then(|it| it.conversion.as_ref());
         conversion.map_or(0, |it| it.migration.partial_index_bytes())
+    }
+
+    pub(crate) fn partial_index_reserve(&self, tables: &Tables) -> u64 {
+        let conversion = self.pending.as_ref().and_then(|it| it.conversion.as_ref());
+        conversion.map_or(0, |it| it.migration.partial_index_reserve(tables))
     }
 
     #[inline]
