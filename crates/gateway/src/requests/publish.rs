@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reprise_actor::{Done, Effect, Process, Publication, Ticket, Until};
+use reprise_actor::{Done, Effect, Process, Publication, RequestKind, Ticket, Until};
 use reprise_query::Catalog;
 use reprise_sandbox::{LoadError, METERING_VERSION, Module};
 use reprise_types::input::Action;
@@ -25,10 +25,12 @@ impl Gateway {
     ) -> Step {
         let (process, module) = (self.process.clone(), Arc::new(module));
         let offered = Arc::downgrade(&module);
+        // A restore brings back a world as it was, even with a rule that lacks its index.
+        let is_publish = matches!(pending.kind, RequestKind::Publish(_));
         pending.offered = Some(module);
         self.effects
             .push(Effect::compile_job(pending.caller, move || {
-                let checked = check_module(&process, &offered.upgrade()?);
+                let checked = check_module(&process, &offered.upgrade()?, is_publish);
                 Some(ticket.done(WorldId::DIRECTORY, Done::Compiled(checked)))
             }));
         Step::Wait(Wait::Result)
@@ -182,7 +184,7 @@ fn live_since(position: Position) -> Step {
     Step::Respond(json!({"position": position, "value": null}))
 }
 
-fn check_module(process: &Process, module: &[u8]) -> Result<Arc<Module>, Error> {
+fn check_module(process: &Process, module: &[u8], is_publish: bool) -> Result<Arc<Module>, Error> {
     if module.len() > MAX_MODULE_BYTES {
         return Err(
             ErrorCode::TooLarge.because(format!("a module is at most {MAX_MODULE_BYTES} bytes"))
@@ -193,6 +195,9 @@ fn check_module(process: &Process, module: &[u8]) -> Result<Arc<Module>, Error> 
         LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
     })?;
     let catalog = Catalog::new(module.schema().clone());
-    catalog.map_err(|error| ErrorCode::BadModule.because(error.message))?;
+    let catalog = catalog.map_err(|error| ErrorCode::BadModule.because(error.message))?;
+    if is_publish {
+        catalog.check_indexes()?;
+    }
     Ok(module)
 }

@@ -3,6 +3,9 @@
 //! Three tables are in every design: who has visited, timers, and a stream of events. The rest are
 //! random, but each has a `link` column to join on, an `owner` for rules, and ends with a `tally`.
 
+use std::collections::BTreeSet;
+
+use reprise_query::Catalog;
 use reprise_types::{
     Bytes, FailureKind, Field, Identity, Index, IndexId, Reducer, ReducerId, Schema, Table,
     TableId, TableKind, Timestamp, Trigger, Type, Value, Visibility,
@@ -52,6 +55,7 @@ impl Design {
             reducers: reducers(&tables[usize::from(ALARMS.0)]),
             tables,
         };
+        add_needed_indexes(&mut last);
         let (mut first, mut indexed) = (last.clone(), last.clone());
         first.tables.pop();
         // The alarms are background work in one of the three versions, so upgrades change their kind.
@@ -252,6 +256,15 @@ pub(super) fn add_index(table: &mut Table, columns: Vec<u16>, unique: bool) {
         columns,
         unique,
     });
+}
+
+/// A module whose rules lack their indexes cannot be published.
+fn add_needed_indexes(schema: &mut Schema) {
+    let catalog = Catalog::new(schema.clone().into()).expect("its rules are sound");
+    let missing = catalog.missing_indexes().into_iter();
+    for (table, columns) in BTreeSet::from_iter(missing.map(|it| (it.table, it.columns))) {
+        add_index(&mut schema.tables[usize::from(table.0)], columns, false);
+    }
 }
 
 /// Sometimes hides a table, or puts it under a rule, which it returns.
