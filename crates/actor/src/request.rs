@@ -7,7 +7,7 @@ use reprise_directory::{Grant, Newcomer};
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
+use reprise_types::{Bytes, DiskId, Identity, NodeId, Position, WorldId, WorldNonce};
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -141,8 +141,8 @@ pub enum FleetRequest {
     DrainById(NodeId, bool),
     /// See `DrainById`.
     RetireById(NodeId),
-    /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
-    /// This and those above ignore the request's world.
+    /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s",
+    /// "closed", "testers"}]}`. This and those above ignore the request's world.
     Worlds,
     /// Creates the world if it is new, and answers with its part of `Worlds`.
     CreateWorld,
@@ -150,6 +150,16 @@ pub enum FleetRequest {
     CreateWorldFor(u64),
     /// The same, even on nodes that are full. It is for a world that takes the place of another.
     ForceWorld(u64),
+    /// As either of those, but a world that it creates is closed to players.
+    CreateClosedWorld {
+        /// The rows that it is about to be given.
+        bytes: u64,
+        /// Whether to go ahead on nodes that are full.
+        is_forced: bool,
+    },
+    /// Closes the world to all players but these testers, or with `None` opens it. It answers with the
+    /// world's part of `Worlds`.
+    SetAccess(Option<Vec<Identity>>),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {
@@ -158,7 +168,7 @@ pub enum FleetRequest {
         /// Only if it ends at this position, and is paused or has no module. It is then never abandoned.
         idle_at: Option<Position>,
     },
-    /// `{"nonce", "departed", "copies": [{"node", "url", "votes", "ready"}]}`.
+    /// `{"nonce", "departed", "closed", "testers", "copies": [{"node", "url", "votes", "ready"}]}`.
     Copies,
     /// Gives a node a read copy, and answers as `Copies` does.
     AddCopy(String),
@@ -197,7 +207,8 @@ impl RequestKind {
     /// `None` if anyone may ask.
     pub fn need(&self) -> Option<Need> {
         use FleetRequest::{
-            AddCopy, Copies, CreateWorld, CreateWorldFor, DeleteWorld, Nodes, RemoveCopy, Worlds,
+            AddCopy, Copies, CreateClosedWorld, CreateWorld, CreateWorldFor, DeleteWorld, Nodes,
+            RemoveCopy, SetAccess, Worlds,
         };
 
         Some(match self {
@@ -211,7 +222,15 @@ impl RequestKind {
             | Self::Import { .. }
             | Self::Failover
             | Self::Fleet(
-                CreateWorld | CreateWorldFor(_) | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_),
+                CreateWorld
+                | CreateWorldFor(_)
+                | CreateClosedWorld {
+                    is_forced: false, ..
+                }
+                | SetAccess(_)
+                | DeleteWorld { .. }
+                | AddCopy(_)
+                | RemoveCopy(_),
             ) => Need::Manage,
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.

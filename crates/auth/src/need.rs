@@ -45,9 +45,22 @@ impl Bearer {
             (Oversee, _) => "that needs a token for every world".to_owned(),
             _ if !covers(worlds, world) => format!("this token is not for `{world:.64}`"),
             (Act | Manage, Some(grant)) if !grant.may_write => return Err(only_reads()),
+            _ if self.is_shut_out_of(world, listed) => format!(
+                "`{world}` is closed to players, and {} is not one of its testers; see `reprise world \
+                 open` and `reprise world close --testers`",
+                self.identity
+            ),
             _ => return Ok(()),
         };
         Err(ErrorCode::Forbidden.because(problem))
+    }
+
+    /// Whether this is a player whom the world is closed to. A token that names it in full was meant for
+    /// it, and so opens it. A pattern does not, since `ember*` may have been written before `ember-staging` was made.
+    pub fn is_shut_out_of(&self, world: &str, listed: &Tables) -> bool {
+        !self.identity.is_owner()
+            && directory::is_closed_to(listed, world, self.identity)
+            && !self.worlds.iter().any(|it| it == world)
     }
 }
 

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use reprise_types::ErrorCode;
 use serde_json::{Value, json};
 
+use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, list, table};
 use crate::recover::declare_lost;
@@ -28,6 +29,7 @@ const NODE_COLUMNS: &[&str] = &[
 ];
 const WORLD_COLUMNS: &[&str] = &[
     "name",
+    "closed",
     "voters",
     "joining",
     "read_copies",
@@ -129,12 +131,22 @@ fn await_empty(Named { name, cluster }: &Named, id: u64) -> Result<Value> {
 #[command(after_help = "Examples:
   reprise world list
   reprise world create eu-7
+  reprise world open rehearsal
   reprise world delete eu-7")]
 pub(crate) enum Worlds {
     /// Create a world, unless it exists, and show where it was placed
     Create(Named),
     /// Show every world, and the nodes that hold it
     List(Cluster),
+    /// Let every player into a world that is closed, such as a fork
+    Open(Named),
+    /// Keep players out of a world, and disconnect those who are in it. The testers replace any that it had
+    Close {
+        #[command(flatten)]
+        named: Named,
+        #[command(flatten)]
+        testers: Testers,
+    },
     /// Destroy a world, on every node
     Delete {
         #[command(flatten)]
@@ -161,6 +173,12 @@ impl Worlds {
             Self::List(cluster) => {
                 let answer = cluster.send(&Request::get("worlds"))?;
                 show(output, &answer, "worlds", WORLD_COLUMNS)
+            }
+            Self::Open(Named { name, cluster }) => {
+                Access::Open.run(&Target::named(name, cluster), output)
+            }
+            Self::Close { named, testers } => {
+                (testers.access()).run(&Target::named(named.name, named.cluster), output)
             }
             Self::Delete { named, yes, force } => {
                 let Named { name, cluster } = named;

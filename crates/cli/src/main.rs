@@ -1,5 +1,6 @@
 //! The `reprise` binary: a node, a local cluster of them, and the commands that talk to one.
 
+mod access;
 mod api;
 mod backup;
 mod build;

@@ -58,6 +58,19 @@ pub fn force_world(name: &str, nonce: u64, bytes: u64, lost: &[DiskId]) -> Invoc
     Rule::ForceWorld.call(&((name.to_owned(), nonce, None::<u64>), bytes, lost))
 }
 
+/// As [`create_world_for`], or as [`force_world`] if it is forced, but a world that it adds is closed to
+/// players. One that has the name already is left as it is.
+pub fn create_closed_world(
+    (name, nonce, creator): (&str, u64, Identity),
+    bytes: u64,
+    lost: &[DiskId],
+    is_forced: bool,
+) -> Invocation {
+    let world = (name.to_owned(), nonce, creator.administrator_number());
+    let lost = Vec::from_iter(lost.iter().map(|disk| disk.0));
+    Rule::CreateClosedWorld.call(&(world, bytes, lost, is_forced))
+}
+
 /// Removes a world, and so has every node drop its copy. The next of its name begins beyond `last`.
 pub fn delete_world(world: WorldId, last: Position) -> Invocation {
     Rule::DeleteWorldAt.call(&(world, last.0))

@@ -7,6 +7,8 @@ pub(crate) const MAX_ADDRESS_BYTES: usize = 256;
 /// The administrators' tokens of one cluster, and the worlds that each may name.
 pub(crate) const MAX_TOKENS: usize = 4096;
 pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
+/// The players whom one closed world lets in by their identities.
+pub(crate) const MAX_TESTERS: usize = 1024;
 
 /// The rows in which the directory remembers how far deleted worlds had come.
 pub(crate) const PREDECESSOR_ROWS: u64 = 1024;

@@ -2,7 +2,8 @@
 
 use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{
-    Data, DiskId, Epoch, Field, LogIndex, Malformed, NodeId, Reader, Revision, Type, WorldId,
+    Data, DiskId, Epoch, Field, Identity, LogIndex, Malformed, NodeId, Reader, Revision, Type,
+    WorldId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +144,14 @@ records! {
         node: NodeId,
         /// As it last said.
         bytes: u64,
+    }
+
+    /// A world that players' tokens do not open, unless they name it in full.
+    ClosedWorld {
+        /// Which world.
+        world: WorldId,
+        /// The players who may enter all the same, in order.
+        testers: Vec<Identity>,
     }
 
     /// What the fleet controller sees of a node.

@@ -6,13 +6,13 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_types::input::Invocation;
 use reprise_types::{
-    Data, Field, Index, IndexId, NodeId, Reducer, ReducerId, Schema, Table, TableId, TableKind,
-    Trigger, Type, Visibility,
+    Data, Field, Identity, Index, IndexId, NodeId, Reducer, ReducerId, Schema, Table, TableId,
+    TableKind, Trigger, Type, Visibility,
 };
 
 use super::{
-    Burden, CopyRow, Deletion, DeletionRun, Departure, Newcomer, NodeLife, NodeRow, Overhead,
-    Placement, Predecessor, Retiree, Seating, Sighting, Weight, WorldRow,
+    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, Newcomer, NodeLife, NodeRow,
+    Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Weight, WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -28,6 +28,7 @@ pub(super) const DEPARTURES: TableId = TableId(9);
 pub(super) const RETIREES: TableId = TableId(10);
 pub(super) const DELETION_RUNS: TableId = TableId(11);
 pub(super) const OVERHEADS: TableId = TableId(12);
+pub(super) const CLOSED_WORLDS: TableId = TableId(13);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -61,10 +62,12 @@ pub(super) enum Rule {
     DeleteUnmovedWorld,
     NoteOverhead,
     ForceWorld,
+    CreateClosedWorld,
+    SetAccess,
 }
 
 impl Rule {
-    const ALL: [Self; 25] = [
+    const ALL: [Self; 27] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -90,6 +93,8 @@ impl Rule {
         Self::DeleteUnmovedWorld,
         Self::NoteOverhead,
         Self::ForceWorld,
+        Self::CreateClosedWorld,
+        Self::SetAccess,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -150,6 +155,15 @@ impl Rule {
                 ("create_world_for", parameters)
             }
             Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
+            Self::CreateClosedWorld => {
+                let mut parameters = Self::CreateWorldFor.describe().parameters;
+                parameters.push(field::<bool>("is_forced"));
+                ("create_closed_world", parameters)
+            }
+            Self::SetAccess => {
+                let testers = field::<Option<Vec<Identity>>>("testers");
+                ("set_access", vec![world, testers])
+            }
             Self::DeleteUnmovedWorld => {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
@@ -160,7 +174,10 @@ impl Rule {
             trigger: Trigger::Owner,
             parameters,
             returns: match self {
-                Self::CreateWorld | Self::CreateWorldFor | Self::ForceWorld => Type::U64,
+                Self::CreateWorld
+                | Self::CreateWorldFor
+                | Self::ForceWorld
+                | Self::CreateClosedWorld => Type::U64,
                 _ => Type::UNIT,
             },
             budget_us: None,
@@ -190,6 +207,7 @@ pub fn schema() -> Arc<Schema> {
                 table::<Retiree>("retiree", vec![unique("node", &[0])]),
                 table::<DeletionRun>("deletion_run", vec![unique("last", &[0])]),
                 table::<Overhead>("overhead", vec![unique("node", &[0])]),
+                table::<ClosedWorld>("closed_world", vec![unique("world", &[0])]),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

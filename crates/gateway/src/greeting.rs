@@ -104,6 +104,7 @@ impl Gateway {
             None => config.auth.admit_guest(self.random.random())?,
         };
         let (identity, is_revocable) = (bearer.identity, bearer.is_revocable());
+        let is_shut_out = bearer.is_shut_out_of(&greeting.name, self.directory.tables());
         greeting.bearer = Some(bearer);
         greeting.attach = Some(Attach {
             origin,
@@ -115,12 +116,12 @@ impl Gateway {
         if is_revocable {
             self.leases.grant(ticket, self.now);
         }
-        if self.directory.world(&greeting.name).is_some() && !is_revocable {
+        if self.directory.world(&greeting.name).is_some() && !is_revocable && !is_shut_out {
             self.on_located(slot);
         } else if let Some(refusal) = self.routes.get(WorldId::DIRECTORY).refusal() {
             return Err(refusal);
         } else {
-            // The world may be new, or the token newly revoked, and this node not have heard.
+            // The world may be new or newly opened, or the token newly revoked, and this node not have heard.
             self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
         }
         Ok(())

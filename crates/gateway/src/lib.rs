@@ -5,6 +5,7 @@ mod admission;
 mod backpressure;
 mod calls;
 mod client_drain;
+mod closed_worlds;
 mod connection;
 mod describe;
 mod fan_out;

@@ -43,6 +43,7 @@ impl Gateway {
         let wrong = std::mem::replace(&mut self.directory, agreed);
         self.unsync_requests();
         self.leases.doubt();
+        self.expel_from_closed_worlds(&wrong);
 
         let name = |directory: &DirectorySnapshot, id| {
             directory::world(directory.tables(), id).map(|it| it.name)

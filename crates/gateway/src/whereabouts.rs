@@ -19,6 +19,7 @@ impl Gateway {
         self.arrivals.note(&old, &self.directory, self.now);
         self.routes.may_have_deleted = true;
         self.expel_revoked(&old);
+        self.expel_from_closed_worlds(&old);
         let process = self.process.clone();
         for world in self.routes.by_world.keys().copied().collect::<Vec<_>>() {
             let urls = self.directory.urls(world, &process.config);

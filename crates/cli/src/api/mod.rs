@@ -232,16 +232,6 @@ impl Target {
         self.created_by(Request::put("", ""))
     }
 
-    /// The same, on nodes that have room for so many bytes of rows.
-    pub(crate) fn created_for(&self, bytes: u64) -> Result<Self, Refusal> {
-        self.created_by(Request::put(format!("?bytes={bytes}"), ""))
-    }
-
-    /// The same, even if no nodes have.
-    pub(crate) fn forced_for(&self, bytes: u64) -> Result<Self, Refusal> {
-        self.created_by(Request::put(format!("?bytes={bytes}&force=true"), ""))
-    }
-
     fn created_by(&self, request: Request) -> Result<Self, Refusal> {
         match self.nonce {
             Some(_) => Ok(self.clone()),

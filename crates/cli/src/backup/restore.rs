@@ -12,6 +12,7 @@ use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
+use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, plain};
 use crate::past::live::{latest_position, state_at};
@@ -38,6 +39,14 @@ pub(crate) struct Restore {
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
+    /// Let players in [default: unless the cluster has a closed world of the old or the new name]
+    #[arg(long, conflicts_with_all = ["closed", "testers"])]
+    open: bool,
+    /// Keep players out, as a fork does. It is for a copy to try things on
+    #[arg(long)]
+    closed: bool,
+    #[command(flatten)]
+    testers: Testers,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -47,11 +56,33 @@ pub(crate) struct Restore {
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let Target { world, cluster, .. } = self.target.clone();
-        let name = self.name.unwrap_or_else(|| world.clone());
+        let name = self.name.clone().unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
+        let new = new.map(|it| self.access(&it).map(|access| (it, access)));
+        let new = new.transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
         let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
         deliver(&world, &state, new, output)
+    }
+
+    /// A restore takes the old world's place, so it is for the players whom that one is for.
+    fn access(&self, new: &Target) -> Result<Access> {
+        if self.open {
+            return Ok(Access::Open);
+        }
+        if self.closed || !self.testers.is_empty() {
+            return Ok(self.testers.access());
+        }
+        let old = Target::named(self.target.world.clone(), self.target.cluster.clone());
+        for world in [new, &old] {
+            match Access::of(world) {
+                Ok(Access::Open) => {}
+                // A token need not be for the old name, which may be another tenant's in this cluster.
+                Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => {}
+                closed => return Ok(closed?),
+            }
+        }
+        Ok(Access::Open)
     }
 }
 
@@ -62,6 +93,12 @@ pub(crate) struct Fork {
     /// The copy's name
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: String,
+    /// Let in every player whose token covers it. Without this it is closed to them, since it has the live
+    /// world's rows and may be given code that is not released
+    #[arg(long, conflicts_with = "testers")]
+    open: bool,
+    #[command(flatten)]
+    testers: Testers,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -94,7 +131,11 @@ impl Fork {
             }
             thread::sleep(CATCH_UP_PAUSE);
         };
-        deliver(&self.target.world, &state, Some(new), output)
+        let access = match self.open {
+            true => Access::Open,
+            false => self.testers.access(),
+        };
+        deliver(&self.target.world, &state, Some((new, access)), output)
     }
 
     /// The `goal` is a status of the live world's. It is kept for as long as the recording may yet reach it.
@@ -163,18 +204,17 @@ fn vacant(world: String, cluster: Cluster) -> Result<Target> {
     }
 }
 
-fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Result<()> {
+fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Output) -> Result<()> {
     let opened = new
         .as_ref()
-        .map(|new| {
+        .map(|(new, access)| {
             let steps = state.world.restoration(STEP_BYTES);
+            let steps = steps.context("the world had no module")?;
             let count = state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2;
-            send(
-                steps.context("the world had no module")?,
-                count,
-                new,
-                output,
-            )
+            // The name may have been taken during the replay, by a world whose access must not change.
+            let new = vacant(new.world.clone(), new.cluster.clone())?;
+            let new = access.create(&new, count * STEP_BYTES as u64, false)?;
+            send(steps, count, &new, output)
         })
         .transpose()?;
     let (world, tables) = (&state.world, state.world.tables());
@@ -183,7 +223,8 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
     let (position, hash) = (world.position(), world.hashes().state);
 
     let json = json!({
-        "world": new.as_ref().map(|it| &it.world),
+        "world": new.as_ref().map(|(it, _)| &it.world),
+        "closed": new.as_ref().map(|(_, access)| *access != Access::Open),
         "opened_at": opened,
         "position": position,
         "time": world.time(),
@@ -197,11 +238,12 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
         let proof = state.confirmed_at.map_or_else(String::new, |position| {
             format!(", and matched its copies' logged hashes through {position}")
         });
-        let ending = new.zip(opened).map_or_else(String::new, |(new, position)| {
+        let ending = new.zip(opened).map_or_else(String::new, |((new, access), position)| {
             format!(
                 "\n{} has that hash, and is open from position {position}\n\
-                 it runs the module of that moment, so publish any later fix to it too",
-                new.world
+                 it runs the module of that moment, so publish any later fix to it too\n{}",
+                new.world,
+                access.describe(&new.world)
             )
         });
         format!(
@@ -211,14 +253,13 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
     })
 }
 
-/// Returns the position that the new world opens at.
+/// The new world must have been created. Returns the position that it opens at.
 pub(super) fn send(
     steps: impl Iterator<Item = Restoration>,
     count: u64,
     new: &Target,
     output: Output,
 ) -> Result<Json> {
-    let new = &new.created_for(count * STEP_BYTES as u64)?;
     let bar = output.bar("restoring", count);
     let attempt: u128 = rand::random();
     let take = |number: u64, step: Restoration| {

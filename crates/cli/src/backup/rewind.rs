@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
 use super::restore::{STEP_BYTES, send};
+use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
 use crate::past::live::latest_position;
@@ -204,20 +205,25 @@ impl Rewind {
     /// Does all that can be refused for want of room. A spare that an earlier run opened will do.
     fn prepare(&self, saved: &Saved, used_bytes: u64, output: Output) -> Result<()> {
         let (spare, trial) = (self.named(&saved.spare), self.named(&saved.trial()));
+        let access = Access::of(&self.target)?;
         let context = |it: &Target| format!("cannot restore as {}", it.world);
         if !is_live(&spare)? {
             let restore = || {
-                let spare = spare.created_for(saved.bytes())?;
+                let spare = access.create(&spare, saved.bytes(), false)?;
                 saved.fill(&spare, AMPLE_QUOTA_BYTES, output)?;
                 saved.open(&spare, output)
             };
             restore().with_context(|| context(&spare))?;
         }
+        // The new world takes its access from the spare, which an earlier run may have made.
+        if Access::of(&spare)? != access {
+            access.give_to(&spare)?;
+        }
         // The stopped world leaves the room of its copies, but they have already let go of their rows.
         if used_bytes > LEAST_CAP_BYTES {
             // One that an earlier run opened takes no rows.
             let fill = || {
-                let trial = trial.forced_for(saved.bytes())?;
+                let trial = access.create(&trial, saved.bytes(), true)?;
                 saved.fill(&trial, AMPLE_QUOTA_BYTES, output)?;
                 saved.open(&trial, output)
             };
@@ -403,7 +409,12 @@ impl Saved {
 
     /// Makes the new world, which nothing refuses for want of room. Every step may be repeated.
     fn restore(&self, new: &Target, output: Output) -> Result<Json> {
-        let new = &new.forced_for(self.bytes())?;
+        let spare = Target::named(self.spare.clone(), new.cluster.clone());
+        let access = match Access::of(&spare) {
+            Err(refusal) if refusal.is_not_found() => Access::Open,
+            access => access?,
+        };
+        let new = &access.create(new, self.bytes(), true)?;
         for node in &self.read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");

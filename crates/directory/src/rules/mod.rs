@@ -7,11 +7,11 @@ mod worlds;
 
 use reprise_store::{Store, WriteError};
 use reprise_types::limits::MAX_NAME_BYTES;
-use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision};
+use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision, WorldId};
 
 use super::placer::Placer;
 use super::schema::Rule;
-use super::{deletions, overheads, tokens, unpack};
+use super::{closed, deletions, newest_world, overheads, tokens, unpack};
 
 pub(super) struct Refusal(pub(super) String);
 
@@ -60,17 +60,19 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
             return Ok(worlds::create(store, unpack(arguments), 0, choose)?.to_packed());
         }
         Rule::CreateWorldFor | Rule::ForceWorld => {
-            let (world, bytes, lost): (_, _, Vec<u64>) = unpack(arguments);
-            let choose = |placer: &Placer, seats| {
-                let seats = placer.seats_on_offer().max(seats);
-                let voters = placer.voters_for_new_world(seats, bytes, &lost);
-                match rule {
-                    Rule::ForceWorld => Ok(voters),
-                    _ => worlds::with_room(placer, voters),
-                }
-            };
-            return Ok(worlds::create(store, world, bytes, choose)?.to_packed());
+            let is_forced = matches!(rule, Rule::ForceWorld);
+            return Ok(create_for(store, unpack(arguments), is_forced)?.to_packed());
         }
+        Rule::CreateClosedWorld => {
+            let (creation, is_forced) = unpack(arguments);
+            let newest = newest_world(store.tables());
+            let world = create_for(store, creation, is_forced)?;
+            if world > newest {
+                closed::set(store, (world, Some(Vec::new())))?;
+            }
+            return Ok(world.to_packed());
+        }
+        Rule::SetAccess => closed::set(store, unpack(arguments))?,
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
         Rule::Order => worlds::order(store, unpack(arguments))?,
         Rule::Seat => worlds::seat(store, unpack(arguments))?,
@@ -90,6 +92,25 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::RetireAndCall => nodes::retire_and_call(store, unpack(arguments))?,
     }
     Ok(Vec::new())
+}
+
+/// The name, nonce and creator of a world; the bytes that it is about to be given; and the lost disks.
+type Creation = ((String, u64, Option<u64>), u64, Vec<u64>);
+
+fn create_for(
+    store: &mut Store,
+    (world, bytes, lost): Creation,
+    is_forced: bool,
+) -> Ruled<WorldId> {
+    let choose = |placer: &Placer, seats| {
+        let seats = placer.seats_on_offer().max(seats);
+        let voters = placer.voters_for_new_world(seats, bytes, &lost);
+        match is_forced {
+            true => Ok(voters),
+            false => worlds::with_room(placer, voters),
+        }
+    };
+    worlds::create(store, world, bytes, choose)
 }
 
 /// A name is part of a URL's path.

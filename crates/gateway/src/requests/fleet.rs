@@ -47,6 +47,7 @@ impl Gateway {
             FleetRequest::Worlds => self.list_worlds(),
             FleetRequest::CreateWorld
             | FleetRequest::CreateWorldFor(_)
+            | FleetRequest::CreateClosedWorld { .. }
             | FleetRequest::ForceWorld(_)
                 if is_logged =>
             {
@@ -54,7 +55,9 @@ impl Gateway {
             }
             FleetRequest::CreateWorld
             | FleetRequest::CreateWorldFor(_)
-            | FleetRequest::ForceWorld(_) => self.describe_world(&self.listed_world(pending)?),
+            | FleetRequest::CreateClosedWorld { .. }
+            | FleetRequest::ForceWorld(_)
+            | FleetRequest::SetAccess(_) => self.describe_world(&self.listed_world(pending)?),
             FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
             FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
                 self.list_copies(&self.listed_world(pending)?)
@@ -151,6 +154,7 @@ impl Gateway {
             | FleetRequest::DeleteWorld { .. } => return Ok(None),
             FleetRequest::CreateWorld
             | FleetRequest::CreateWorldFor(_)
+            | FleetRequest::CreateClosedWorld { .. }
             | FleetRequest::ForceWorld(_)
                 if pending.nonce.is_some() =>
             {
@@ -172,6 +176,21 @@ impl Gateway {
             &FleetRequest::ForceWorld(bytes) => {
                 let bytes = bytes.min(self.quota_to_come(pending)?);
                 calls::force_world(&pending.name, nonce, bytes, &self.process.lost_disks.all())
+            }
+            &FleetRequest::CreateClosedWorld { bytes, is_forced } => {
+                self.check_worlds_can_close()?;
+                let bytes = bytes.min(self.quota_to_come(pending)?);
+                let world = (&*pending.name, nonce, pending.caller);
+                calls::create_closed_world(world, bytes, &self.process.lost_disks.all(), is_forced)
+            }
+            FleetRequest::SetAccess(testers) => {
+                let world = id()?;
+                if testers.is_none() && directory::testers(self.directory.tables(), world).is_none()
+                {
+                    return Ok(None);
+                }
+                self.check_worlds_can_close()?;
+                directory::set_access(world, testers.clone())
             }
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
@@ -256,7 +275,7 @@ impl Gateway {
         let placement = self.placement(row.id);
         let copies = directory::copies_of(self.directory.tables(), row.id);
         let read_copies = copies.iter().filter(|copy| copy.is_read_copy);
-        json!({
+        let description = json!({
             "id": row.id,
             "name": row.name,
             "nonce": WorldNonce(row.nonce).to_string(),
@@ -265,7 +284,8 @@ impl Gateway {
             "read_copies": self.names(read_copies.map(|copy| copy.node)),
             "bytes": placement.weight.bytes,
             "work_us_per_s": placement.weight.work_us_per_s,
-        })
+        });
+        self.with_access(row.id, description)
     }
 
     fn list_copies(&self, row: &WorldRow) -> Json {
@@ -278,10 +298,11 @@ impl Gateway {
         };
         let copies = directory::copies_of(self.directory.tables(), world).into_iter();
         let departure = directory::departure(self.directory.tables(), world);
-        json!({
+        let description = json!({
             "nonce": WorldNonce(row.nonce).to_string(),
             "departed": departure.map(|it| self.directory.name(it.node, &self.process.config)),
             "copies": copies.filter_map(describe).collect::<Json>(),
-        })
+        });
+        self.with_access(world, description)
     }
 }

@@ -52,7 +52,7 @@ const UNSERVED_TIMEOUT_DIVISOR: u32 = 5;
 pub(super) struct PendingRequest {
     requester: Requester,
     caller: Identity,
-    /// What the caller has yet to be allowed.
+    /// What the caller needs, until the directory has vouched for their token if it is an issued one.
     unchecked: Option<(Bearer, Need)>,
     /// Whether it has been allowed by a token that may yet be revoked.
     is_revocable: bool,

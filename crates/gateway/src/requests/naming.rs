@@ -72,7 +72,7 @@ impl PendingRequest {
     /// How early it may have been sent, if it could harm a world that it was not meant for.
     fn sent_at(&self) -> Option<Moment> {
         match &self.kind {
-            RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => {
+            RequestKind::Fleet(FleetRequest::DeleteWorld { .. } | FleetRequest::SetAccess(_)) => {
                 Some(self.paused_at.unwrap_or(self.began_at))
             }
             // It has just created the world.

@@ -22,15 +22,23 @@ impl Gateway {
         };
         let verdict = bearer.check(*need, &pending.name, self.directory.tables());
 
+        if !bearer.is_revocable() {
+            // A player is checked at every step, since a world that this node has yet to hear of may be
+            // closed. One that is closed may have been opened.
+            let is_shut_out = || bearer.is_shut_out_of(&pending.name, self.directory.tables());
+            return match verdict {
+                Err(_) if pending.synced.is_none() && is_shut_out() => Ok(false),
+                verdict => verdict.map(|()| true),
+            };
+        }
+
         let trusts_directory = verdict.is_ok() && probe::planted("trust-stale-grant");
-        if bearer.is_revocable() && pending.synced.is_none() && !trusts_directory {
+        if pending.synced.is_none() && !trusts_directory {
             return Ok(false);
         }
-        (pending.is_revocable, pending.unchecked) = (bearer.is_revocable(), None);
+        (pending.is_revocable, pending.unchecked) = (true, None);
         verdict?;
-        if pending.is_revocable {
-            self.leases.keep_renewing(self.now);
-        }
+        self.leases.keep_renewing(self.now);
         self.check_still_allowed(pending).map(|()| true)
     }
 

@@ -1,6 +1,7 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
 //! `docs/reference/http.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
+mod access;
 mod answers;
 mod bodies;
 mod console;

@@ -54,7 +54,9 @@ pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
     match steps(http.uri().path())[..] {
         ["v1", "worlds", world, "restore"] => Some((world.to_owned(), Need::Manage)),
         _ if is_small => None,
-        ["v1", "worlds", world, "publish" | "import", ..] => Some((world.to_owned(), Need::Manage)),
+        ["v1", "worlds", world, "publish" | "import" | "closed", ..] => {
+            Some((world.to_owned(), Need::Manage))
+        }
         ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Act)),
         ["v1", "nodes" | "tokens", _] => Some((String::new(), Need::Own)),
         _ => None,
@@ -147,6 +149,11 @@ async fn of_world(
     Ok(match (http.method().clone().as_str(), steps) {
         ("PUT", []) => creation(http)?,
         ("DELETE", []) => deletion(http)?,
+        ("PUT", ["closed"]) => {
+            let testers = super::access::testers(&body(http, MAX_JSON_BYTES).await?)?;
+            RequestKind::Fleet(FleetRequest::SetAccess(Some(testers)))
+        }
+        ("DELETE", ["closed"]) => RequestKind::Fleet(FleetRequest::SetAccess(None)),
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
         ("DELETE", &["copies", node]) => {
@@ -239,6 +246,10 @@ fn staging(http: &HttpRequest, step: &str) -> Result<(u128, Staging), Error> {
 fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
     let is_forced = parameter(http, "force")?.unwrap_or(false);
     Ok(RequestKind::Fleet(match parameter(http, "bytes")? {
+        bytes if parameter(http, "closed")?.unwrap_or(false) => FleetRequest::CreateClosedWorld {
+            bytes: bytes.unwrap_or(0),
+            is_forced,
+        },
         bytes if is_forced => FleetRequest::ForceWorld(bytes.unwrap_or(0)),
         Some(bytes) => FleetRequest::CreateWorldFor(bytes),
         None => FleetRequest::CreateWorld,
