@@ -150,6 +150,10 @@ impl Refusal {
         self.status == 404
     }
 
+    pub(crate) fn is_forbidden(&self) -> bool {
+        self.status == 403
+    }
+
     pub(crate) fn is_conflict(&self) -> bool {
         self.status == 409
     }

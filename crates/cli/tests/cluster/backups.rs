@@ -161,10 +161,12 @@ fn a_fork_has_every_acknowledged_write_and_goes_its_own_way() {
     let crowd = Crowd::gather(&stage);
     stage.run("write", json!({"text": "before"}));
 
-    operator.reads(&["fork", "--as", "staging"]).unwrap();
+    operator
+        .reads(&["fork", "--as", "staging", "--open"])
+        .unwrap();
     let data = stage.data(0).to_str().unwrap();
     operator
-        .reads(&["fork", "--as", "nearby", "--data", data])
+        .reads(&["fork", "--as", "nearby", "--open", "--data", data])
         .unwrap();
     stage.run("write", json!({"text": "after"}));
 

@@ -151,9 +151,11 @@ fn a_node_that_has_lost_its_peers_is_alive_but_not_ready_and_its_metrics_say_why
         [401, 403, 403]
     );
 
+    assert_says(stage.metrics(0, monitor).unwrap(), "reprise_world_serving");
+
     stage.kill_together(&others(0));
     wait_until("the node to notice", || {
-        let page = stage.metrics(0, monitor).unwrap();
+        let page = scrape(&stage, 0);
         sample(&page, &["peer_up"]) + sample(&page, &["world_serving"]) == 0.0
     });
     assert_eq!(

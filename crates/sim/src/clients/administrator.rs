@@ -34,7 +34,7 @@ pub(crate) struct Administrator {
     asked_before_loss: usize,
     asked: Vec<Asked>,
     looks_left: u32,
-    /// How many a revoked token has been given.
+    /// How many statuses a revoked token has been refused by nodes that had yet to hear of that.
     pub(crate) unheard_statuses: u32,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
@@ -66,8 +66,8 @@ enum Asked {
     Revoke(usize),
     /// With how the token stood when the request was sent.
     Use(usize, Standing),
-    /// A status with a revoked token, from a node that had yet to hear of that, and what its steady clock read.
-    UnheardStatus(usize, Moment),
+    /// A status with a revoked token, from a node that had yet to hear of that.
+    UnheardStatus(usize),
 }
 
 impl Administrator {
@@ -174,8 +174,7 @@ impl Simulation {
         let (text, asked) = (text.clone(), Asked::Use(place, *standing));
         let (read, read_as) = match self.administrator.asked.len() % 3 {
             0 if *standing == Standing::Revoked && !self.has_heard_of_revocation(node, place) => {
-                let asked_at = self.steady_clock(node);
-                (RequestKind::Status, Asked::UnheardStatus(place, asked_at))
+                (RequestKind::Status, Asked::UnheardStatus(place))
             }
             0 => (RequestKind::Status, asked),
             _ => (RequestKind::Schema, asked),
@@ -183,11 +182,6 @@ impl Simulation {
         self.ask_with(text.clone(), node, read, read_as);
         let create = RequestKind::Fleet(FleetRequest::CreateWorld);
         self.ask_with(text, node, create, asked);
-    }
-
-    /// Unlike the simulator's own, it counts the minutes for which every machine is frozen.
-    fn steady_clock(&self, node: NodeId) -> Moment {
-        self.machines[node.0 as usize - 1].clock.steady(self.now())
     }
 
     fn has_heard_of_revocation(&self, node: NodeId, place: usize) -> bool {
@@ -249,10 +243,9 @@ impl Simulation {
 
     pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
         self.tokens_keep_to_their_grant()?;
-        let Some(node) = self.administrator.open.remove(&id) else {
+        if self.administrator.open.remove(&id).is_none() {
             return Ok(());
-        };
-        let answered_at = self.steady_clock(node);
+        }
 
         let Administrator {
             tokens,
@@ -280,15 +273,12 @@ impl Simulation {
                 tokens[place].revoked_at.get_or_insert(self.agenda.now());
                 self.on_revoked(place);
             }
-            // It must first have waited for the directory: a fifth of the time-out.
-            (Asked::UnheardStatus(place, asked_at), Ok(answer)) => {
-                let waited = answered_at.since(asked_at);
+            (Asked::UnheardStatus(place), answer) => {
                 *unheard_statuses += 1;
                 require!(
                     Promise::Revocation,
-                    is_players_status(&answer)
-                        && waited >= self.settings.tuning.request_timeout / 5,
-                    "{} still gets a status, after {waited:?}: {answer}",
+                    answer.is_err(),
+                    "{} still gets a status: {answer:?}",
                     tokens[place].name
                 );
             }
@@ -310,17 +300,4 @@ impl Simulation {
         }
         Ok(())
     }
-}
-
-/// Which is all that a node shows to a token that it cannot check.
-fn is_players_status(answer: &Json) -> bool {
-    let private = [
-        "hash",
-        "receipts_hash",
-        "used_bytes",
-        "archive",
-        "upgrade",
-        "throttled",
-    ];
-    (private.iter()).all(|field| answer.get(field) == Some(&Json::Null))
 }

@@ -1,5 +1,6 @@
 //! What `docs/operate/security.md` promises, tried by those who would break it.
 
+mod closed_worlds;
 mod compilers;
 mod confinement;
 mod escaping;

@@ -40,7 +40,7 @@ fn welcomed(stage: &Stage, node: usize, token: &str) -> Option<Socket> {
 }
 
 #[test]
-fn a_node_that_has_not_heard_shows_no_hashes_or_history() {
+fn a_node_that_has_not_heard_shows_no_status_history_or_metrics() {
     let folder = TempDir::new().unwrap();
     let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
     let (_, mut stage) = Operator::with_cluster("mischief", &[place], &[]);
@@ -68,36 +68,40 @@ fn a_node_that_has_not_heard_shows_no_hashes_or_history() {
         "worlds/mischief/history",
         "metrics",
     ];
-    let unchecked = [0, 1].map(|it| stage.http(2, "GET", paths[it], &token, b"").unwrap());
-    assert_eq!(unchecked.each_ref().map(|it| it.status), [200, 503]);
-    assert_eq!(unchecked[0].body["node"], "c");
-    for field in [
-        "hash",
-        "receipts_hash",
-        "used_bytes",
-        "archive",
-        "throttled",
-    ] {
-        assert!(unchecked[0].body[field].is_null(), "{field}");
-    }
+    let unchecked = paths.map(|path| stage.http(2, "GET", path, &token, b"").unwrap());
+    assert_eq!(unchecked.map(|it| it.status), [503; 3]);
     stage.restart_all(&[0, 1]);
     let checked = [1, 0, 2].map(|it| ask(&stage, 2, &token, &format!("GET {}", paths[it]), ""));
     assert_eq!(checked.map(|it| it.status), [401; 3]);
 }
 
 #[test]
-fn a_good_one_gets_a_status_and_metrics_from_a_node_that_is_alone() {
-    let mut stage = Stage::with("mischief");
+fn a_node_that_is_alone_shows_its_metrics_for_its_own_secret_and_for_no_issued_token() {
+    let secret = "the-secret-of-the-scraper";
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("{secret}\n")).unwrap();
+    let flag = format!("--metrics-token-file={}", file.path().display());
+    let mut stage = Stage::start("mischief", &["mischief"], &[&flag]);
     let token = issue(&stage);
-    let status = |stage: &Stage| ask(stage, 2, &token, "GET worlds/mischief/status", "");
-    wait_until("the hash", || status(&stage).body["hash"].is_string());
+    assert_eq!(
+        ask(&stage, 2, secret, "GET worlds/mischief/status", "").status,
+        401
+    );
+    assert_eq!(ask(&stage, 2, &secret[1..], "GET metrics", "").status, 401);
+    find("the metrics", || stage.metrics(2, &token).ok());
 
     stage.kill_together(&[0, 1]);
 
+    for good in [secret, &stage.token] {
+        assert_says(stage.metrics(2, good).unwrap(), "reprise_world_serving");
+    }
+    let refusal = stage.http(2, "GET", "metrics", &token, b"").unwrap();
+    assert_eq!(refusal.status, 503);
+    assert_says(refusal.body, "--metrics-token-file");
     wait_until("the node to say why it does not serve", || {
-        status(&stage).success().unwrap()["refusal"].is_string()
+        let status = ask(&stage, 2, &stage.token, "GET worlds/mischief/status", "");
+        status.success().unwrap()["refusal"].is_string()
     });
-    assert_says(stage.metrics(2, &token).unwrap(), "reprise_world_serving");
 }
 
 #[test]

@@ -62,7 +62,9 @@ impl Studio {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let keys = Arc::new(Mutex::new(vec![key.listed()]));
-        let (about, listed) = (json!({"jwks_uri": format!("{url}/keys")}), keys.clone());
+        // Some issuers' names end in a slash, which is easily left out of `--issuer`.
+        let about = json!({"issuer": format!("{url}/"), "jwks_uri": format!("{url}/keys")});
+        let listed = keys.clone();
         thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {
                 let lines = BufReader::new(&stream).lines().map_while(Result::ok);
@@ -184,6 +186,99 @@ fn a_player_reaches_only_the_worlds_that_the_studio_named() {
             assert_eq!(ask(&stage, 2, token, request, "").status, status);
         }
     }
+}
+
+#[test]
+fn a_claim_of_worlds_under_another_name_opens_none_until_the_nodes_are_told_that_name() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let schema = |stage: &Stage, world: &str, claims: Json| {
+        let request = format!("GET worlds/{world}/schema");
+        ask(stage, 0, &key.sign(&studio.url, claims), &request, "")
+    };
+    let custom = || json!({"custom:worlds": "eu-*"});
+
+    let stage = studio.stage(&["eu-1", "us-1"], &[]);
+    let refused = schema(&stage, "us-1", custom());
+    assert_eq!(refused.status, 401);
+    assert_says(refused.body, "--worlds-claim");
+    let statuses = stage
+        .worlds
+        .iter()
+        .map(|it| schema(&stage, it, json!({"worlds": "eu-1"})).status);
+    assert_eq!(Vec::from_iter(statuses), [200, 403]);
+    drop(stage);
+
+    let flags = ["--worlds-claim=custom:worlds", "--default-worlds=us-1"];
+    let stage = studio.stage(&["eu-1", "us-1"], &flags);
+    for (claims, expected) in [(custom(), [200, 403]), (json!({}), [403, 200])] {
+        let statuses = ["eu-1", "us-1"].map(|it| schema(&stage, it, claims.clone()).status);
+        assert_eq!(statuses, expected);
+    }
+}
+
+#[test]
+fn every_key_and_every_audience_is_tried_and_a_misspelt_issuer_is_explained() {
+    let kinds = [
+        Algorithm::RS256,
+        Algorithm::RS256,
+        Algorithm::ES256,
+        Algorithm::ES256,
+    ];
+    let keys = kinds.map(|algorithm| {
+        let mut key = Key::new("", algorithm);
+        key.0.kid = None;
+        key
+    });
+    let studio = Studio::open(&keys[0]);
+    let mut padded = json!(keys[1].listed());
+    padded["n"] = format!("AAAA{}==", padded["n"].as_str().unwrap()).into();
+    let more = [serde_json::from_value(padded).unwrap(), keys[2].listed()];
+    studio.keys.lock().unwrap().extend(more);
+    let stage = studio.stage(&["mischief"], &["--audience=phone"]);
+    let call = |token: String| ask(&stage, 0, &token, "POST worlds/mischief/call/context", "");
+
+    for (key, audience) in keys.iter().zip(["game", "phone", "game"]) {
+        call(key.sign(&studio.url, json!({"aud": audience})))
+            .success()
+            .unwrap();
+    }
+    studio.keys.lock().unwrap().push(keys[3].listed());
+    wait_until("the new key, which has no id", || {
+        call(keys[3].sign(&studio.url, json!({}))).status == 200
+    });
+
+    let (given, own) = (format!("`{}`", studio.url), format!("{}/", studio.url));
+    assert_says(call(keys[0].sign(&own, json!({}))).body, &given);
+    assert_says(
+        stage.log(0).unwrap(),
+        &format!("{given}, but the issuer calls itself `{own}`"),
+    );
+}
+
+#[test]
+fn a_closed_world_is_opened_by_a_token_that_names_it_in_full_and_by_no_pattern() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let stage = studio.stage(&["staging"], &[]);
+    let tokens = [
+        json!(["staging"]),
+        json!(["stag*", "staging*"]),
+        json!(null),
+    ]
+    .map(|worlds| key.sign(&studio.url, json!({"worlds": worlds})));
+    let tester = sign_in(&stage, 0, &tokens[0]);
+
+    ask(&stage, 0, &stage.token, "PUT worlds/staging/closed", "")
+        .success()
+        .unwrap();
+
+    let statuses = tokens.map(|it| ask(&stage, 0, &it, "GET worlds/staging/schema", "").status);
+    assert_eq!(statuses, [200, 403, 403]);
+    assert_eq!(
+        tester.run::<(Identity, i64, u64)>("context", &()).0,
+        tester.identity
+    );
 }
 
 #[test]

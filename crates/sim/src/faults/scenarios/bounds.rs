@@ -211,7 +211,7 @@ impl Simulation {
         let until = self.now() + ms(100);
         let blow = self.leap(ms(600_000), true, until);
         self.record(Fault::LongOutage, blow, until);
-        self.until("a status", |it| it.administrator.unheard_statuses > before)?;
+        self.until("a refusal", |it| it.administrator.unheard_statuses > before)?;
         voters
             .into_iter()
             .for_each(|it| self.mend(it, &directory_voters));

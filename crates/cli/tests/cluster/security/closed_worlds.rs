@@ -1,0 +1,112 @@
+//! A fork for staging, the live world's players, and the testers whom a studio lets in.
+
+use postgres::NoTls;
+use reprise_types::ErrorCode;
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::{ask, refusal};
+use crate::rig::{NODES, Operator, Player, Stage, assert_says, wait_until};
+
+fn start() -> (TempDir, Operator, Stage) {
+    let folder = TempDir::new().unwrap();
+    let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
+    let (operator, stage) = Operator::with_cluster("mischief", &[place], &[]);
+    stage.run("write", json!({"text": "live"}));
+    (folder, operator, stage)
+}
+
+fn query_status(stage: &Stage, node: usize, token: &str, world: &str) -> u16 {
+    let request = format!("POST worlds/{world}/sql");
+    ask(stage, node, token, &request, "SELECT * FROM note").status
+}
+
+#[test]
+fn a_fork_lets_in_no_player_of_the_live_world_until_it_is_told_which() {
+    let (_folder, operator, stage) = start();
+    let [ann, bob] = [0, 1].map(|node| Player::starting_at(&stage, node));
+
+    assert_says(
+        operator.reads(&["fork", "--as=staging"]).unwrap(),
+        "closed to players",
+    );
+
+    for node in NODES {
+        let error = refusal(&stage.guest_at(node).token(&ann.token), "staging");
+        assert_eq!(error.code, ErrorCode::Forbidden);
+        assert_says(error, &ann.identity.to_string());
+        for request in [
+            "GET worlds/staging/schema",
+            "GET worlds/staging/status",
+            "POST worlds/staging/call/context",
+            "DELETE worlds/staging/closed",
+        ] {
+            assert_eq!(
+                ask(&stage, node, &ann.token, request, "").status,
+                403,
+                "{request}"
+            );
+        }
+        assert_eq!(query_status(&stage, node, &ann.token, "staging"), 403);
+        assert_eq!(query_status(&stage, node, &stage.token, "staging"), 200);
+    }
+    assert_eq!(
+        refusal(&stage.guest_at(0), "staging").code,
+        ErrorCode::Forbidden
+    );
+    let address = stage.url(0).replace("http://", "");
+    let psql = format!("postgres://ann:{}@{address}/staging", ann.token);
+    let rows = postgres::Client::connect(&psql, NoTls)
+        .and_then(|mut it| it.simple_query("SELECT * FROM note"));
+    assert_says(format!("{:?}", rows.unwrap_err()), "closed to players");
+
+    let only_ann = [
+        "world",
+        "close",
+        "staging",
+        "--testers",
+        &ann.identity.to_string(),
+    ];
+    operator.reads(&only_ann).unwrap();
+    assert_eq!(
+        NODES.map(|it| query_status(&stage, it, &ann.token, "staging")),
+        [200; 3]
+    );
+    assert_eq!(query_status(&stage, 0, &bob.token, "staging"), 403);
+
+    operator.reads(&["world", "open", "staging"]).unwrap();
+    let [tester, stranger] =
+        [&ann, &bob].map(|it| Player::connect(&stage.guest_at(2).token(&it.token), "staging"));
+
+    operator.reads(&only_ann).unwrap();
+    wait_until("the stranger to be sent away", || {
+        let verdict = stranger.call("context", &());
+        format!("{verdict:?}").contains("closed to players")
+    });
+    assert_eq!(tester.run::<u64>("write", &("staged".to_owned(),)), 2);
+}
+
+#[test]
+fn a_restore_is_open_unless_it_is_of_a_closed_world_and_a_name_is_not_left_closed() {
+    let (_folder, operator, stage) = start();
+    let guest = Player::starting_at(&stage, 0).token;
+    let is_open_after = |command: &str, world| {
+        operator.reads(&Vec::from_iter(command.split(' '))).unwrap();
+        match query_status(&stage, 1, &guest, world) {
+            403 => false,
+            status => status == 200 || panic!("{command} leads to {status}"),
+        }
+    };
+    stage.wait_for_archive();
+
+    assert!(is_open_after("restore --as mended", "mended"));
+    assert!(!is_open_after("restore --as trial --closed", "trial"));
+    assert!(!is_open_after("world close mischief", "mischief"));
+    assert!(!is_open_after("restore --as heir", "heir"));
+    assert!(is_open_after("restore --as public --open", "public"));
+
+    operator
+        .reads(&["world", "delete", "mischief", "--yes"])
+        .unwrap();
+    assert!(is_open_after("restore", "mischief"));
+}
