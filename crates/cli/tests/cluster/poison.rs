@@ -175,6 +175,26 @@ fn a_panic_stops_one_world_until_it_is_rewound() {
 }
 
 #[test]
+fn a_world_that_was_closed_to_players_is_rewound_with_the_same_testers() {
+    let poisoning = Poisoning::by("panic");
+    let (stage, tester) = (&poisoning.stage, format!("{:032x}", 1_u128 << 127));
+    output(
+        stage
+            .command()
+            .args(["world", "close", WORLD, "--testers", &tester]),
+    )
+    .unwrap();
+
+    poisoning.rewind(1, &[]).unwrap();
+
+    let listed = stage.listed(WORLD);
+    assert_eq!(
+        (&listed["closed"], &listed["testers"]),
+        (&json!(true), &json!([tester]))
+    );
+}
+
+#[test]
 fn two_aborts_quarantine_a_world_and_a_fixed_binary_resumes_it() {
     let mut poisoning = Poisoning::by("abort");
     assert_eq!(poisoning.deaths, [2; 3]);

@@ -28,6 +28,10 @@ impl Gateway {
             let is_shut_out = || bearer.is_shut_out_of(&pending.name, self.directory.tables());
             return match verdict {
                 Err(_) if pending.synced.is_none() && is_shut_out() => Ok(false),
+                Ok(()) if probe::planted("check-a-player-once") => {
+                    pending.unchecked = None;
+                    Ok(true)
+                }
                 verdict => verdict.map(|()| true),
             };
         }

@@ -31,6 +31,31 @@ fn a_rule_adds_no_more_memory_than_the_quota_counts() {
 }
 
 #[test]
+fn the_reserve_for_hidden_rows_is_just_what_they_take_once_they_are_all_visible() {
+    let columns = [
+        ("id", Type::U32),
+        ("text", Type::String),
+        ("cloak", Type::U8),
+        ("x", Type::U64),
+    ];
+    for key in [&[0][..], &[1], &[3], &[3, 1]] {
+        let rule = Visibility::Rule("cloak = 0".into());
+        let tables = vec![table("note", rule, &columns, &[key, &[1, 2], &[0]])];
+        let reducers = Vec::new();
+        let mut game = Game::with_schema(Schema { tables, reducers });
+        let mut write = |cloak: u8| {
+            (0..300).for_each(|id| game.put("note", json!([id, "a".repeat(id), cloak, id])));
+            let tables = game.store.tables();
+            (tables.partial_index_bytes(), tables.partial_index_reserve())
+        };
+
+        let ((hidden, reserve), visible) = (write(1), write(0));
+
+        assert_eq!((hidden, visible), (0, (reserve, reserve)), "{key:?}");
+    }
+}
+
+#[test]
 fn a_write_tries_no_pattern_and_few_comparisons() {
     let pairs = |count| {
         let pairs = (0..count).map(|it| format!("(a = {it} AND b < c)"));

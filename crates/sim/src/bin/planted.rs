@@ -21,6 +21,11 @@ const DIRECTED: &[(&str, &str)] = &[
     ("audit-only-tables", "flipped_module"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
     ("keep-wrong-listing", "wrong_listing"),
+    (
+        "revise-by-an-unagreed-directory",
+        "wrong_directory_raises_no_revision",
+    ),
+    ("check-a-player-once", "closed_world_is_news_to_a_node"),
     ("trust-any-entry", "flipped_entry"),
     ("trust-any-input", "flipped_input"),
     ("trust-any-mirror", "flipped_mirror"),

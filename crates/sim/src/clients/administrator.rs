@@ -1,14 +1,14 @@
 //! An owner who issues tokens and revokes them in the middle of the storm, and their holders, who
 //! go on trying them at every node, and try to create more worlds than they were granted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_directory as directory;
 use reprise_node::{
     FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
 };
-use reprise_types::{Error, ErrorCode, Moment, NodeId, Position, RequestId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, NodeId, Position, RequestId};
 use serde_json::Value as Json;
 
 use crate::checks::{Checked, Promise, require};
@@ -36,6 +36,8 @@ pub(crate) struct Administrator {
     looks_left: u32,
     /// How many statuses a revoked token has been refused by nodes that had yet to hear of that.
     pub(crate) unheard_statuses: u32,
+    /// The nodes that have told a player that a world is closed.
+    pub(crate) turned_away_by: BTreeSet<NodeId>,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
 }
@@ -68,6 +70,8 @@ enum Asked {
     Use(usize, Standing),
     /// A status with a revoked token, from a node that had yet to hear of that.
     UnheardStatus(usize),
+    /// A player's, of a world that is closed if it exists.
+    Trespass,
 }
 
 impl Administrator {
@@ -194,16 +198,40 @@ impl Simulation {
         })
     }
 
+    /// Has a guest ask for the status of a world that no player may ever be shown.
+    pub(crate) fn trespass(&mut self, node: NodeId, world: &str) {
+        let token = self.settings.config(node).auth.token_of(Identity::guest(1));
+        let token = token.expect("no simulated voter is confined");
+        self.ask_about(
+            world.into(),
+            token,
+            node,
+            RequestKind::Status,
+            Asked::Trespass,
+        );
+    }
+
     fn ask_with(&mut self, token: String, node: NodeId, kind: RequestKind, asked: Asked) {
+        let world = match kind {
+            RequestKind::Fleet(_) => format!("{TENANT}{}", self.administrator.asked.len() + 1),
+            _ => self.checker.histories[1].name.clone(),
+        };
+        self.ask_about(world, token, node, kind, asked);
+    }
+
+    fn ask_about(
+        &mut self,
+        world: String,
+        token: String,
+        node: NodeId,
+        kind: RequestKind,
+        asked: Asked,
+    ) {
         let id = RequestId(FIRST_REQUEST + self.administrator.asked.len() as u64);
         self.administrator.asked.push(asked);
         if !self.is_unreliable(node, 0) {
             self.administrator.open.insert(id, node);
         }
-        let world = match kind {
-            RequestKind::Fleet(_) => format!("{TENANT}{}", self.administrator.asked.len()),
-            _ => self.checker.histories[1].name.clone(),
-        };
         let request = Box::new(Request {
             nonce: None,
             address: None,
@@ -243,15 +271,16 @@ impl Simulation {
 
     pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
         self.tokens_keep_to_their_grant()?;
-        if self.administrator.open.remove(&id).is_none() {
+        let Some(node) = self.administrator.open.remove(&id) else {
             return Ok(());
-        }
+        };
 
         let Administrator {
             tokens,
             asked,
             asked_before_loss,
             unheard_statuses,
+            turned_away_by,
             ..
         } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
@@ -281,6 +310,15 @@ impl Simulation {
                     "{} still gets a status: {answer:?}",
                     tokens[place].name
                 );
+            }
+            (Asked::Trespass, answer) => {
+                require!(
+                    Promise::Grants,
+                    answer.is_err(),
+                    "node {node} shows a closed world to a player"
+                );
+                let is_forbidden = answer.is_err_and(|it| it.code == ErrorCode::Forbidden);
+                turned_away_by.extend(is_forbidden.then_some(node));
             }
             (Asked::Use(place, standing), Ok(_)) => require!(
                 Promise::Revocation,

@@ -32,6 +32,36 @@ fn a_name_is_given_one_id_however_often_it_is_asked_for() {
 }
 
 #[test]
+fn a_world_is_closed_by_the_call_that_creates_it_and_its_name_is_open_once_it_is_deleted() {
+    let mut stage = founded();
+    let (ann, bob) = (Identity::guest(1), Identity::guest(2));
+    let closed = |name| calls::create_closed_world((name, 7, Identity::OWNER), 0, &[], false);
+    let shuts_out = |stage: &Stage, name| {
+        [ann, bob].map(|it| directory::is_closed_to(stage.world.tables(), name, it))
+    };
+    value(stage.ask(create("live", 1)));
+
+    for name in ["live", "staging"] {
+        value(stage.ask(Action::Invoke(closed(name))));
+    }
+    assert_eq!(shuts_out(&stage, "live"), [false, false]);
+    assert_eq!(shuts_out(&stage, "staging"), [true, true]);
+
+    let testers = |all| Action::Invoke(directory::set_access(WorldId(2), Some(all)));
+    value(stage.ask(testers(vec![bob, bob])));
+    value(stage.ask(Action::Invoke(closed("staging"))));
+    stage.ask(testers((0..2000).map(Identity::guest).collect()));
+    stage.world = World::restore(runtime(), stage.world.freeze()).unwrap();
+    assert_eq!(shuts_out(&stage, "staging"), [true, false]);
+
+    value(stage.ask(Action::Invoke(calls::delete_world(WorldId(2), Position(0)))));
+    stage.ask(testers(vec![ann]));
+    value(stage.ask(create("staging", 8)));
+    assert_eq!(shuts_out(&stage, "staging"), [false, false]);
+    assert_eq!(directory::testers(stage.world.tables(), WorldId(2)), None);
+}
+
+#[test]
 fn a_position_that_only_a_claim_can_reach_moves_no_other_name() {
     let mut stage = founded();
     let far = Position(1 << 52);

@@ -277,3 +277,39 @@ fn rows_do_not_become_visible_beyond_the_room_that_their_nodes_have() {
     let refusal = refusal.expect("every row became visible");
     assert_says(refusal.body, "nearly full");
 }
+
+/// The rows would take 17 MB, and the copies of their indexes 13 more once the world opened.
+#[test]
+fn a_restore_is_refused_once_its_indexes_of_visible_rows_would_not_fit() {
+    use reprise_types::input::Restoration;
+    use reprise_types::{Data, TableId, wire};
+
+    let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
+    let send = |step| {
+        ask(
+            &stage,
+            &stage.token,
+            "POST worlds/notes/restore",
+            &wire::encode(&step),
+        )
+    };
+    let begin = Restoration::Begin {
+        module: module_with(&notes(Visibility::Rule("id <> 0".into()), 3, 0), "").into(),
+        metering: reprise_sandbox::METERING_VERSION,
+        ceiling_us: reprise_sandbox::DEFAULT_CEILING_US,
+    };
+    send(begin).success().unwrap();
+    let write = |step: u32| {
+        let row = |it| (step * 500 + it, "a".repeat(500)).to_packed().into();
+        let (table, rows) = (TableId(0), (0..500).map(row).collect());
+        send(Restoration::Rows { table, rows })
+    };
+
+    // The last step is repeated, since a cap takes a moment to be logged.
+    let mut steps = (0..16).chain(std::iter::repeat(16));
+    let refusal = find("a refusal", || {
+        Some(write(steps.next()?)).filter(|it| it.status != 200)
+    });
+
+    assert_says(refusal.body, "nearly full");
+}

@@ -188,3 +188,34 @@ fn a_new_rule_hides_just_its_rows_on_every_node_though_they_fail_beside_writes_i
         );
     }
 }
+
+/// A restore is how a world of an earlier release, which took such a rule, comes back from its archive.
+#[test]
+fn a_personal_rule_is_not_published_without_its_index_but_is_restored() {
+    let stage = Stage::of_size(1, "mischief", &[], &[]);
+    let rule = |column| format!("{column} IN (SELECT id FROM ship WHERE id = 1)");
+    let send = |path: &str, body: &[u8]| {
+        super::ask(
+            &stage,
+            &stage.token,
+            &format!("POST worlds/sea/{path}"),
+            body,
+        )
+    };
+
+    for path in ["publish?until=planned", "publish"] {
+        let refusal = send(path, &module(&rule("aim"))).body;
+        assert_eq!(refusal["error"]["code"], "bad_module");
+        assert_says(refusal, "needs an index of `ship` on (aim)");
+    }
+
+    let begin = reprise_types::input::Restoration::Begin {
+        module: module(&rule("aim")).into(),
+        metering: reprise_sandbox::METERING_VERSION,
+        ceiling_us: reprise_sandbox::DEFAULT_CEILING_US,
+    };
+    send("restore", &reprise_types::wire::encode(&begin))
+        .success()
+        .unwrap();
+    send("publish", &module(&rule("x"))).success().unwrap();
+}
