@@ -177,6 +177,11 @@ pub(crate) const COPY_BYTES: u64 = 2 << 20;
 pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
 /// A world may grow until it is this many times as large as what is left of that.
 pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
+/// With less left than this, a world that has indexes of visible rows is capped ahead of need. It is what the
+/// largest import may take, with the reserve for those indexes.
+pub(crate) const CAP_AHEAD_FREE_BYTES: u64 = 512 << 20;
+/// How often that cap is worked out again. What a node says of its memory is never so old.
+pub(crate) const CAP_AHEAD_INTERVAL: Duration = Duration::from_millis(500);
 /// An upgrade that is short of memory waits for this many `Tuning::peer_timeout`s, and its room is counted again.
 pub(crate) const RECOUNT_TIMEOUTS: u32 = 8;
 /// The imports that wait in a node's worlds have one part in this many of its memory.

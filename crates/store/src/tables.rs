@@ -81,6 +81,11 @@ impl Tables {
         trees.map(|tree| tree.weight).sum()
     }
 
+    /// Whether any table has such copies.
+    pub fn has_partial_indexes(&self) -> bool {
+        self.tables.iter().any(|it| !it.partial_trees().is_empty())
+    }
+
     /// What those copies would take if every row became visible. A write that makes a row visible leaves the
     /// world no larger, so nothing can refuse it, and the memory for it must be reserved beforehand.
     pub fn partial_index_reserve(&self) -> u64 {

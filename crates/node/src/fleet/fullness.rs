@@ -19,8 +19,9 @@ use reprise_types::{Features, Identity, Moment, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
-    MEMORY_PER_WAITING_IMPORT_BYTE, WORLD_BYTES_PER_FREE_BYTE,
+    CAP_AHEAD_FREE_BYTES, CAP_AHEAD_INTERVAL, COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE,
+    FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 use crate::replicator::Replicator;
 use crate::replicator::context::Context;
@@ -47,6 +48,16 @@ pub(crate) struct Capper {
     look_at: Moment,
     /// While the world is capped, the most that has been reserved for its indexes of visible rows.
     highest_reserve: Option<u64>,
+    ahead: Option<CapAhead>,
+}
+
+/// A cap that a world with indexes of visible rows is given before it needs one.
+#[derive(Clone, Copy)]
+struct CapAhead {
+    bytes: u64,
+    /// When it was worked out, and how large the world was then.
+    made_at: Moment,
+    world_bytes: u64,
 }
 
 impl Replicator {
@@ -119,8 +130,13 @@ impl Capper {
             self.look_at = context.now() + context.tuning().peer_retry;
             let free = free_but_for_drafts(progress, context);
             let (bytes, reserve) = (progress.bytes, progress.partial_index_reserve);
-            cap = free.map_or(cap, |free| cap_for(bytes, reserve, free, cap));
-            cap = self.make_way_for(reserve, cap);
+            if let Some(free) = free {
+                let free_if_reserving = Some(free).filter(|_| progress.has_partial_indexes);
+                let ahead = self.cap_ahead(bytes, free_if_reserving, context.now());
+                cap = self
+                    .make_way_for(reserve, cap_for(bytes, reserve, free, cap))
+                    .or(ahead);
+            }
         }
         if planted("keep-a-cap") {
             cap = cap.or(progress.cap_bytes);
@@ -130,6 +146,27 @@ impl Capper {
             context.wake_after(context.tuning().input_retry);
         }
         (cap != progress.cap_bytes).then_some(Input::Cap(cap))
+    }
+
+    /// A cap follows the writes that call for it by a moment, and rows that get in meanwhile can be made visible
+    /// at any later time. So when little is left, such a world is capped ahead of need. It may grow by half of
+    /// what is left, and the other half is for the reserve, which grows no faster than the world does.
+    fn cap_ahead(&mut self, bytes: u64, free_bytes: Option<u64>, now: Moment) -> Option<u64> {
+        let earlier = self.ahead.take();
+        let free_bytes = free_bytes.filter(|&it| it < CAP_AHEAD_FREE_BYTES)?;
+        let kept = earlier.filter(|it| now < it.made_at + CAP_AHEAD_INTERVAL);
+        let ahead = kept.unwrap_or_else(|| {
+            // What the nodes say is a little old, so it is added to a size that is older still.
+            let counted = earlier.map_or(bytes, |it| it.world_bytes.min(bytes));
+            // Whole steps keep the small changes of other worlds out of this one's log.
+            let steps = (counted + free_bytes / 2).div_ceil(LEAST_CAP_BYTES);
+            CapAhead {
+                bytes: steps.max(1) * LEAST_CAP_BYTES,
+                made_at: now,
+                world_bytes: bytes,
+            }
+        });
+        Some(self.ahead.insert(ahead).bytes)
     }
 
     /// A capped world may still trade some rows for others that need more of the reserve, which the cap does
@@ -195,6 +232,25 @@ mod tests {
         assert_eq!(cap_for(21 * GB, 0, 0, cap), cap);
         assert_eq!(cap_for(10 * GB, 0, 0, cap), Some(10 * GB));
         assert_eq!(cap_for(20 * GB, 0, 4 * GB, cap), None);
+    }
+
+    #[test]
+    fn a_cap_ahead_of_need_leaves_half_for_the_reserve_and_never_counts_free_memory_twice() {
+        const MB: u64 = 1 << 20;
+        let mut capper = Capper::default();
+        let mut ahead = |bytes, free, after| {
+            capper.cap_ahead(bytes, free, Moment(0) + CAP_AHEAD_INTERVAL / 2 * after)
+        };
+
+        assert_eq!(ahead(0, None, 0), None);
+        assert_eq!(ahead(0, Some(GB), 0), None);
+        assert_eq!(ahead(0, Some(100 * MB), 0), Some(50 * MB));
+        // The nodes have yet to say that these rows have come.
+        assert_eq!(ahead(20 * MB, Some(100 * MB), 1), Some(50 * MB));
+        assert_eq!(ahead(40 * MB, Some(100 * MB), 2), Some(50 * MB));
+        // They turn out to have needed no reserve.
+        assert_eq!(ahead(40 * MB, Some(60 * MB), 4), Some(70 * MB));
+        assert_eq!(ahead(40 * MB, Some(GB), 5), None);
     }
 
     #[test]

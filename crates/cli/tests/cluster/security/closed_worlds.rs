@@ -54,7 +54,7 @@ fn a_fork_lets_in_no_player_of_the_live_world_until_it_is_told_which() {
         refusal(&stage.guest_at(0), "staging").code,
         ErrorCode::Forbidden
     );
-    let address = stage.url(0).replace("http://", "");
+    let address = stage.urls[0].replace("http://", "");
     let psql = format!("postgres://ann:{}@{address}/staging", ann.token);
     let rows = postgres::Client::connect(&psql, NoTls)
         .and_then(|mut it| it.simple_query("SELECT * FROM note"));
