@@ -1,6 +1,6 @@
 # N106. A wrong copy of the directory can raise a world's revision too soon
 
-**This is open. It is diagnosed, and no fix has been tried.**
+**This is fixed:** see [the agreed revision](../../decisions/agreed-revision.md). What follows was written while it was open.
 
 **How it showed.** At `0eb7221f`, seed 1300008148 breaks `revisions`: "world 1 goes on to revision 5 ahead of the directory". One node's copy of the directory was made to run a call wrongly, just as a node with an old binary joined.
 That copy alone went on to revision 5, and before it was caught, its node raised a world that it led.

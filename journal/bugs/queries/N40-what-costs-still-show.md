@@ -1,6 +1,6 @@
 # N40. A query's cost shows how much a rule's subquery finds, and roughly how many rows a personal rule hides
 
-**This is open, though each of its three parts is narrower than it was.** It is what [N26](N26-hidden-value-by-cost.md) left, and was found by reading that fix.
+**A rule that an index would mend is now [refused at publish](../../decisions/indexes-that-rules-need.md), and the test below passes. The rest is open.** It is what [N26](N26-hidden-value-by-cost.md) left, and was found by reading that fix.
 
 **What a rule's subquery finds.** Under `owner IN (SELECT friend …)`, a query for `owner = X` read nothing unless X was a friend, and so cost less. It now pays for the ranges that it would have had
 without its guess, and a join is planned the same either way (`whatever_is_guessed`, in `plan/access/detours.rs`). The test is `a_guess_at_what_a_rule_finds_costs_the_same_whether_it_is_right_or_wrong`.

@@ -1,6 +1,6 @@
 # N94. Indexes of visible rows can take more memory than a node has left
 
-**This is fixed for upgrades, and open for rows that stop being hidden.** The fix for [N26](N26-hidden-value-by-cost.md) caused it. That fix stays, because the old bug gave any guest hidden values, and this one takes a world that is large for its node.
+**This is fixed:** see [the reserve for visible rows](../../decisions/reserve-for-visible-rows.md). What follows was written when it had been fixed only for upgrades. The fix for [N26](N26-hidden-value-by-cost.md) caused it. That fix stays, because the old bug gave any guest hidden values, and this one takes a world that is large for its node.
 
 **How it showed.** [LIMITS.md](../../../docs/reference/limits.md#neighbours) keeps a node's worlds, with their indexes of visible rows, to 75% of its memory. On nodes with 24 MiB for them, a public table of 17 MB was given a rule, and
 the upgrade went live, though the copies of its indexes come to about 13 MB more. Writes that make such a table's hidden rows visible still add as much. No node has been made to run out of memory so.

@@ -1,0 +1,18 @@
+# The cluster's revision is the one that a majority has borne out
+
+**The problem.** One node's wrong copy of the directory went on to the next revision alone, and that node raised a world that it led ([N106](../bugs/fleet/N106-revision-by-a-wrong-directory.md)).
+A rise cannot be undone. **The rule.** Nothing irreversible is done on the word of one copy.
+
+Five places read the revision from the latest directory snapshot: raising a world, beginning one, accepting a module, the fleet controller, and shutting out a removed copy.
+
+| | Why not, or why |
+|---|---|
+| Have each read the agreed snapshot | Gateways are not given that one, and the next reader would make the same mistake |
+| **Have every snapshot carry only the agreed revision** | Chosen. A copy's own revision is now private to the type. The executor hands out the snapshot again when the agreed one rises, which wakes idle worlds as before |
+
+A rise now waits for one round of the directory's hash checks. After a restart the revision reads as the first until a round has been replayed, so a new world waits to begin until
+the agreed snapshot lists it. Otherwise it could begin at revision 1.
+
+The seed that showed the bug would not survive any change to simulated code, so the test is a scenario, `wrong_directory_raises_no_revision`. It makes one node the primary of both
+the directory and the world, has it wrongly retire the node with the old binary, and hangs the other voters' executors so that the mistake is not caught first.
+The planted bug `revise-by-an-unagreed-directory` puts the old behaviour back.
