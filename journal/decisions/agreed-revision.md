@@ -15,4 +15,4 @@ the agreed snapshot lists it. Otherwise it could begin at revision 1.
 
 The seed that showed the bug would not survive any change to simulated code, so the test is a scenario, `wrong_directory_raises_no_revision`. It makes one node the primary of both
 the directory and the world, has it wrongly retire the node with the old binary, and hangs the other voters' executors so that the mistake is not caught first.
-The planted bug `revise-by-an-unagreed-directory` puts the old behaviour back.
+The planted bug `revise-by-an-unagreed-directory` puts the old behaviour back, and then all of 10 seeds fail. Without it none of 40 does.

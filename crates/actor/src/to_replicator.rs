@@ -134,10 +134,8 @@ pub struct Progress {
     /// What an upgrade holds beside that.
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,
-    /// Whether any of its tables has indexes of visible rows, even empty ones.
-    pub has_partial_indexes: bool,
-    /// What its indexes of visible rows would take if no row were hidden. No quota counts them.
-    pub partial_index_reserve: u64,
+    /// What its indexes of visible rows would take if no row were hidden, if it has any. No quota counts them.
+    pub partial_index_reserve: Option<u64>,
     /// The same for those that an upgrade is making beside them.
     pub draft_partial_index_reserve: u64,
     /// What its keyed receipts weigh, and what they may come to.

@@ -108,6 +108,16 @@ impl Rule {
         }
     }
 
+    /// A rule that creates a world gives its id.
+    fn returns(self) -> Type {
+        use Rule::{CreateClosedWorld, CreateWorld, CreateWorldFor, ForceWorld};
+
+        match self {
+            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld => Type::U64,
+            _ => Type::UNIT,
+        }
+    }
+
     fn describe(self) -> Reducer {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
         let (name, parameters) = match self {
@@ -173,13 +183,7 @@ impl Rule {
             name: name.into(),
             trigger: Trigger::Owner,
             parameters,
-            returns: match self {
-                Self::CreateWorld
-                | Self::CreateWorldFor
-                | Self::ForceWorld
-                | Self::CreateClosedWorld => Type::U64,
-                _ => Type::UNIT,
-            },
+            returns: self.returns(),
             budget_us: None,
         }
     }

@@ -81,19 +81,14 @@ impl Tables {
         trees.map(|tree| tree.weight).sum()
     }
 
-    /// Whether any table has such copies.
-    pub fn has_partial_indexes(&self) -> bool {
-        self.tables.iter().any(|it| !it.partial_trees().is_empty())
-    }
-
-    /// What those copies would take if every row became visible. A write that makes a row visible leaves the
-    /// world no larger, so nothing can refuse it, and the memory for it must be reserved beforehand.
-    pub fn partial_index_reserve(&self) -> u64 {
-        let of_table = |table: &StoredTable| {
+    /// What those copies would take if every row became visible, or `None` if no table has any. A write that makes
+    /// a row visible leaves the world no larger, so nothing can refuse it, and its memory must be reserved beforehand.
+    pub fn partial_index_reserve(&self) -> Option<u64> {
+        let copies = self.tables.iter().flat_map(|table| {
             let copied = (0..table.partial_trees().len() as u16).map(IndexId);
-            copied.map(|it| table.full_copy_bytes(it)).sum::<u64>()
-        };
-        self.tables.iter().map(of_table).sum()
+            copied.map(|it| table.full_copy_bytes(it))
+        });
+        copies.reduce(|sum, bytes| sum + bytes)
     }
 
     /// The size of one table's rows, packed.

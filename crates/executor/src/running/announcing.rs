@@ -83,7 +83,6 @@ impl Running {
             bytes: self.world.room().used_bytes,
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
-            has_partial_indexes: self.world.tables().has_partial_indexes(),
             partial_index_reserve: self.world.tables().partial_index_reserve(),
             draft_partial_index_reserve: self.world.draft_partial_index_reserve(),
             receipt_bytes: self.world.receipt_bytes(),

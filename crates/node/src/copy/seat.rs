@@ -62,7 +62,8 @@ impl WorldCopy {
     /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
     pub(crate) fn used_bytes(&self) -> u64 {
         let progress = self.delivery.progress();
-        let reserve = progress.partial_index_reserve + progress.draft_partial_index_reserve;
+        let reserve =
+            progress.partial_index_reserve.unwrap_or(0) + progress.draft_partial_index_reserve;
         progress.bytes + progress.draft_bytes + reserve
     }
 

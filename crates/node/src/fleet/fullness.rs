@@ -129,9 +129,9 @@ impl Capper {
         if context.now() >= self.look_at {
             self.look_at = context.now() + context.tuning().peer_retry;
             let free = free_but_for_drafts(progress, context);
-            let (bytes, reserve) = (progress.bytes, progress.partial_index_reserve);
+            let (bytes, reserve) = (progress.bytes, progress.partial_index_reserve.unwrap_or(0));
             if let Some(free) = free {
-                let free_if_reserving = Some(free).filter(|_| progress.has_partial_indexes);
+                let free_if_reserving = progress.partial_index_reserve.map(|_| free);
                 let ahead = self.cap_ahead(bytes, free_if_reserving, context.now());
                 cap = self
                     .make_way_for(reserve, cap_for(bytes, reserve, free, cap))

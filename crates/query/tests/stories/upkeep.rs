@@ -46,7 +46,10 @@ fn the_reserve_for_hidden_rows_is_just_what_they_take_once_they_are_all_visible(
         let mut write = |cloak: u8| {
             (0..300).for_each(|id| game.put("note", json!([id, "a".repeat(id), cloak, id])));
             let tables = game.store.tables();
-            (tables.partial_index_bytes(), tables.partial_index_reserve())
+            (
+                tables.partial_index_bytes(),
+                tables.partial_index_reserve().unwrap(),
+            )
         };
 
         let ((hidden, reserve), visible) = (write(1), write(0));
