@@ -12,7 +12,7 @@ use witness::{FORGOTTEN_AT_ONCE, SHELVES};
 
 use super::operator::Tools;
 use super::{Seat, scribe, sleep_ms};
-use crate::http::{Http, PATIENCE, packed_rows};
+use crate::http::{Http, PATIENCE, Response, Target, packed_rows};
 use crate::record::{Note, Restored, now};
 use crate::watch::{Watch, fingerprint};
 
@@ -96,7 +96,29 @@ impl Restorer<'_> {
             prints,
             deeds,
         }));
+        if wanted.is_none() {
+            self.trespass(&name);
+        }
         self.delete(&name)
+    }
+
+    /// Has a guest query a fork, which is closed to players. It gives up if its node does not answer.
+    fn trespass(&mut self, fork: &str) -> Option<()> {
+        let node = self.seat.any_node();
+        let guest = self.seat.http().ask_cluster("POST", node, "guest").done()?;
+        let target = Target {
+            token: guest["token"].as_str()?.into(),
+            ..self.seat.target.clone()
+        };
+        let (http, sql) = (Http::new(&target, fork, PATIENCE), Watch::Purses(0).sql());
+        let was_let_in = match http.post(node, "sql?freshness=local", sql.as_bytes()) {
+            Response::Done(_) => true,
+            Response::Nonsense(what) if what.starts_with("403") => false,
+            _ => return None,
+        };
+        let what = format!("a query of the fork {fork}");
+        self.seat.note(Note::Intruded { what, was_let_in });
+        Some(())
     }
 
     fn new_name(&mut self) -> String {
