@@ -27,6 +27,10 @@ column is asked for. A rule's subquery on a table that is not public needs an in
 With its index, `NOT is_cloaked OR owner = :caller` still leaked. A list of 1,024 values in the query passes the bound on regions, and the rule's two were blurred into one along with the player's.
 The query then cost 34 with one hidden row and 1,026 with a thousand. With 1,000 values it did not show. The rule alone now gets a turn to choose ranges before the planner gives up.
 
+A live join leaked more. Whether it may be followed as a join is judged by that same example of its subqueries. A player could contradict the example, as in
+`x > 2 AND x IN (SELECT …)`, and the side then had no rows and so no rule. The join was taken for one of public tables, and its load cost one for each hidden row with a value of
+the player's choosing: 16 with one such row and 515 with 500, under any rule and with every index. A join whose examples lose a side in that way is now followed as a subquery.
+
 ## What it costs, and what is left
 
 The check takes 0.1 ms for `owner = :caller`, and 30 ms for a rule of 32 alternatives and 8 subqueries on a table with 16 indexes. It runs in the job that compiles the module.

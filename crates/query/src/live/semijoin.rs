@@ -16,6 +16,12 @@ type PartialEnds = [bool; 2];
 
 /// Whether it may be followed as a join, whatever its subqueries find.
 pub(super) fn keeps_secrets(schema: &Schema, sides: [&Selection; 2], link: &Link) -> bool {
+    let may_hide_rows = sides.iter().any(|it| it.has_rule());
+    if may_hide_rows
+        && (examples_mislead(sides[OUTPUT], OUTPUT) || examples_mislead(sides[PARTNER], PARTNER))
+    {
+        return false;
+    }
     // With more, the rule may come to something that neither example does.
     let may_be_partial =
         sides.map(|it| it.filter.rules().flat_map(Filter::subqueries).count() <= 1);
@@ -24,6 +30,17 @@ pub(super) fn keeps_secrets(schema: &Schema, sides: [&Selection; 2], link: &Link
         let (near, _) = find_means(schema, examples.each_ref(), link, may_be_partial);
         near.is_some() || !examples.iter().any(Selection::has_rule)
     })
+}
+
+/// Whether both examples leave a side without its rule, or without rows, though its subqueries may not. Another
+/// test of a column, the viewer's or the rule's own, can contradict what an example finds.
+fn examples_mislead(rows: &Selection, side: usize) -> bool {
+    let has_rule_on_rows = rows.filter.rules().any(|it| it.reads(side));
+    let misleads = |does_caller_pass| {
+        let example = rows.filter.example(does_caller_pass);
+        example == Filter::NEVER || has_rule_on_rows && example.rules().next().is_none()
+    };
+    !rows.filter.subqueries().is_empty() && misleads(false) && misleads(true)
 }
 
 /// The link of a plain join, with each end that has a rule marked as far or as partial, if it is.

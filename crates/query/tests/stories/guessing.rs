@@ -53,7 +53,7 @@ fn launch(game: &mut Game, id: u64, x: u32, owner: Identity) {
     );
 }
 
-fn cost(game: &Game, sql: &str) -> usize {
+pub(crate) fn cost(game: &Game, sql: &str) -> usize {
     let (query, mut budget) = (game.catalog.query(sql, ANN).unwrap(), Budget::UNLIMITED);
     query.spend(game.store.tables(), &mut budget).unwrap();
     if let Ok(view) = game.catalog.live(sql, ANN) {

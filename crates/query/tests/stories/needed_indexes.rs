@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use reprise_query::{Budget, Catalog};
+use reprise_query::Catalog;
 use reprise_types::{ErrorCode, Index, Schema, TableId, Type, Visibility};
 use serde_json::json;
 
 use crate::game::{ANN, BOB, Game, table};
+use crate::guessing::cost;
 
 const PARTY: &str = "party IN (SELECT party FROM member WHERE player = :caller)";
 const MODERATES: &str = ":caller IN (SELECT player FROM member WHERE party = 99)";
 const LEVEL: &str = "(SELECT party FROM member WHERE player = :caller)";
 
-/// Each rule hides Bob's ships from Ann. It comes with the indexes that it needs.
+/// Each rule comes with the indexes that it needs.
 fn rules() -> Vec<(String, &'static str)> {
     let rules = [
         ("owner = :caller", "ship(owner)"),
@@ -133,26 +134,36 @@ fn with_those_indexes_no_query_costs_more_for_the_rows_that_are_hidden() {
     ]
     .concat();
 
-    for (rule, _) in rules() {
+    let filtered = |condition| format!("SELECT * FROM ship WHERE {condition} ORDER BY x");
+    let others = [
+        "SELECT COUNT(*), MAX(x) FROM ship",
+        "SELECT party, COUNT(*) FROM ship GROUP BY party",
+        "SELECT * FROM ship ORDER BY x DESC LIMIT 1",
+        "SELECT b.* FROM ship a JOIN ship b ON b.x = a.x",
+        "SELECT b.* FROM ship a JOIN ship b ON b.x = a.x WHERE a.id = 5000",
+        "SELECT * FROM ship WHERE x IN (SELECT x FROM ship WHERE party = 6)",
+        "SELECT b.* FROM ship a JOIN ship b ON b.x = a.x WHERE a.id = 5000 \
+         AND a.x > 2 AND a.x IN (SELECT x FROM ship) AND b.party > 2 AND b.party IN (SELECT party FROM ship)",
+    ];
+    let queries = conditions.iter().map(filtered);
+    let queries = Vec::from_iter(queries.chain(others.map(str::to_owned)));
+
+    // Ann pilots Bob's ships, so one rule shows them.
+    for (rule, _) in rules().iter().filter(|it| !it.0.contains("OR pilot")) {
         let [few, many] = [1, 1000].map(|count| {
-            let mut game = Game::with_schema(with_needs_met(sea(&rule)));
+            let mut game = Game::with_schema(with_needs_met(sea(rule)));
             let (ann, bob) = (ANN.to_string(), BOB.to_string());
             game.put("member", json!([ann, 4]));
             game.put("ship", json!([5000, 7, 4, false, ann, ann, "a"]));
-            (0..count).for_each(|id| game.put("ship", json!([id, 8, 6, true, bob, ann, "a"])));
-            let cost = |condition: &String| {
-                let sql = format!("SELECT * FROM ship WHERE {condition} ORDER BY x");
-                let (query, mut budget) = (game.catalog.query(&sql, ANN), Budget::UNLIMITED);
-                (query.unwrap().spend(game.store.tables(), &mut budget)).unwrap();
-                (
-                    format!("{condition:.40}"),
-                    Budget::UNLIMITED.rows - budget.rows,
-                )
-            };
-            Vec::from_iter(conditions.iter().map(cost))
+            (0..count)
+                .for_each(|id| game.put("ship", json!([id, 7 + id % 2, 6, true, bob, ann, "a"])));
+            Vec::from_iter(
+                queries
+                    .iter()
+                    .map(|sql| (format!("{sql:.70}"), cost(&game, sql))),
+            )
         });
-        // Ann pilots Bob's ships, so this rule shows them.
-        if !rule.contains("OR pilot") {
+        for (few, many) in few.iter().zip(&many) {
             assert_eq!(few, many, "under `{rule}`");
         }
     }
