@@ -7,6 +7,7 @@
 //!
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
+mod access;
 mod bucket;
 mod envelope;
 mod error;

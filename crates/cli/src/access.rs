@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use reprise_types::Identity;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
 use crate::api::{Refusal, Request, Target};
@@ -9,9 +10,10 @@ use crate::output::{Output, list, plain};
 use crate::past::show;
 
 /// Which players a world lets in. Administrators' tokens are not affected.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Access {
     /// Any whose token covers it.
+    #[default]
     Open,
     /// These testers, and any whose token names it in full.
     Closed(Vec<String>),

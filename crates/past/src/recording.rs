@@ -35,6 +35,10 @@ pub trait Recording {
     fn unconfirmed(&self) -> usize {
         0
     }
+    /// Whether it records that the world was closed to players.
+    fn is_closed(&self) -> Result<bool> {
+        Ok(false)
+    }
 }
 
 /// `None` for the empty entry that a primary begins with.
@@ -73,6 +77,10 @@ impl Recording for Archive {
 
     fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>> {
         Ok(Box::new(Archive::stretches(self, after)?.map(|it| Ok(it?))))
+    }
+
+    fn is_closed(&self) -> Result<bool> {
+        Ok(Archive::is_closed(self)?)
     }
 }
 

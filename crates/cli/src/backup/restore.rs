@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::ArchiveError;
-use reprise_past::{Point, State, Unrecorded};
+use reprise_past::{Past, Point, State, Unrecorded};
 use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
@@ -39,7 +39,7 @@ pub(crate) struct Restore {
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
-    /// Let players in [default: unless the cluster has a closed world of the old or the new name]
+    /// Let players in [default: unless the world was closed, or a closed one has the old or the new name]
     #[arg(long, conflicts_with_all = ["closed", "testers"])]
     open: bool,
     /// Keep players out, as a fork does. It is for a copy to try things on
@@ -58,15 +58,15 @@ impl Restore {
         let Target { world, cluster, .. } = self.target.clone();
         let name = self.name.clone().unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
-        let new = new.map(|it| self.access(&it).map(|access| (it, access)));
-        let new = new.transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
+        let new = new.map(|it| self.access(&it, &past).map(|access| (it, access)));
+        let new = new.transpose()?;
         let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
         deliver(&world, &state, new, output)
     }
 
     /// A restore takes the old world's place, so it is for the players whom that one is for.
-    fn access(&self, new: &Target) -> Result<Access> {
+    fn access(&self, new: &Target, past: &Past) -> Result<Access> {
         if self.open {
             return Ok(Access::Open);
         }
@@ -82,7 +82,10 @@ impl Restore {
                 closed => return Ok(closed?),
             }
         }
-        Ok(Access::Open)
+        Ok(match past.recording.is_closed()? {
+            true => Access::Closed(Vec::new()),
+            false => Access::Open,
+        })
     }
 }
 

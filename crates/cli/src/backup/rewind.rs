@@ -66,6 +66,9 @@ struct Saved {
     /// The nodes that had them.
     read_copies: Vec<String>,
     steps: Vec<Restoration>,
+    /// The old world's. It follows the rest in the file, and a file that ends without it is of an open world.
+    #[serde(skip)]
+    access: Access,
 }
 
 /// What the old world's copies say.
@@ -194,6 +197,7 @@ impl Rewind {
             quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
             read_copies,
             steps: steps.collect(),
+            access: Access::of(&self.target)?,
         };
         Ok((saved, world.room().used_bytes))
     }
@@ -205,7 +209,7 @@ impl Rewind {
     /// Does all that can be refused for want of room. A spare that an earlier run opened will do.
     fn prepare(&self, saved: &Saved, used_bytes: u64, output: Output) -> Result<()> {
         let (spare, trial) = (self.named(&saved.spare), self.named(&saved.trial()));
-        let access = Access::of(&self.target)?;
+        let access = &saved.access;
         let context = |it: &Target| format!("cannot restore as {}", it.world);
         if !is_live(&spare)? {
             let restore = || {
@@ -215,8 +219,8 @@ impl Rewind {
             };
             restore().with_context(|| context(&spare))?;
         }
-        // The new world takes its access from the spare, which an earlier run may have made.
-        if Access::of(&spare)? != access {
+        // The old world may have been closed since an earlier run made the spare.
+        if Access::of(&spare)? != *access {
             access.give_to(&spare)?;
         }
         // The stopped world leaves the room of its copies, but they have already let go of their rows.
@@ -409,12 +413,7 @@ impl Saved {
 
     /// Makes the new world, which nothing refuses for want of room. Every step may be repeated.
     fn restore(&self, new: &Target, output: Output) -> Result<Json> {
-        let spare = Target::named(self.spare.clone(), new.cluster.clone());
-        let access = match Access::of(&spare) {
-            Err(refusal) if refusal.is_not_found() => Access::Open,
-            access => access?,
-        };
-        let new = &access.create(new, self.bytes(), true)?;
+        let new = &self.access.create(new, self.bytes(), true)?;
         for node in &self.read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");
@@ -456,13 +455,44 @@ impl Saved {
             .truncate(true)
             .mode(0o600)
             .open(&draft)?;
-        file.write_all(&wire::encode(self))?;
+        file.write_all(&wire::encode(&(self, &self.access)))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         File::open(path.parent().expect("it is in the data folder"))?.sync_all()
     }
 
     fn read(path: &Path) -> Result<Self> {
-        Ok(wire::decode(&fs::read(path)?)?)
+        let bytes = fs::read(path)?;
+        let mut rest = &bytes[..];
+        let mut saved: Self = wire::take(&mut rest)?;
+        if !rest.is_empty() {
+            saved.access = wire::decode(rest)?;
+        }
+        Ok(saved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_saved_file_keeps_a_world_closed_even_if_its_spare_has_gone() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let path = folder.path().join("rewind-staging");
+        let saved = Saved {
+            position: Position(7),
+            spare: "rewind-1-7".into(),
+            quota_bytes: None,
+            read_copies: Vec::new(),
+            steps: Vec::new(),
+            access: Access::Closed(vec!["tester".into()]),
+        };
+
+        saved.write(&path).unwrap();
+        assert_eq!(Saved::read(&path).unwrap().access, saved.access);
+
+        fs::write(&path, wire::encode(&saved)).unwrap();
+        assert_eq!(Saved::read(&path).unwrap().access, Access::Open);
     }
 }

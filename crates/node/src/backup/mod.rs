@@ -11,6 +11,7 @@
 //! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
 //! an archive that has been emptied pass for one that has just been turned on.
 
+mod access;
 mod alarm;
 mod backlog;
 mod log;
@@ -28,6 +29,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, WorldId};
 use reprise_wal::{Archived, RecordBody};
 
+use self::access::AccessMarker;
 use self::alarm::Alarm;
 pub(crate) use self::backlog::{Backlog, Share};
 use self::log::{LogSender, Mark, News};
@@ -48,6 +50,9 @@ pub(crate) struct Archiver {
     known: Option<Archived>,
     log: LogSender,
     salvage: Salvage,
+    /// Whether the world was closed to players when the directory last listed it.
+    is_closed: bool,
+    marker: AccessMarker,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -87,6 +92,11 @@ impl Archiver {
         }
     }
 
+    /// Takes the directory's word on whether the world is closed to players. Returns whether that is news.
+    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
+        std::mem::replace(&mut self.is_closed, is_closed) != is_closed
+    }
+
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
@@ -94,7 +104,9 @@ impl Archiver {
         let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
         if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
+                let is_closed = self.is_closed;
                 *self = Self::new(self.known);
+                self.is_closed = is_closed;
             }
             return copy.dispensable;
         }
@@ -127,6 +139,7 @@ impl Archiver {
                 context.write(RecordBody::Archived(known));
             }
             if self.log.is_checked() {
+                self.marker.advance(&brief, self.is_closed, context);
                 self.salvage.advance(&brief, self.log.owed(), context);
                 self.snapshots.advance(&brief, self.log.settled(), context);
             }
@@ -207,7 +220,7 @@ impl Archiver {
     fn move_to(&mut self, life: Timeline, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
-        self.salvage = Salvage::default();
+        (self.salvage, self.marker) = Default::default();
     }
 
     /// Once a later era has begun, it may be what has committed this one's last entries.
@@ -279,7 +292,7 @@ impl Archiver {
             .loss()
             .or(self.snapshots.problem())
             .or(self.log.problem());
-        let problem = problem.or(self.salvage.problem());
+        let problem = problem.or(self.salvage.problem()).or(self.marker.problem());
         self.alarm.set(problem.or(lateness), context);
     }
 
@@ -303,7 +316,9 @@ impl Archiver {
         match &self.alarm.reason {
             _ if context.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
-            None if self.log.has_just_found(last) => Ok(()),
+            None if self.log.has_just_found(last) && self.marker.has_recorded(self.is_closed) => {
+                Ok(())
+            }
             None => Err("its archive has yet to catch up".to_owned()),
         }
     }

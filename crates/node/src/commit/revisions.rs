@@ -4,6 +4,8 @@
 //! holds the directory, and no world goes beyond it: until the last node is ready any can be rolled
 //! back, and afterwards any can take any world.
 //!
+//! The directory's voters pass on what they hear, so a cut link to the primary holds nothing back.
+//!
 //! One node's copy of the directory may be wrong, so its revision counts only once a majority has borne it out.
 //!
 //! A machine that has been declared lost will run nothing again, so the primary pledges in its place.
@@ -15,7 +17,8 @@ use reprise_types::input::Input;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Pledge, Revision, WorldId};
 
-use crate::replicator::context::Context;
+use crate::peers::message::FleetRevision;
+use crate::replicator::context::{Context, Host};
 
 /// A primary's part in that.
 #[derive(Default)]
@@ -34,7 +37,14 @@ impl Reviser {
             let is_lost = context.host.is_known_lost(node)
                 || planted("pledge-for-a-replacement") && !context.host.peers.lost().is_empty();
             let of_the_lost = || is_lost.then_some(ceiling);
-            let revision = (context.host.peers.revision(node).or_else(of_the_lost))?.min(ceiling);
+            let peers = &context.host.peers;
+            let relayed = || {
+                peers
+                    .relayed_revision(node)
+                    .filter(|_| !planted("relay-no-pledge"))
+            };
+            let revision = peers.revision(node).or_else(of_the_lost).or_else(relayed);
+            let revision = revision?.min(ceiling);
             (revision > live).then_some(Pledge { node, revision })
         };
         if context.world == WorldId::DIRECTORY {
@@ -50,6 +60,20 @@ impl Reviser {
         context.has_come(self.look_at);
         input.flatten()
     }
+}
+
+/// What every listed node can run, if this one hears that from each of them.
+pub(crate) fn fleet_revision(host: &Host) -> Option<FleetRevision> {
+    let mut revision = host.process.config.machine.revision;
+    let mut last_node = None;
+    for row in directory::nodes(host.directory.tables()) {
+        revision = revision.min(host.peers.revision(row.id)?);
+        last_node = last_node.max(Some(row.id));
+    }
+    last_node.map(|last_node| FleetRevision {
+        revision,
+        last_node,
+    })
 }
 
 fn ceiling(context: &Context<'_>) -> Revision {

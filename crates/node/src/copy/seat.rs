@@ -67,6 +67,10 @@ impl WorldCopy {
         progress.bytes + progress.draft_bytes + reserve
     }
 
+    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
+        self.archiver.on_access(is_closed)
+    }
+
     pub(crate) fn receipt_bytes(&self) -> u64 {
         self.delivery.progress().receipt_bytes
     }

@@ -121,6 +121,7 @@ impl Reach {
                 ping.lost.clear();
                 ping.crowding.clear();
                 ping.health.votes_in_directory = false;
+                ping.health.fleet_revision = None;
                 (ping.health.growth, ping.health.has_rival) = (None, false);
                 Some(Body::Ping(ping))
             }

@@ -93,6 +93,8 @@ pub(crate) struct Health {
     pub lacks_addresses: bool,
     /// The newest that it can run.
     pub revision: Revision,
+    /// What a voter of the directory has heard from every node, if it reaches them all.
+    pub fleet_revision: Option<FleetRevision>,
     /// Whether it has been given an archive.
     pub archives: bool,
     /// Whether the cluster must not be founded, even if every founder is empty.
@@ -103,6 +105,14 @@ pub(crate) struct Health {
     pub growth: Option<Growth>,
     /// Whether it has stopped, because the cluster has two histories.
     pub has_rival: bool,
+}
+
+/// A revision that every listed node has told the sender that it can run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FleetRevision {
+    pub revision: Revision,
+    /// The last node that the sender lists. Ids only rise, so it says nothing of any that joined later.
+    pub last_node: NodeId,
 }
 
 /// From one copy of a world to another.

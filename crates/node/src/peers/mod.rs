@@ -389,6 +389,14 @@ impl Peers {
         self.is_up(node).then_some(revision)
     }
 
+    /// A revision that a node has told some peer within reach that it can run.
+    pub(crate) fn relayed_revision(&self, node: NodeId) -> Option<Revision> {
+        let up = self.links.values().filter(|it| it.down_since.is_none());
+        let words = up.filter_map(|it| it.health.fleet_revision);
+        let words = words.filter(|it| node <= it.last_node);
+        words.map(|it| it.revision).min()
+    }
+
     /// For a node that is within reach.
     pub(crate) fn up_since(&self, node: NodeId) -> Moment {
         (self.links.get(&node)).map_or(self.started_at, |link| link.up_since)

@@ -20,6 +20,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
 use self::context::{Context, Host};
+use crate::commit::revisions::fleet_revision;
 use crate::commit::writes::Writes;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
@@ -33,6 +34,7 @@ use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 use crate::peers::confinement::Reach;
 use crate::peers::links::Calls;
+use crate::peers::message::FleetRevision;
 use crate::peers::message::Health;
 pub use crate::peers::message::leadership_claimed;
 use crate::replicator::alarms::Alarms;
@@ -57,6 +59,8 @@ pub struct Replicator {
     pub(crate) told_addresses: BTreeMap<NodeId, String>,
     pub(crate) address_file: AddressFile,
     pub(crate) lacks_addresses: bool,
+    /// What its pings say of the other nodes. It is worked out once for each round of pings.
+    fleet_revision: Option<FleetRevision>,
     pub(crate) calls: Calls,
     /// The confined readers that it has heard from.
     pub(crate) readers: BTreeMap<NodeId, Reach>,
@@ -172,15 +176,23 @@ impl Actor for Replicator {
         self.measure_fullness(now.steady);
 
         let config = &self.host.process.config;
+        let votes_in_directory = self.directory_copy().configuration().names(config.node);
+        let is_ping_due = (self.host.peers.deadline()).is_some_and(|at| at <= now.steady);
+        if is_ping_due {
+            self.fleet_revision = votes_in_directory
+                .then(|| fleet_revision(&self.host))
+                .flatten();
+        }
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
-            votes_in_directory: self.directory_copy().configuration().names(config.node),
+            votes_in_directory,
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
+            fleet_revision: self.fleet_revision,
             objects_to_founding: config.objection_to_founding.is_some() || !self.readers.is_empty(),
             archives: config.archiving.is_some(),
             directory: self.host.directory.stamp(),
@@ -188,7 +200,7 @@ impl Actor for Replicator {
             has_rival: self.host.has_rival,
         };
         let peers = &self.host.peers;
-        if peers.deadline().is_some_and(|at| at <= now.steady) {
+        if is_ping_due {
             let calendars = peers
                 .linked()
                 .filter_map(|it| peers.calendar(it, now.steady));
@@ -236,6 +248,7 @@ impl Replicator {
             told_addresses: BTreeMap::new(),
             address_file: AddressFile::default(),
             lacks_addresses: false,
+            fleet_revision: None,
             calls: Calls::default(),
             readers: BTreeMap::new(),
             host: Host {

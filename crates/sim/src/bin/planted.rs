@@ -25,6 +25,7 @@ const DIRECTED: &[(&str, &str)] = &[
         "revise-by-an-unagreed-directory",
         "wrong_directory_raises_no_revision",
     ),
+    ("relay-no-pledge", "revision_rises_across_a_cut_link"),
     ("check-a-player-once", "closed_world_is_news_to_a_node"),
     ("trust-any-entry", "flipped_entry"),
     ("trust-any-input", "flipped_input"),

@@ -105,8 +105,21 @@ fn a_restore_is_open_unless_it_is_of_a_closed_world_and_a_name_is_not_left_close
     assert!(!is_open_after("restore --as heir", "heir"));
     assert!(is_open_after("restore --as public --open", "public"));
 
-    operator
-        .reads(&["world", "delete", "mischief", "--yes"])
-        .unwrap();
-    assert!(is_open_after("restore", "mischief"));
+    // Once a world has been deleted, only its archive knows whether it was closed.
+    let delete = |world| {
+        operator
+            .reads(&["world", "delete", world, "--yes"])
+            .unwrap()
+    };
+    delete("mischief");
+    assert!(!is_open_after("restore --as ghost", "ghost"));
+    assert!(is_open_after("restore --open", "mischief"));
+
+    assert!(!is_open_after("fork --as staging", "staging"));
+    delete("staging");
+    assert!(!is_open_after("restore --world staging", "staging"));
+
+    assert!(is_open_after("world open heir", "heir"));
+    delete("heir");
+    assert!(is_open_after("restore --world heir", "heir"));
 }

@@ -1,4 +1,4 @@
-//! Scenarios in which one node's copy of the directory is wrong or behind, and must not be acted on.
+//! Scenarios in which one node's copy of the directory is wrong or behind, or its primary cannot hear a node.
 
 use reprise_directory as directory;
 use reprise_node::{FleetRequest, RequestKind};
@@ -47,6 +47,32 @@ impl Simulation {
         }
         self.until("it to be caught", |it| !it.is_tainted(stray))?;
         self.finish_roll_out(old);
+        self.finish()
+    }
+
+    /// The last node to be upgraded cannot reach the primary of the directory and of a world.
+    pub(super) fn revision_rises_across_a_cut_link(&mut self) -> Checked {
+        for node in self.settings.node_ids() {
+            self.machine(node).binary = Binary::of(Revision(Revision::NEWEST.0 - 1));
+        }
+        let world = self.play()?;
+        let [first, second, last] = self.cast(world);
+        for node in [first, second] {
+            self.finish_roll_out(node);
+            self.run_for(ms(3000))?;
+        }
+        self.switch_off(last);
+        self.run_for(ms(3000))?;
+        let primary = self.cast(WorldId::DIRECTORY)[0];
+        self.sever(last, &[primary]);
+        self.finish_roll_out(last);
+        self.switch_on(last)?;
+
+        self.until("both revisions to rise", |it| {
+            let histories = &it.checker.histories[..2];
+            histories.iter().all(|it| it.revision() == Revision::NEWEST)
+        })?;
+        self.mend(last, &[primary]);
         self.finish()
     }
 
