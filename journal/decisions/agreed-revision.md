@@ -16,3 +16,12 @@ the agreed snapshot lists it. Otherwise it could begin at revision 1.
 The seed that showed the bug would not survive any change to simulated code, so the test is a scenario, `wrong_directory_raises_no_revision`. It makes one node the primary of both
 the directory and the world, has it wrongly retire the node with the old binary, and hangs the other voters' executors so that the mistake is not caught first.
 The planted bug `revise-by-an-unagreed-directory` puts the old behaviour back, and then all of 10 seeds fail. Without it none of 40 does.
+
+## A cut link held the revision back
+
+Only the primary's own pings counted as pledges. So while one of its links stayed cut the revision never rose, though every node was up and new, and a publish that needed it was refused for as long.
+Moving the primary would mend the directory but not each world. Instead a voter of the directory, which keeps a link to every node, says in its pings what all of them can run,
+if it hears them all. A primary uses that only for a node that it cannot hear itself. The word names the last node that it covers, so it never speaks for one that joined later.
+A node that no voter hears still holds the revision back, and so do cuts that leave every voter deaf to some node.
+
+The scenario is `revision_rises_across_a_cut_link`, and the planted bug is `relay-no-pledge`.

@@ -26,11 +26,26 @@ A node also catches up before it refuses, so `world open` holds everywhere as so
 Administrators' tokens, the world's testers, and any token that names the world in full. A pattern does not count, since `ember*` was written before `ember-staging` existed.
 So a studio whose matchmaker forks a template, and names the match in each token, has nothing to change. One that relies on guests or on patterns adds `--open`.
 
-A restore is open, unless the cluster has a closed world of the old or the new name. A rewind gives its spare the old world's access and takes it back from there,
-so the file that it saves keeps its format.
+A restore is open, unless the archive says that the world was closed, or the cluster has a closed world of the old or the new name.
+
+A rewind first took the access back from its spare, so that its file kept its format. The second reader saw that a rewind which is taken up after its spare has gone
+then opens the world. The access now follows the rest of the file, and a file that ends without it is of an open world.
+
+## The archive's mark
+
+At first the archive did not know that a world was closed, so a fork that was restored after its deletion, or into another cluster, came back open.
+
+| | Why not, or why |
+|---|---|
+| `fork` writes a file in the archive | It may only be able to read there, and `world open` and `close` have no archive at all |
+| An input in the world's log | A new input and a new section of the snapshot, for a fact that the directory holds already |
+| **Each voter writes `access/closed` in the life's folder, and removes it when the world is opened** | Chosen. A world that was never closed costs no request, and a deletion waits for the mark as it does for the log |
+
+The directory forgets a deleted world's access, so a copy takes its word only while the world is listed. The mark was first sent after the log's first round, and is now sent
+as soon as the life is known. It does not hold the testers. If every voter restarts just as the world is opened the mark stays, and the restore errs towards closed.
 
 ## What is left
 
 - Closing a world that was open takes effect on each node as it hears. A node that is cut off from the directory goes on serving its players, as it must for every open world.
-- The archive does not know that a world was closed. A fork that is restored after it has been deleted, or into another cluster, needs `--closed`. The command says which it made.
+- A node's data folder has no mark, so `restore --data` goes by the cluster alone. The command says which it made.
 - No world can be closed until the cluster is at revision 6, since an older node would let everyone in.

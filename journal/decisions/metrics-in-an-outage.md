@@ -22,3 +22,6 @@ A Prometheus that still has an issued token gets 503 from a node that is cut off
 The owner's token needs no directory, and still sees everything.
 
 The tests are in `security/revoking.rs`. The simulator now fails on any answer to a revoked token, and `frozen_under_a_revoked_token` brings that case about.
+
+The console would like the 503, or `/v1/health`, to name the nodes that are down. Neither does, since that is the status which a token that cannot be checked must not see.
+The console remembers the nodes from its last visit, and the owner's token always works.

@@ -131,6 +131,7 @@ impl Archiver {
                 settings,
                 copy,
             };
+            self.marker.advance(&brief, self.is_closed, context);
             let mut known = self.known_of(archive.life());
             (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
             if known != self.known_of(archive.life()) {
@@ -139,7 +140,6 @@ impl Archiver {
                 context.write(RecordBody::Archived(known));
             }
             if self.log.is_checked() {
-                self.marker.advance(&brief, self.is_closed, context);
                 self.salvage.advance(&brief, self.log.owed(), context);
                 self.snapshots.advance(&brief, self.log.settled(), context);
             }
