@@ -22,6 +22,7 @@ pub use live::{
 };
 pub use once::Query;
 pub use plan::MissingIndex;
+pub use sql::{Lexeme, LexemeKind, lex};
 
 use reprise_types::{Error, ErrorCode};
 

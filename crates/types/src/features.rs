@@ -68,6 +68,9 @@ features! {
     receipt_loans: 5,
     /// An HTTP call without a key is remembered by one bit, and needs no room for a receipt.
     unkeyed_calls_keep_one_bit: 5,
+    /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
+    /// may have been dropped is refused.
+    guards_late_retries: 6,
 
     // Sessions.
 
@@ -87,6 +90,8 @@ features! {
     bounded_import_replacement: 5,
     /// A restore may bring only as many sessions as the quota has room for.
     bounded_restored_sessions: 5,
+    /// An import's rows may be edits, which name their columns and say what they may overwrite.
+    imports_edit_rows: 6,
 
     // Timers.
 
@@ -120,6 +125,8 @@ features! {
     directory_notes_departures: 5,
     /// The directory joins the records of deleted worlds whose ids are adjacent.
     directory_joins_deletions: 5,
+    /// The directory gives each deleted name a row of its own while it has room, so no new name is taken for used.
+    directory_tells_names_apart: 6,
     /// The directory records the memory that each node uses beside its worlds.
     directory_notes_overhead: 5,
     /// A node may be drained only if a full set of voters remains, even while the cluster is still growing.
