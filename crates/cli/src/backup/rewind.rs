@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
 use super::restore::{STEP_BYTES, send};
+use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
 use crate::past::live::latest_position;
@@ -65,6 +66,9 @@ struct Saved {
     /// The nodes that had them.
     read_copies: Vec<String>,
     steps: Vec<Restoration>,
+    /// The old world's. It follows the rest in the file, and a file that ends without it is of an open world.
+    #[serde(skip)]
+    access: Access,
 }
 
 /// What the old world's copies say.
@@ -193,6 +197,7 @@ impl Rewind {
             quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
             read_copies,
             steps: steps.collect(),
+            access: Access::of(&self.target)?,
         };
         Ok((saved, world.room().used_bytes))
     }
@@ -204,20 +209,25 @@ impl Rewind {
     /// Does all that can be refused for want of room. A spare that an earlier run opened will do.
     fn prepare(&self, saved: &Saved, used_bytes: u64, output: Output) -> Result<()> {
         let (spare, trial) = (self.named(&saved.spare), self.named(&saved.trial()));
+        let access = &saved.access;
         let context = |it: &Target| format!("cannot restore as {}", it.world);
         if !is_live(&spare)? {
             let restore = || {
-                let spare = spare.created_for(saved.bytes())?;
+                let spare = access.create(&spare, saved.bytes(), false)?;
                 saved.fill(&spare, AMPLE_QUOTA_BYTES, output)?;
                 saved.open(&spare, output)
             };
             restore().with_context(|| context(&spare))?;
         }
+        // The old world may have been closed since an earlier run made the spare.
+        if Access::of(&spare)? != *access {
+            access.give_to(&spare)?;
+        }
         // The stopped world leaves the room of its copies, but they have already let go of their rows.
         if used_bytes > LEAST_CAP_BYTES {
             // One that an earlier run opened takes no rows.
             let fill = || {
-                let trial = trial.forced_for(saved.bytes())?;
+                let trial = access.create(&trial, saved.bytes(), true)?;
                 saved.fill(&trial, AMPLE_QUOTA_BYTES, output)?;
                 saved.open(&trial, output)
             };
@@ -403,7 +413,7 @@ impl Saved {
 
     /// Makes the new world, which nothing refuses for want of room. Every step may be repeated.
     fn restore(&self, new: &Target, output: Output) -> Result<Json> {
-        let new = &new.forced_for(self.bytes())?;
+        let new = &self.access.create(new, self.bytes(), true)?;
         for node in &self.read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");
@@ -445,13 +455,44 @@ impl Saved {
             .truncate(true)
             .mode(0o600)
             .open(&draft)?;
-        file.write_all(&wire::encode(self))?;
+        file.write_all(&wire::encode(&(self, &self.access)))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         File::open(path.parent().expect("it is in the data folder"))?.sync_all()
     }
 
     fn read(path: &Path) -> Result<Self> {
-        Ok(wire::decode(&fs::read(path)?)?)
+        let bytes = fs::read(path)?;
+        let mut rest = &bytes[..];
+        let mut saved: Self = wire::take(&mut rest)?;
+        if !rest.is_empty() {
+            saved.access = wire::decode(rest)?;
+        }
+        Ok(saved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_saved_file_keeps_a_world_closed_even_if_its_spare_has_gone() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let path = folder.path().join("rewind-staging");
+        let saved = Saved {
+            position: Position(7),
+            spare: "rewind-1-7".into(),
+            quota_bytes: None,
+            read_copies: Vec::new(),
+            steps: Vec::new(),
+            access: Access::Closed(vec!["tester".into()]),
+        };
+
+        saved.write(&path).unwrap();
+        assert_eq!(Saved::read(&path).unwrap().access, saved.access);
+
+        fs::write(&path, wire::encode(&saved)).unwrap();
+        assert_eq!(Saved::read(&path).unwrap().access, Access::Open);
     }
 }

@@ -1,6 +1,7 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
 //! `docs/reference/http.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
+mod access;
 mod answers;
 mod bodies;
 mod console;
@@ -79,6 +80,7 @@ pub(crate) struct Front {
     config: Config,
     tls: Option<Arc<ServerConfig>>,
     address_limiter: AddressLimiter,
+    metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     bodies: Arc<Bodies>,
@@ -104,6 +106,7 @@ impl Front {
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
+            metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
