@@ -147,11 +147,7 @@ async fn of_world(
     Ok(match (http.method().clone().as_str(), steps) {
         ("PUT", []) => creation(http)?,
         ("DELETE", []) => deletion(http)?,
-        ("PUT", ["closed"]) => {
-            let testers = super::access::testers(&body(http, MAX_JSON_BYTES).await?)?;
-            RequestKind::Fleet(FleetRequest::SetAccess(Some(testers)))
-        }
-        ("DELETE", ["closed"]) => RequestKind::Fleet(FleetRequest::SetAccess(None)),
+        ("PUT" | "DELETE", ["closed"]) => super::access::request(http).await?,
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
         ("DELETE", &["copies", node]) => {
@@ -254,7 +250,7 @@ fn staging(http: &HttpRequest, step: &str) -> Result<(u128, Staging), Error> {
 fn creation(http: &HttpRequest) -> Result<RequestKind, Error> {
     let is_forced = flag(http, "force")?;
     Ok(RequestKind::Fleet(match parameter(http, "bytes")? {
-        bytes if parameter(http, "closed")?.unwrap_or(false) => FleetRequest::CreateClosedWorld {
+        bytes if flag(http, "closed")? => FleetRequest::CreateClosedWorld {
             bytes: bytes.unwrap_or(0),
             is_forced,
         },
