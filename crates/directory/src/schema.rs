@@ -1,0 +1,259 @@
+//! The directory's tables, and the names and parameters of its reducers.
+//!
+//! Old logs name these, so none may change. New ones go at the end: see [`growth`](super::growth).
+
+use std::sync::{Arc, LazyLock};
+
+use reprise_types::input::Invocation;
+use reprise_types::{
+    Data, Field, Index, IndexId, NodeId, Reducer, ReducerId, Schema, Table, TableId, TableKind,
+    Trigger, Type, Visibility,
+};
+
+use super::{
+    Burden, CopyRow, Deletion, DeletionRun, Departure, Newcomer, NodeLife, NodeRow, Overhead,
+    Placement, Predecessor, Retiree, Seating, Sighting, Weight, WorldRow,
+};
+
+pub(super) const WORLDS: TableId = TableId(0);
+pub(super) const NODES: TableId = TableId(1);
+pub(super) const COPIES: TableId = TableId(2);
+pub(super) const PLACEMENTS: TableId = TableId(3);
+pub(super) const BURDENS: TableId = TableId(4);
+pub(super) const TOKENS: TableId = TableId(5);
+pub(super) const QUOTAS: TableId = TableId(6);
+pub(super) const DELETIONS: TableId = TableId(7);
+pub(super) const PREDECESSORS: TableId = TableId(8);
+pub(super) const DEPARTURES: TableId = TableId(9);
+pub(super) const RETIREES: TableId = TableId(10);
+pub(super) const DELETION_RUNS: TableId = TableId(11);
+pub(super) const OVERHEADS: TableId = TableId(12);
+/// Of worlds, nodes and tokens.
+pub(super) const BY_NAME: IndexId = IndexId(1);
+/// Of copies.
+pub(super) const BY_NODE: IndexId = IndexId(1);
+
+/// The reducers, in the schema's order.
+#[derive(Clone, Copy)]
+pub(super) enum Rule {
+    Found,
+    Join,
+    Sight,
+    Drain,
+    Retire,
+    CreateWorld,
+    DeleteWorld,
+    Order,
+    Seat,
+    Weigh,
+    AddCopy,
+    MarkReady,
+    RemoveCopy,
+    IssueToken,
+    RevokeToken,
+    SetQuota,
+    DeleteWorldAt,
+    ClearDeparture,
+    BeginEra,
+    JoinAfter,
+    RetireAndCall,
+    CreateWorldFor,
+    DeleteUnmovedWorld,
+    NoteOverhead,
+    ForceWorld,
+}
+
+impl Rule {
+    const ALL: [Self; 25] = [
+        Self::Found,
+        Self::Join,
+        Self::Sight,
+        Self::Drain,
+        Self::Retire,
+        Self::CreateWorld,
+        Self::DeleteWorld,
+        Self::Order,
+        Self::Seat,
+        Self::Weigh,
+        Self::AddCopy,
+        Self::MarkReady,
+        Self::RemoveCopy,
+        Self::IssueToken,
+        Self::RevokeToken,
+        Self::SetQuota,
+        Self::DeleteWorldAt,
+        Self::ClearDeparture,
+        Self::BeginEra,
+        Self::JoinAfter,
+        Self::RetireAndCall,
+        Self::CreateWorldFor,
+        Self::DeleteUnmovedWorld,
+        Self::NoteOverhead,
+        Self::ForceWorld,
+    ];
+
+    pub(super) fn of(reducer: ReducerId) -> Self {
+        Self::ALL[usize::from(reducer.0)]
+    }
+
+    pub(super) fn call(self, arguments: &impl Data) -> Invocation {
+        Invocation {
+            reducer: self.describe().name,
+            arguments: arguments.to_packed().into(),
+        }
+    }
+
+    fn describe(self) -> Reducer {
+        let (world, node) = (field::<u64>("world"), field::<u64>("node"));
+        let (name, parameters) = match self {
+            Self::Found => {
+                let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
+                ("found", vec![founders])
+            }
+            Self::Join => ("join", fields::<Newcomer>()),
+            Self::Sight => ("sight", vec![node, field::<Sighting>("sighting")]),
+            Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
+            Self::Retire => ("retire", vec![node]),
+            Self::CreateWorld => {
+                let nonce = field::<u64>("nonce");
+                let token = field::<Option<u64>>("token");
+                ("create_world", vec![field::<String>("name"), nonce, token])
+            }
+            Self::DeleteWorld => ("delete_world", vec![world]),
+            Self::Order => {
+                let goal = field::<Vec<NodeId>>("goal");
+                ("order", vec![world, field::<u64>("order"), goal])
+            }
+            Self::Seat => ("seat", vec![world, field::<Seating>("seating")]),
+            Self::Weigh => ("weigh", vec![world, field::<Weight>("weight")]),
+            Self::AddCopy => ("add_copy", vec![world, node]),
+            Self::MarkReady => ("mark_ready", vec![world, node]),
+            Self::RemoveCopy => ("remove_copy", vec![world, node]),
+            Self::IssueToken => ("issue_token", tokens().columns),
+            Self::RevokeToken => ("revoke_token", vec![field::<u64>("id")]),
+            Self::SetQuota => {
+                let bytes = field::<Option<u64>>("bytes");
+                ("set_quota", vec![field::<String>("world"), bytes])
+            }
+            Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
+            Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
+            Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
+            Self::JoinAfter => {
+                let newcomer = field::<Newcomer>("newcomer");
+                ("join_after", vec![newcomer, field::<u64>("retirements")])
+            }
+            Self::RetireAndCall => ("retire_and_call", vec![node]),
+            Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
+            Self::CreateWorldFor => {
+                let mut parameters = Self::CreateWorld.describe().parameters;
+                parameters.extend([field::<u64>("bytes"), field::<Vec<u64>>("lost_disks")]);
+                ("create_world_for", parameters)
+            }
+            Self::ForceWorld => ("force_world", Self::CreateWorldFor.describe().parameters),
+            Self::DeleteUnmovedWorld => {
+                let (position, order) = (field::<u64>("position"), field::<u64>("order"));
+                ("delete_unmoved_world", vec![world, position, order])
+            }
+        };
+        Reducer {
+            name: name.into(),
+            trigger: Trigger::Owner,
+            parameters,
+            returns: match self {
+                Self::CreateWorld | Self::CreateWorldFor | Self::ForceWorld => Type::U64,
+                _ => Type::UNIT,
+            },
+            budget_us: None,
+        }
+    }
+}
+
+/// The tables and reducers of the directory.
+pub fn schema() -> Arc<Schema> {
+    static SCHEMA: LazyLock<Arc<Schema>> = LazyLock::new(|| {
+        let both_ways = vec![
+            unique("world_and_node", &[0, 1]),
+            unique("node_and_world", &[1, 0]),
+        ];
+        Arc::new(Schema {
+            tables: vec![
+                named::<WorldRow>("world"),
+                named::<NodeRow>("node"),
+                table::<CopyRow>("copy", both_ways),
+                table::<Placement>("placement", vec![unique("world", &[0])]),
+                table::<Burden>("burden", vec![unique("node", &[0])]),
+                tokens(),
+                quotas(),
+                table::<Deletion>("deletion", vec![unique("world", &[0])]),
+                table::<Predecessor>("predecessor", vec![unique("names", &[0])]),
+                table::<Departure>("departure", vec![unique("world", &[0])]),
+                table::<Retiree>("retiree", vec![unique("node", &[0])]),
+                table::<DeletionRun>("deletion_run", vec![unique("last", &[0])]),
+                table::<Overhead>("overhead", vec![unique("node", &[0])]),
+            ],
+            reducers: Rule::ALL.map(Rule::describe).into(),
+        })
+    });
+    Arc::clone(&SCHEMA)
+}
+
+/// A table of things with an id, and then a name.
+fn named<Row: Data>(name: &str) -> Table {
+    Table {
+        auto_increment: Some(0),
+        ..table::<Row>(name, vec![unique("id", &[0]), unique("name", &[1])])
+    }
+}
+
+fn tokens() -> Table {
+    Table {
+        columns: vec![
+            field::<u64>("id"),
+            field::<String>("name"),
+            field::<Vec<String>>("worlds"),
+            field::<bool>("may_write"),
+            field::<u32>("ceiling_us"),
+            field::<Option<u64>>("quota_bytes"),
+            field::<u32>("max_worlds"),
+        ],
+        auto_increment: None,
+        ..named::<()>("token")
+    }
+}
+
+fn quotas() -> Table {
+    Table {
+        columns: vec![field::<String>("world"), field::<u64>("bytes")],
+        ..table::<()>("quota", vec![unique("world", &[0])])
+    }
+}
+
+fn table<Row: Data>(name: &str, indexes: Vec<Index>) -> Table {
+    Table {
+        name: name.into(),
+        kind: TableKind::Rows,
+        visibility: Visibility::Private,
+        columns: fields::<Row>(),
+        indexes,
+        auto_increment: None,
+    }
+}
+
+fn unique(name: &str, columns: &[u16]) -> Index {
+    Index {
+        name: name.into(),
+        columns: columns.to_vec(),
+        unique: true,
+    }
+}
+
+fn field<T: Data>(name: &str) -> Field {
+    Field::new(name, T::ty())
+}
+
+fn fields<Row: Data>() -> Vec<Field> {
+    match Row::ty() {
+        Type::Struct(fields) => fields,
+        _ => unreachable!("a row is a struct"),
+    }
+}

@@ -1,0 +1,207 @@
+//! A node's data folder, which only one process may have.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use reprise_wal::{File, Folder};
+
+use super::shredder::Shredder;
+
+const PID_FILE: &str = "pid";
+
+/// The process that is running a node in this data folder, if any is.
+pub fn holder(data: &Path) -> io::Result<Option<u32>> {
+    let handle = match fs::File::open(data) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        handle => handle?,
+    };
+    match handle.try_lock_shared() {
+        Ok(()) => Ok(None),
+        Err(fs::TryLockError::Error(error)) => Err(error),
+        Err(fs::TryLockError::WouldBlock) => {
+            let pid = fs::read_to_string(data.join(PID_FILE))?.parse();
+            pid.map(Some).map_err(io::Error::other)
+        }
+    }
+}
+
+pub(crate) struct DataFolder {
+    path: PathBuf,
+    /// Locked for as long as it is open.
+    handle: fs::File,
+    /// There is none if the folder is only for reading.
+    shredder: Option<Shredder>,
+}
+
+impl DataFolder {
+    /// Makes the folder if it is missing. Fails with `WouldBlock` if another process has it.
+    pub(crate) fn lock(path: &Path) -> io::Result<Self> {
+        create_durably(&std::path::absolute(path)?)?;
+        let handle = fs::File::open(path)?;
+        handle.try_lock().map_err(explain_lock)?;
+
+        // Only `holder` needs this, so a full disk must not stop the node here.
+        _ = fs::write(path.join(PID_FILE), std::process::id().to_string());
+
+        Ok(Self {
+            path: path.to_owned(),
+            handle,
+            shredder: Some(Shredder::start(path)?),
+        })
+    }
+
+    /// For a folder that no node is using. None can start on it while this is open.
+    pub(crate) fn read_only(path: &Path) -> io::Result<Self> {
+        let folder = Self::unlocked(path)?;
+        folder.handle.try_lock_shared().map_err(explain_lock)?;
+        Ok(folder)
+    }
+
+    /// For reading only, behind the back of any node that is using it.
+    pub(crate) fn unlocked(path: &Path) -> io::Result<Self> {
+        Ok(Self {
+            path: path.to_owned(),
+            handle: fs::File::open(path)?,
+            shredder: None,
+        })
+    }
+
+    fn open_with(&self, name: &str, afresh: bool) -> io::Result<Box<dyn File>> {
+        let mut options = OpenOptions::new();
+        options
+            .read(true)
+            .write(self.shredder.is_some())
+            .mode(0o600);
+        options.create(afresh).truncate(afresh);
+        let file = options.open(self.path.join(name))?;
+        if self.shredder.is_none() {
+            // This keeps a running node's shredder from cutting it short.
+            file.lock_shared()?;
+        }
+        Ok(Box::new(DataFile(file)))
+    }
+}
+
+fn explain_lock(error: fs::TryLockError) -> io::Error {
+    match error {
+        fs::TryLockError::WouldBlock => {
+            io::Error::new(io::ErrorKind::WouldBlock, "another process is using it")
+        }
+        fs::TryLockError::Error(error) => error,
+    }
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Folder for DataFolder {
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, true)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, false)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        let entries = fs::read_dir(&self.path)?;
+        entries.map(|entry| entry.map(name)).collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        let held = OpenOptions::new().write(true).open(&path);
+        fs::remove_file(&path)?;
+        if let (Ok(file), Some(shredder)) = (held, &self.shredder) {
+            shredder.feed(file);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+pub(super) struct DataFile(pub(super) fs::File);
+
+impl File for DataFile {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    /// The page that the bytes end in is spared: the log may be about to append to it.
+    #[cfg(target_os = "linux")]
+    fn evict(&self, offset: u64, length: u64) {
+        use rustix::fs::{Advice, fadvise};
+
+        const PAGE_BYTES: u64 = 4096;
+        let [start, end] = [offset, offset + length].map(|at| at - at % PAGE_BYTES);
+        if let Some(length) = std::num::NonZero::new(end - start) {
+            // It is only advice.
+            _ = fadvise(&self.0, start, Some(length), Advice::DontNeed);
+        }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::shredder::shred;
+    use super::*;
+    use crate::limits::SHRED_BYTES;
+
+    #[test]
+    fn a_file_that_is_being_read_behind_a_nodes_back_is_not_cut_short() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("segment");
+        let file = fs::File::create(&path).unwrap();
+        file.set_len(2 * SHRED_BYTES).unwrap();
+
+        let reader = DataFolder::unlocked(folder.path()).unwrap();
+        let segment = reader.open("segment").unwrap();
+        fs::remove_file(path).unwrap();
+        shred(&file, &fs::File::open(&folder).unwrap()).unwrap();
+
+        segment.read_at(SHRED_BYTES, &mut [0]).unwrap();
+    }
+
+    #[test]
+    fn a_folder_has_one_holder_at_a_time() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("nodes/a");
+        let first = DataFolder::lock(&path).unwrap();
+        let refusal = DataFolder::lock(&path).err().unwrap();
+        assert_eq!(refusal.kind(), io::ErrorKind::WouldBlock);
+
+        assert_eq!(holder(&path).unwrap(), Some(std::process::id()));
+
+        drop(first);
+        assert_eq!(holder(&path).unwrap(), None);
+        DataFolder::lock(&path).unwrap();
+    }
+}
