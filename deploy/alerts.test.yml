@@ -84,6 +84,18 @@ tests:
           - exp_labels: { severity: warning, world: ember }
             exp_annotations: { summary: Only 2 voters of ember are serving }
 
+  - name: a node that can read no sign of a restore is named
+    interval: 1m
+    input_series:
+      - { series: 'reprise_restore_detection{instance="a"}', values: 1x5 }
+      - { series: 'reprise_restore_detection{instance="b"}', values: 0x5 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: NoRestoreDetection
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b }
+            exp_annotations: { summary: b would not notice being restored with its memory }
+
   - name: a leap of the epoch is one election, and hides no others
     interval: 1m
     input_series:

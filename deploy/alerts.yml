@@ -99,6 +99,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has dropped log of {{ $labels.world }} that may not be archived" }
 
+      - alert: NoRestoreDetection
+        expr: reprise_restore_detection == 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} would not notice being restored with its memory" }
+
       - alert: NearConnectionLimit
         expr: reprise_connections / reprise_connections_limit > 0.8
         for: 5m

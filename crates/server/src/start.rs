@@ -55,7 +55,12 @@ pub fn run(settings: Settings) -> Result<Exit> {
         random()?,
         clock::now(),
     );
-    let gauges = Arc::new(Gauges::new(node.metrics.clone(), &settings));
+    let gauges = Gauges::new(
+        node.metrics.clone(),
+        &settings,
+        generation.can_see_restores(),
+    );
+    let gauges = Arc::new(gauges);
     let (supervisor, reports) = Supervisor::new(gauges.clone(), &settings);
     let addresses = start_threads(
         &settings,

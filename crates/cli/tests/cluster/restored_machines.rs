@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use tempfile::TempDir;
 
 use crate::forgetting::{WORLDS, assert_no_service, only_b_remembers};
-use crate::rig::{Crowd, Stage, wait_until};
+use crate::rig::{Crowd, Stage, assert_says, find, repository, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -118,5 +118,31 @@ fn a_process_that_comes_back_with_it_votes_no_more_and_starts_again() {
         assert_no_service(&stage, &[A, C]);
         stage.restart(B).unwrap();
         acknowledged.assert_kept(&stage);
+    }
+}
+
+#[test]
+fn a_node_that_can_read_neither_sign_rings_an_alarm() {
+    let (_hypervisor, mut stage) = Hypervisor::with_stage(Sign::KernelLog);
+    let page = |stage: &Stage| find("the metrics", || stage.metrics(A, &stage.token).ok());
+    assert_says(page(&stage), "reprise_restore_detection 1");
+
+    stage.kill(A).unwrap();
+    stage.set_variable(A, "REPRISE_KERNEL_LOG", "/nonexistent/kmsg");
+    stage.restart(A).unwrap();
+
+    assert_says(page(&stage), "reprise_restore_detection 0");
+    let log = stage.log(A).unwrap();
+    let line = log.lines().rfind(|it| it.contains("/nonexistent/kmsg"));
+    assert_says(line.unwrap(), "WARN");
+}
+
+/// A service's user has a capability only if it is both within the bounds and ambient.
+#[test]
+fn the_shipped_unit_may_read_the_kernels_log() {
+    let unit = fs::read_to_string(repository("deploy/reprise.service")).unwrap();
+    for setting in ["AmbientCapabilities=", "CapabilityBoundingSet="] {
+        let values = unit.lines().filter_map(|it| it.strip_prefix(setting));
+        assert_eq!(Vec::from_iter(values), ["CAP_SYSLOG"]);
     }
 }

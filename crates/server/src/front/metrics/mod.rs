@@ -43,6 +43,10 @@ const REVISION: Family = Family(
     "reprise_newest_revision",
     "The newest revision that this node will run.",
 );
+const SEES_RESTORES: Family = Family(
+    "reprise_restore_detection",
+    "Whether the node would be told if its machine were restored with its memory.",
+);
 const EXPIRY: Family = Family(
     "reprise_certificate_expiry_time_seconds",
     "When the first of this node's certificates expires, in seconds since 1970.",
@@ -67,6 +71,7 @@ pub(crate) struct Gauges {
     pub(crate) log: LogGauges,
     data: PathBuf,
     revision: Revision,
+    can_see_restores: bool,
     expiry: Option<Duration>,
     reported: Mutex<Reported>,
 }
@@ -116,12 +121,13 @@ impl LogGauges {
 }
 
 impl Gauges {
-    pub(crate) fn new(actors: Arc<Metrics>, settings: &Settings) -> Self {
+    pub(crate) fn new(actors: Arc<Metrics>, settings: &Settings, can_see_restores: bool) -> Self {
         Self {
             actors,
             log: LogGauges::default(),
             data: settings.data.clone(),
             revision: settings.config.machine.revision,
+            can_see_restores,
             expiry: settings.defences.expiry,
             reported: Mutex::default(),
         }
@@ -144,6 +150,7 @@ impl Gauges {
         self.write_reported(&mut page);
         process::write(&mut page, &self.data);
         page.add(REVISION, &[], self.revision);
+        page.add_flag(SEES_RESTORES, &[], self.can_see_restores);
         if let Some(expiry) = self.expiry {
             page.add(EXPIRY, &[], expiry.as_secs());
         }

@@ -66,13 +66,24 @@ impl Generation {
             }
             start(Source::KernelLog { file, buffer })
         };
-        vmclock.or_else(kernel_log).unwrap_or_else(|_| {
-            tracing::info!("nothing would show if this machine were restored with its memory");
+        vmclock.or_else(kernel_log).unwrap_or_else(|error| {
+            tracing::warn!(
+                event = "restore_signs",
+                "nothing would show if this machine were restored with its memory: it has no {} that \
+                 can be read, and {} gives: {error}",
+                signs.vmclock.display(),
+                signs.kernel_log.display(),
+            );
             Self {
                 source: Source::None,
                 first: 0,
             }
         })
+    }
+
+    /// Whether the node can read either sign.
+    pub(crate) fn can_see_restores(&self) -> bool {
+        !matches!(self.source, Source::None)
     }
 
     pub(crate) fn first(&self) -> u64 {
