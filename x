@@ -120,6 +120,19 @@ prepare_s3() {
     "$home/bin/pip" install --quiet 'moto[s3]>=5.1,<6' flask flask-cors
 }
 
+# A real object store, from conda-forge. Rattler is that channel's installer as a Python library.
+prepare_seaweedfs() {
+    [ -x "$target/seaweedfs/bin/weed" ] && return
+    prepare_s3
+    "$target/s3/bin/pip" install --quiet 'py-rattler>=0.20,<1'
+    "$target/s3/bin/python" - "$target/seaweedfs" <<'END'
+import asyncio, sys, rattler
+system = rattler.VirtualPackage.detect()
+packages = asyncio.run(rattler.solve(["conda-forge"], ["seaweedfs>=4,<5"], virtual_packages=system))
+asyncio.run(rattler.install(packages, sys.argv[1], show_progress=False))
+END
+}
+
 # What the scripts of the open bugs run, beside the clients' tools and promtool.
 prepare_known_bugs() {
     have python3 || install_packages python3
@@ -199,6 +212,7 @@ test_all() {
     prepare_promtool
     prepare_clients
     prepare_s3
+    prepare_seaweedfs
     prepare_fuzz_targets
     prepare_known_bugs
     tests/known-bugs/run --check

@@ -31,7 +31,7 @@ pub use runtime::last_words::name_input_on_abort;
 pub use runtime::supervisor::{Exit, may_start_again};
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
-pub use storage::bucket::open_bucket;
+pub use storage::bucket::{open_bucket, open_bucket_with};
 pub use storage::disk::{
     Found, FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path,
     reach_path,

@@ -66,6 +66,7 @@ mod signatures;
 mod slow_peers;
 mod snapshots;
 mod spreading;
+mod stores;
 mod tenants;
 mod throttling;
 mod time_alone;

@@ -6,6 +6,7 @@ The arguments are the port, and how many seconds it takes to store a piece of a 
 import logging
 import sys
 import time
+from urllib.parse import parse_qs
 
 from moto.s3.models import S3Backend, s3_backends
 from moto.server import ThreadedMotoServer
@@ -22,9 +23,25 @@ def put_slowly(self, bucket, key, *rest, **options):
 
 S3Backend.put_object = put_slowly
 
+
+def strictly(app):
+    """Refuses a listing whose marker is outside its prefix, as MinIO did before 2024."""
+
+    def serve(request, respond):
+        query = {name: values[0] for name, values in parse_qs(request["QUERY_STRING"]).items()}
+        marker = query.get("start-after", query.get("marker"))
+        if marker is not None and not marker.startswith(query.get("prefix", "")):
+            respond("501 Not Implemented", [("Content-Type", "application/xml")])
+            return [b"<Error><Code>NotImplemented</Code></Error>"]
+        return app(request, respond)
+
+    return serve
+
+
 while True:
     server = ThreadedMotoServer("127.0.0.1", int(sys.argv[1]), verbose=False)
     server.start()
+    server._server.app = strictly(server._server.app)
     print("up", flush=True)
     is_wanted = sys.stdin.readline()
     server.stop()

@@ -1,8 +1,22 @@
-//! A real S3 server on loopback: moto, which `./x` installs from PyPI.
+//! A mock of S3 on loopback: moto, which `./x` installs from PyPI.
 
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
+
+/// The access key of a test's store, and its secret.
+pub(super) const KEY: &str = "test";
+
+/// What tells `reprise` of the store on this port.
+pub(super) fn variables(port: u16) -> [(&'static str, String); 5] {
+    [
+        ("REPRISE_ARCHIVE", "s3://backups/studio".to_owned()),
+        ("AWS_ENDPOINT", format!("http://127.0.0.1:{port}")),
+        ("AWS_ALLOW_HTTP", "true".to_owned()),
+        ("AWS_ACCESS_KEY_ID", KEY.to_owned()),
+        ("AWS_SECRET_ACCESS_KEY", KEY.to_owned()),
+    ]
+}
 
 pub(crate) struct S3 {
     port: u16,
@@ -38,13 +52,7 @@ impl S3 {
 
     /// What tells `reprise` where it is.
     pub(crate) fn variables(&self) -> [(&'static str, String); 5] {
-        [
-            ("REPRISE_ARCHIVE", "s3://backups/studio".to_owned()),
-            ("AWS_ENDPOINT", format!("http://127.0.0.1:{}", self.port)),
-            ("AWS_ALLOW_HTTP", "true".to_owned()),
-            ("AWS_ACCESS_KEY_ID", "test".to_owned()),
-            ("AWS_SECRET_ACCESS_KEY", "test".to_owned()),
-        ]
+        variables(self.port)
     }
 
     /// It refuses connections, and keeps its files.

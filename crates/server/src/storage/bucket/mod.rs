@@ -28,12 +28,25 @@ struct ObjectBucket {
 /// Opens `s3://BUCKET/PREFIX`, or a folder, without touching it. The store's address and credentials
 /// come from the `AWS_*` variables.
 pub fn open_bucket(location: &str) -> Result<Arc<dyn Bucket>> {
+    open_with(location, AmazonS3Builder::from_env())
+}
+
+/// The same, with these variables in place of the process's.
+pub fn open_bucket_with(location: &str, variables: &[(&str, String)]) -> Result<Arc<dyn Bucket>> {
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in variables.iter().filter(|it| it.0.starts_with("AWS_")) {
+        builder = builder.with_config(name.to_ascii_lowercase().parse()?, value);
+    }
+    open_with(location, builder)
+}
+
+fn open_with(location: &str, s3: AmazonS3Builder) -> Result<Arc<dyn Bucket>> {
     let context = || format!("cannot use {location} as an archive");
     if !location.contains("://") {
         let root = std::path::absolute(location).with_context(context)?;
         return Ok(Arc::new(FolderBucket::new(root)));
     }
-    let (store, root) = locate(location).with_context(context)?;
+    let (store, root) = locate(location, s3).with_context(context)?;
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("archive");
     let runtime = builder.enable_all().build()?;
@@ -45,7 +58,7 @@ pub fn open_bucket(location: &str) -> Result<Arc<dyn Bucket>> {
     }))
 }
 
-fn locate(location: &str) -> Result<(Box<dyn ObjectStore>, Path)> {
+fn locate(location: &str, s3: AmazonS3Builder) -> Result<(Box<dyn ObjectStore>, Path)> {
     match location.split_once("://") {
         Some(("s3", rest)) => {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -55,7 +68,7 @@ fn locate(location: &str) -> Result<(Box<dyn ObjectStore>, Path)> {
                 retry_timeout: ARCHIVE_RETRY_TIMEOUT,
                 ..RetryConfig::default()
             };
-            let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+            let builder = s3.with_bucket_name(bucket);
             Ok((
                 Box::new(builder.with_retry(retry).build()?),
                 Path::parse(prefix)?,
@@ -75,11 +88,18 @@ impl ObjectBucket {
     }
 }
 
-fn names<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<String> {
-    paths
-        .filter_map(Path::filename)
-        .map(str::to_owned)
-        .collect()
+/// The names of those paths that are directly in the folder. A store that lists a path outside it has
+/// misread the request, and may have left out others, so that is an error.
+fn children<'a>(folder: &Path, paths: impl Iterator<Item = &'a Path>) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for path in paths {
+        let stray = || io::Error::other(format!("the store lists {path} as part of {folder}/"));
+        let mut steps = path.prefix_match(folder).ok_or_else(stray)?;
+        if let (Some(name), None) = (steps.next(), steps.next()) {
+            names.push(name.as_ref().to_owned());
+        }
+    }
+    Ok(names)
 }
 
 impl Bucket for ObjectBucket {
@@ -101,20 +121,29 @@ impl Bucket for ObjectBucket {
     }
 
     fn files(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        let (prefix, offset) = (self.path(folder), self.path(&format!("{folder}/{after}")));
+        let prefix = self.path(folder);
+        // A path cannot end in a slash, so a marker with no name would lie outside the prefix. Amazon allows
+        // that, but MinIO before 2024 refuses it and SeaweedFS lists another folder.
         let list = async {
-            self.store
-                .list_with_offset(Some(&prefix), &offset)
-                .try_collect()
-                .await
+            let listing = match after {
+                "" => self.store.list(Some(&prefix)),
+                name => {
+                    let marker = self.path(&format!("{folder}/{name}"));
+                    self.store.list_with_offset(Some(&prefix), &marker)
+                }
+            };
+            listing.try_collect().await
         };
         let found: Vec<_> = self.wait(list)?;
-        Ok(names(found.iter().map(|it| &it.location)))
+        let mut names = children(&prefix, found.iter().map(|it| &it.location))?;
+        names.retain(|name| name.as_str() > after);
+        Ok(names)
     }
 
     fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        let found = self.wait(self.store.list_with_delimiter(Some(&self.path(folder))))?;
-        Ok(names(found.common_prefixes.iter()))
+        let prefix = self.path(folder);
+        let found = self.wait(self.store.list_with_delimiter(Some(&prefix)))?;
+        children(&prefix, found.common_prefixes.iter())
     }
 
     fn remove(&self, paths: &[String]) -> io::Result<()> {
@@ -133,5 +162,29 @@ impl Bucket for ObjectBucket {
     fn date(&self, path: &str) -> io::Result<Option<Timestamp>> {
         let found = self.wait(self.store.head(&self.path(path)))?;
         Ok(Some(Timestamp(found.last_modified.timestamp_micros())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn listed(paths: &[&str]) -> io::Result<Vec<String>> {
+        let paths = Vec::from_iter(paths.iter().copied().map(Path::from));
+        children(&Path::from("life/snapshots"), paths.iter())
+    }
+
+    #[test]
+    fn a_listing_has_only_the_folders_own_files() {
+        let paths = ["life/snapshots", "life/snapshots/1", "life/snapshots/old/2"];
+        assert_eq!(listed(&paths).unwrap(), ["1"]);
+    }
+
+    #[test]
+    fn a_store_that_lists_another_folder_is_not_believed() {
+        for stray in ["life/log/1", "life/snapshots-old/1"] {
+            let error = listed(&["life/snapshots/1", stray]).unwrap_err();
+            assert!(error.to_string().contains(stray));
+        }
     }
 }
