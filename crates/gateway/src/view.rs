@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use reprise_actor::{Awaited, Edition, Purpose, Switch, Ticket, ToViews, Watch, Watching};
+use reprise_actor::{Awaited, CatalogVersion, Purpose, Switch, Ticket, ToViews, Watch, Watching};
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
@@ -13,7 +13,8 @@ use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId,
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
-use super::venue::Watcher;
+use super::unversioned::Unversioned;
+use super::world_route::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
 #[derive(Default)]
@@ -34,8 +35,6 @@ pub(super) struct View {
     unnoted: u32,
     /// Whether it goes on from rows that the client had already, which another copy may have given it.
     pub is_resumed: bool,
-    /// Whether the client may have had a view before this one, and has been given none since.
-    may_be_restoring: bool,
 }
 
 /// What is kept of a query.
@@ -114,13 +113,6 @@ impl Source {
 }
 
 impl View {
-    pub(super) fn new(may_be_restoring: bool) -> Self {
-        Self {
-            may_be_restoring,
-            ..Self::default()
-        }
-    }
-
     pub(super) fn table_of<'a>(&'a self, query: QueryId, schema: &'a Schema) -> &'a Table {
         match &self.queries[&query].1.source {
             Source::Table(table) => schema.table(*table),
@@ -199,9 +191,6 @@ impl Draft {
 
 impl Gateway {
     pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
-        if let Some(leftovers) = &mut self.connections[slot].player().leftovers {
-            leftovers.on_subscribe(&change);
-        }
         let View {
             changes,
             unnoted,
@@ -251,8 +240,8 @@ impl Gateway {
         let (Some(mut draft), Some(change)) = (view.draft.take(), view.changes.front()) else {
             return;
         };
-        let venue = self.venues.get(world);
-        let catalog = (venue.catalog.as_deref()).expect("a world with players has a module");
+        let route = self.routes.get(world);
+        let catalog = (route.catalog.as_deref()).expect("a world with players has a module");
 
         match draft.extend(change, (catalog, viewer), &mut self.planning) {
             Ok(true) => {
@@ -260,15 +249,13 @@ impl Gateway {
                 let awaited = Awaited::new(&self.process.unsent, player.party);
                 let watch = Watch {
                     ticket,
-                    edition: venue.edition,
+                    catalog_version: route.catalog_version,
                     viewer,
                     party: player.party,
                     session: player.session,
                     recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,
-                    needs_rows: !player.is_current,
-                    may_be_lost: !player.is_current && view.may_be_restoring,
                     purpose: view.purpose(),
                 };
                 self.tell_view_actor(world, ToViews::Watch(watch));
@@ -284,11 +271,15 @@ impl Gateway {
 
     pub(super) fn on_spoilt(&mut self, world: WorldId, ticket: Ticket, place: usize, error: Error) {
         if let Some(slot) = self.slot_of(ticket)
-            && let player = self.connections[slot].player()
-            && let Some(change) = player.view.changes.front().filter(|_| player.is_current)
+            && let is_unversioned = self.connections[slot].unversioned.is_some()
+            && let Some(change) = self.connections[slot].player().view.changes.front()
         {
-            let query = change.add[place].0;
-            self.say(slot, &ServerMessage::Spoilt(query));
+            if !is_unversioned {
+                let query = change.add[place].0;
+                self.say(slot, &ServerMessage::Spoilt(query));
+            } else if let Err(must_update) = Unversioned::check_spoilt(change, &error) {
+                return self.close(slot, must_update);
+            }
         }
         self.on_watching(world, ticket, Err(error));
     }
@@ -301,23 +292,18 @@ impl Gateway {
     ) {
         let Some(slot) = self.slot_of(ticket) else {
             if let Ok(Watching {
-                edition,
+                catalog_version,
                 viewer,
                 feeds,
                 ..
             }) = result
             {
                 let feeds = feeds.into_iter().map(|(feed, _)| feed).collect();
-                self.release(world, (ticket, viewer), edition, feeds);
+                self.release(world, (ticket, viewer), catalog_version, feeds);
             }
             return;
         };
         let player = self.connections[slot].player();
-        if !result.as_ref().is_err_and(|it| it.code.is_transient())
-            && let Some(leftovers) = &mut player.leftovers
-        {
-            leftovers.on_subscribed();
-        }
         let view = &mut player.view;
         let change = (view.changes.pop_front()).expect("the view actor answers each change once");
         view.waiting_bytes -= bytes_of(&change);
@@ -354,17 +340,16 @@ impl Gateway {
     ) -> Swap {
         let Watching {
             position,
-            edition,
+            catalog_version,
             viewer,
             resumed,
             feeds,
         } = watching;
         let slot = ticket.slot() as u32;
         let view = &mut self.connections[ticket.slot()].player().view;
-        let watchers = &mut self.venues.get(world).watchers;
+        let watchers = &mut self.routes.get(world).watchers;
 
         view.is_resumed |= resumed;
-        view.may_be_restoring = false;
         let mut released = Vec::new();
         for query in change.remove {
             if let Some((feed, _)) = view.queries.remove(&query) {
@@ -386,7 +371,7 @@ impl Gateway {
             }
         }
 
-        self.release(world, (ticket, viewer), edition, released);
+        self.release(world, (ticket, viewer), catalog_version, released);
         Swap {
             position,
             tables,
@@ -402,7 +387,7 @@ impl Gateway {
         let (world, viewer, view) = (
             player.world,
             player.identity,
-            std::mem::replace(&mut player.view, View::new(true)),
+            std::mem::take(&mut player.view),
         );
         player.view.unnoted = view.unnoted + 1;
         self.end_view(world, (ticket, viewer), view);
@@ -414,22 +399,22 @@ impl Gateway {
         (ticket, viewer): (Ticket, Identity),
         view: View,
     ) {
-        let venue = self.venues.get(world);
+        let route = self.routes.get(world);
         let slot = ticket.slot() as u32;
         let stop_watching = |(query, (feed, _))| {
-            venue.watchers.remove(feed, Watcher { slot, query });
+            route.watchers.remove(feed, Watcher { slot, query });
             feed
         };
         let feeds = view.queries.into_iter().map(stop_watching).collect();
-        let edition = venue.edition;
-        self.release(world, (ticket, viewer), edition, feeds);
+        let catalog_version = route.catalog_version;
+        self.release(world, (ticket, viewer), catalog_version, feeds);
     }
 
     fn release(
         &mut self,
         world: WorldId,
         (ticket, viewer): (Ticket, Identity),
-        edition: Edition,
+        catalog_version: CatalogVersion,
         feeds: Vec<FeedId>,
     ) {
         if !feeds.is_empty() {
@@ -437,7 +422,7 @@ impl Gateway {
                 world,
                 ToViews::Release {
                     ticket,
-                    edition,
+                    catalog_version,
                     viewer,
                     feeds,
                 },

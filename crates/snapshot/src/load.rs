@@ -89,7 +89,7 @@ impl Check {
         check.finish(jobs.into_iter().map(ShardJob::run).collect::<Result<_>>()?)
     }
 
-    /// Takes the results of all the jobs, and gives the hashes that what is on disk bears out.
+    /// Takes the results of all the jobs, and gives the hashes that what is on disk confirms.
     pub fn finish(self, reads: Vec<ShardRead>) -> Result<Hashes> {
         let Self(mut reading) = self;
         for read in reading.in_order(reads) {
@@ -233,7 +233,11 @@ impl Snapshot {
     /// Reads the world's clock, rules and sessions, and none of its rows.
     pub fn read_header(&self, folder: &dyn Folder) -> Result<Header> {
         let mut reader = BlockReader::new(folder, self.label().world);
-        let header = Header::decode(&reader.raw(&self.manifest.header)?);
+        let bytes = reader.raw(&self.manifest.header)?;
+        let header = match self.manifest.version {
+            super::manifest::UNTAGGED_VERSION => Header::decode_format_4(&bytes),
+            _ => Header::decode(&bytes),
+        };
         header.map_err(|problem| self.inconsistent(problem))
     }
 }

@@ -39,8 +39,6 @@ mod names;
 mod namesakes;
 mod neighbours;
 mod old_releases;
-mod older_clients;
-mod older_sessions;
 #[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
@@ -73,6 +71,7 @@ mod time_alone;
 mod time_travel;
 mod tutorial;
 mod unindexed;
+mod unversioned;
 mod upgrades;
 mod verify;
 mod views;

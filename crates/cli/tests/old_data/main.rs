@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use reprise_archive::{Archive, Stretch};
-use reprise_disk::Folder;
-use reprise_disk::snapshot::Snapshot;
 use reprise_past::{Origin, Past, Point, Recording};
 use reprise_sandbox::{Compilation, Runtime};
+use reprise_snapshot::Snapshot;
 use reprise_types::{LogIndex, Position};
+use reprise_wal::Folder;
 
 use crate::release::{Release, WORLD};
 
@@ -43,7 +43,7 @@ fn replay(recording: Arc<dyn Recording>, runtime: &Arc<Runtime>) -> Vec<(Origin,
         };
         let state = (past.state_at(Point::End))
             .unwrap_or_else(|error| panic!("from {origin:?}: {error:#}"));
-        (origin, state.borne_out.unwrap_or(origin.position))
+        (origin, state.confirmed_at.unwrap_or(origin.position))
     };
     let origins = recording.origins().unwrap();
     origins.into_iter().map(replay).collect()

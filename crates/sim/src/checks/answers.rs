@@ -9,7 +9,7 @@ use reprise_client::Verdict;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{
-    Error, ErrorCode, Identity, Position, Revision, Sequence, SessionId, Type, Value, json,
+    Error, ErrorCode, Features, Identity, Position, Sequence, SessionId, Type, Value, json,
 };
 use serde_json::Value as Json;
 
@@ -103,7 +103,8 @@ impl SessionCalls {
             .map(|it| (it.position, it.result.clone().map_err(|it| it.kind)))
             .chain(first.map(|run| (run.position, run.result.clone())));
         // Until then a sequel may give a session's id to another client.
-        let has_own_ids = (histories.iter()).all(|it| it.revision() >= Revision::CORRECTIONS);
+        let has_own_ids =
+            (histories.iter()).all(|it| Features::at(it.revision()).offset_session_ids);
         let kept_runs = usize::from(is_inherited) + if has_own_ids { outcomes.len() } else { 0 };
         let is_as_told = kept_runs <= 1
             && match &verdict {
@@ -291,7 +292,7 @@ impl Asked {
         }
     }
 
-    /// Whether the model bears out a player's refusal for cost: three small tables can join into millions of
+    /// Whether the model confirms a player's refusal for cost: three small tables can join into millions of
     /// rows. Only the result counts, since a query with a `LIMIT` must hold few rows however many match.
     pub(crate) fn is_too_costly(&self, error: &Error, history: &History) -> bool {
         error.code == ErrorCode::QueryTooCostly

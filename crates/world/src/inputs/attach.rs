@@ -5,9 +5,9 @@
 
 use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
-use reprise_types::limits::{FIRST_ATTEMPT_AT_A_SECOND_SESSION, PRESENCE_GRACE};
+use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{
-    BootId, Error, ErrorCode, Failure, Identity, NodeId, Revision, SessionId, Trigger, probe,
+    BootId, Error, ErrorCode, Failure, Features, Identity, NodeId, SessionId, Trigger, probe,
 };
 
 use crate::limits::MAX_SESSIONS;
@@ -39,23 +39,11 @@ impl World {
                 attachment: attach.attachment,
                 position,
                 former: self.game.former.clone(),
-                is_past_unknown: self.is_past_unknown(session),
             },
             Err(error) => NoticeBody::Rejected(error),
         };
         out.tell(attach.origin, body);
         Ok(())
-    }
-
-    /// Whether the session's client may hold a call for a schema of which this world has no record.
-    fn is_past_unknown(&self, id: SessionId) -> bool {
-        // An earlier session may have been in another world of this name, or in a history that was
-        // given up. What is left from then is superseded once a later call has run. Even a world that
-        // is the first of its name cannot rule that out, since the cluster may have been founded again.
-        let may_be_second = |it: &Session| it.may_be_second;
-        // A session's id is no lower than where it was opened, and until revision 5 it was just that.
-        id.0 < self.game.unrecorded_until(self.revision()).0
-            || self.sessions.get(id).is_some_and(may_be_second)
     }
 
     fn open(
@@ -86,7 +74,6 @@ impl World {
             attachment: attach.attachment,
             presence: Presence::Attached(attach.origin),
             receipts: Receipts::default(),
-            may_be_second: attach.attachment >= FIRST_ATTEMPT_AT_A_SECOND_SESSION,
         });
         Ok(Ok(id))
     }
@@ -142,7 +129,7 @@ impl World {
     }
 
     fn is_short_of_room(&self, attach: &Attach, has_room: fn(&Holdings, Identity) -> bool) -> bool {
-        self.revision() >= Revision::CORRECTIONS
+        Features::at(self.revision()).bounded_sessions
             && !has_room(self.sessions.holdings(), attach.identity)
     }
 
@@ -205,7 +192,7 @@ impl World {
     /// tick, since ticks are what bound the work of many disconnects.
     pub(super) fn end_sessions(&mut self, out: &mut Output) {
         for (Ending { player, reason }, spared) in std::mem::take(&mut self.game.endings) {
-            if self.revision() >= Revision::CORRECTIONS {
+            if Features::at(self.revision()).ends_absent_sessions {
                 let absent = self
                     .sessions
                     .left_by(player)

@@ -11,9 +11,11 @@ mod jobs;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
-use reprise_store::{Change, Frontier, Sieve};
+use reprise_store::{Change, Frontier, IndexPredicate};
 use reprise_types::upgrade::{Plan, Stage, Standing};
-use reprise_types::{Bytes, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire};
+use reprise_types::{
+    Bytes, Features, NodeId, Position, Revision, Schema, TableId, Trigger, probe, wire,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -183,9 +185,9 @@ impl Upgrades {
         conversion.map_or(0, |it| it.migration.draft_bytes())
     }
 
-    pub(crate) fn sieved_bytes(&self) -> u64 {
+    pub(crate) fn partial_index_bytes(&self) -> u64 {
         let conversion = self.pending.as_ref().and_then(|it| it.conversion.as_ref());
-        conversion.map_or(0, |it| it.migration.sieved_bytes())
+        conversion.map_or(0, |it| it.migration.partial_index_bytes())
     }
 
     #[inline]
@@ -326,13 +328,13 @@ impl Game {
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
         let (live, store) = conversion.finish(self.tables())?;
-        let is_only_new_terms = clock.revision >= Revision::CORRECTIONS
+        let is_only_new_terms = Features::at(clock.revision).same_module_skips_upgrade_reducer
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
         let old = self.tables().schema().clone();
         self.hand_over(next, trigger, clock, out)?;
-        if clock.revision >= Revision::CORRECTIONS {
+        if Features::at(clock.revision).records_former_reducers {
             self.former = Arc::new(self.former.after(&old, self.tables().schema()));
         }
 
@@ -364,18 +366,18 @@ impl Game {
         }
     }
 
-    /// See [`World::sieve_upgrade`](crate::World::sieve_upgrade).
+    /// See [`World::add_upgrade_predicates`](crate::World::add_upgrade_predicates).
     #[inline]
-    pub(crate) fn sieve_upgrade(
+    pub(crate) fn add_upgrade_predicates(
         &mut self,
-        sieves: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, Sieve)>,
+        index_predicates: impl FnOnce(&Arc<Schema>) -> Vec<(TableId, IndexPredicate)>,
     ) {
         let conversion = self.upgrades.conversion();
-        if let Some(conversion) = conversion.filter(|it| !it.is_sieved && it.unfollowed.is_empty())
+        if let Some(conversion) = conversion.filter(|it| !it.is_partial && it.unfollowed.is_empty())
         {
-            conversion.is_sieved = true;
-            for (table, sieve) in sieves(&conversion.migration.plan().new) {
-                (conversion.migration).sieve(table, sieve, self.store.tables());
+            conversion.is_partial = true;
+            for (table, predicate) in index_predicates(&conversion.migration.plan().new) {
+                (conversion.migration).add_partial_index(table, predicate, self.store.tables());
             }
         }
     }
