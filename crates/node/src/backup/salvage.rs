@@ -55,7 +55,7 @@ impl Salvage {
             }
             Some(Err(error)) => {
                 self.task.fail(&error);
-                self.rest_until = Some(context.now() + brief.settings.interval);
+                self.rest_until = Some(context.now() + brief.pause(1));
             }
         }
         if self.task.is_out()
