@@ -85,6 +85,7 @@ impl Nodes {
             twin_of: None,
         };
         (0..FOUNDERS).try_for_each(|node| nodes.revive(node))?;
+        found_cluster(binary, &nodes.target)?;
         for node in FOUNDERS..count {
             let directory = Directory::new(&nodes.target);
             directory.read(Directory::machines)?;
@@ -348,6 +349,20 @@ fn url(network: &Network, node: usize) -> String {
 }
 
 /// Returns the admin token.
+fn found_cluster(binary: &Path, target: &Target) -> Result<()> {
+    let mut command = Command::new(binary);
+    command.args([
+        "cluster",
+        "init",
+        "--url",
+        &target.urls[..FOUNDERS].join(","),
+    ]);
+    let output = command.env("REPRISE_TOKEN", &target.token).output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{complaint}");
+    Ok(())
+}
+
 fn make_secrets(binary: &Path, file: &Path) -> Result<String> {
     let mut command = Command::new(binary);
     let output = (command.args(["cluster", "secrets"]).arg(file).output())

@@ -28,8 +28,8 @@ pub struct Config {
     /// Whom it calls until its directory snapshot has them. A founder that comes back by joining needs these, since
     /// the earlier founders wait for it to dial.
     pub contacts: Vec<Member>,
-    /// Why it may not take part in founding the cluster, if it may not.
-    pub objection_to_founding: Option<String>,
+    /// Whether it has a note, outside its data folder, that the cluster has been founded.
+    pub remembers_founding: bool,
     /// What the fleet controller is told, and which revisions it runs.
     pub machine: Machine,
     /// Its secrets, and which players it lets in.

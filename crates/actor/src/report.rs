@@ -97,8 +97,8 @@ pub enum Report {
     Restored,
     /// This node's log belongs to this founding.
     Founding(FoundingId),
-    /// Every founder is empty, and for this reason this one will not found the cluster.
-    NotFounding(String),
+    /// Every founder is empty, and waits for an operator. This one may remember an earlier cluster.
+    Unfounded { remembers: bool },
     /// A peer has this cluster's secrets and the data of another founding, so it gets no link.
     OtherFounding {
         peer: String,
@@ -168,7 +168,7 @@ impl Report {
             | Self::DeclaredLost
             | Self::Outgrown
             | Self::Restored
-            | Self::NotFounding(_)
+            | Self::Unfounded { remembers: true }
             | Self::OtherFounding { .. }
             | Self::TwoHistories { .. }
             | Self::RivalCopy { .. }
@@ -264,7 +264,13 @@ impl fmt::Display for Report {
             Self::Outgrown => out.write_str(OUTGROWN),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),
-            Self::NotFounding(objection) => out.write_str(objection),
+            Self::Unfounded { remembers: false } => out.write_str(
+                "every founder's data folder is empty. If the cluster is new, run `reprise cluster init`",
+            ),
+            Self::Unfounded { remembers: true } => out.write_str(
+                "every founder's data folder is empty, but the cluster has been founded before. Bring back its \
+                 disks or its other nodes. To found one with no worlds, run `reprise cluster init --replace`",
+            ),
             Self::OtherFounding { peer, ours, theirs } => other_founding(out, peer, *ours, *theirs),
             Self::Saved {
                 position, bytes, ..

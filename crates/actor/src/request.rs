@@ -101,6 +101,9 @@ pub enum RecoveryRequest {
         id: Option<NodeId>,
         disks: Option<Vec<DiskId>>,
     },
+    /// The founders, which are all empty, are to found the cluster. With `replace` they do so even if one
+    /// remembers an earlier cluster. The answer is `{}`.
+    Init { replace: bool },
     /// This node's [`Inventory`](crate::survey::Inventory).
     Survey,
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to

@@ -134,6 +134,7 @@ pub enum Done {
         lines: Vec<LogLine>,
     },
     Surveyed(Box<crate::survey::Inventory>),
+    Founded(Result<(), Error>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
     Ending(crate::Ending, Position),

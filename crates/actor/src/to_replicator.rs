@@ -98,6 +98,8 @@ pub enum ToReplicator {
     Listed(DirectorySnapshot),
     /// An operator asks what this node holds.
     Survey(Ticket),
+    /// The operator's order to found the cluster.
+    Init { ticket: Ticket, replace: bool },
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.

@@ -33,7 +33,6 @@ pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
 pub use storage::bucket::{open_bucket, open_bucket_with};
 pub use storage::disk::{
-    Found, FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path,
-    reach_path,
+    FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path, reach_path,
 };
 pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};

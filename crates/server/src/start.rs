@@ -38,7 +38,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let generation = Generation::watch(&settings.restore_signs);
     let (log, recovered) = open_log(&settings, folder.clone(), &generation)?;
     let mut config = settings.config.clone();
-    config.objection_to_founding = settings.founding.objection();
+    config.remembers_founding = settings.founding.exist();
     let crash_record = Arc::new(open_crash_record(&settings)?);
 
     let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);

@@ -163,7 +163,7 @@ impl Settings {
             node,
             name: node.to_string(),
             founders: founders.iter().copied().map(member).collect(),
-            objection_to_founding: None,
+            remembers_founding: false,
             machine: Machine {
                 zone: (node.0.checked_rem(self.zones)).map_or(String::new(), |it| it.to_string()),
                 memory_bytes: MEMORY_BYTES,

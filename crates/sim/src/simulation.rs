@@ -73,6 +73,8 @@ pub(crate) enum Event {
     Player(usize, PlayerEvent),
     Caller(usize, CallerEvent),
     Fault(FaultEvent),
+    /// The operator asks this process of the first founder to found the cluster.
+    Init(Life),
     /// The operator may give an order.
     Operate,
     /// Another may begin a restore, or repeat a step of it.
@@ -198,6 +200,7 @@ impl Simulation {
             Event::Player(player, event) => self.player_event(player, event)?,
             Event::Caller(caller, event) => self.caller_event(caller, event)?,
             Event::Fault(event) => self.fault_event(event)?,
+            Event::Init(life) => self.order_init(life),
             Event::Operate => self.operate()?,
             Event::Restore => self.restore(),
             Event::Administer => self.administer(),

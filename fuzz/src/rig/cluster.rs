@@ -212,7 +212,7 @@ impl Process {
             node,
             name: member(node.0).name,
             founders: (1..=count).map(member).collect(),
-            objection_to_founding: None,
+            remembers_founding: false,
             machine: Machine {
                 zone: String::new(),
                 memory_bytes: 1 << 30,

@@ -158,6 +158,11 @@ impl Refusal {
         self.code == ErrorCode::Malformed.name()
     }
 
+    /// Whether the same request may fare better later.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self.status, 503 | 504)
+    }
+
     /// Whether the request may have been carried out all the same.
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.status == ErrorCode::Unknown.http_status()

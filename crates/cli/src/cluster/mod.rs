@@ -1,7 +1,8 @@
-//! `reprise cluster`: node processes on this machine, for development and tests.
+//! `reprise cluster`: setting a cluster up, and node processes on this machine for development and tests.
 
 mod certificates;
 mod down;
+mod init;
 mod manifest;
 mod ports;
 mod reader;
@@ -19,12 +20,15 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
   reprise cluster up --nodes 3 --data /tmp/reprise
-  reprise cluster down --data /tmp/reprise")]
+  reprise cluster down --data /tmp/reprise
+  reprise cluster init --url https://a.example.com:7001")]
 pub(crate) enum Command {
     /// Start nodes on free loopback ports, and leave them running once they serve
     Up(up::Up),
     /// Stop them. Their data stays, and `up` starts them again
     Down(down::Down),
+    /// Found a cluster from empty nodes, which never do so by themselves. It changes nothing where one exists
+    Init(init::Init),
     /// Write a new cluster's secrets to a file, for nodes on separate machines
     Secrets {
         /// Where to write them. Give every node a copy
@@ -43,6 +47,7 @@ impl Command {
         match self {
             Self::Up(up) => up.run(output),
             Self::Down(down) => down.run(output),
+            Self::Init(init) => init.run(output),
             Self::Reader(reader) => reader.run(output),
             Self::Rotate(rotate) => rotate.run(output),
             Self::Certificates(certificates) => certificates.run(output),

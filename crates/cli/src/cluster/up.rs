@@ -14,10 +14,10 @@ use reprise_server::{Secrets, default_mark_folder, holder, mark_path, note_path}
 use reprise_types::NodeId;
 use serde_json::json;
 
-use super::certificates;
 use super::manifest::{Manifest, Node};
 use super::ports::free_ports;
-use crate::api;
+use super::{certificates, init};
+use crate::api::{self, Cluster};
 use crate::output::Output;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -122,7 +122,7 @@ impl Up {
         })
     }
 
-    /// If no node has a data folder, this command is the operator's word to found the cluster.
+    /// If no node has a data folder, this command is the operator's word to replace the cluster.
     fn forget_founding_if_empty(&self, nodes: &[Node], secrets: &Secrets) {
         let has_files =
             |node: &Node| fs::read_dir(&node.data).is_ok_and(|mut it| it.next().is_some());
@@ -233,7 +233,16 @@ fn name(place: usize) -> String {
 
 fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]) -> Result<()> {
     let give_up_at = Instant::now() + START_TIMEOUT;
+    let cluster = Cluster {
+        urls: vec![manifest.nodes[0].url.clone()],
+        token: Some(manifest.token.clone()),
+        authority: manifest.authority.clone(),
+    };
+    let mut may_be_new = node.url == cluster.urls[0];
     while let Err(refusal) = api::health(&node.url, manifest.authority.as_deref()) {
+        // A lasting refusal means that there is a cluster, or that the founders wait for the nodes that have it.
+        may_be_new = may_be_new
+            && (init::order(&cluster, &node.url, false).err()).is_none_or(|it| it.is_transient());
         for (place, process) in started.iter_mut() {
             if process.try_wait()?.is_some() {
                 return Err(last_words(&manifest.nodes[*place]));

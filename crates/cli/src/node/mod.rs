@@ -20,8 +20,8 @@ use anyhow::{Context, Result, ensure};
 use reprise_auth::Authenticator;
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{
-    Exit, Found, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path,
-    may_start_again, note_path,
+    Exit, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path, may_start_again,
+    note_path,
 };
 use reprise_types::NodeId;
 
@@ -82,15 +82,9 @@ struct Node {
     #[arg(long = "member", value_name = "NAME,URL,HOST:PORT")]
     #[arg(required_unless_present = "join", conflicts_with = "join")]
     members: Vec<Listed>,
-    /// Whether founders that are all empty found the cluster: `first` unless this one has a note of a
-    /// founding, `never`, or the id of the founding that is to be given up
-    #[arg(
-        long,
-        value_name = "WHEN",
-        env = "REPRISE_FOUND",
-        default_value = "first"
-    )]
-    found: Found,
+    /// Has no effect, since only `reprise cluster init` founds a cluster. Nodes' files still have it
+    #[arg(long, value_name = "WHEN", env = "REPRISE_FOUND", hide = true)]
+    found: Option<String>,
     /// Join the cluster that has a node at this URL, and take a share of its worlds. Later starts wait for no one
     #[arg(long, value_name = "URL", requires = "url", requires = "peer")]
     join: Option<String>,
@@ -194,6 +188,9 @@ impl Node {
     fn run(self) -> Result<()> {
         self.log_format.install();
         reprise_heap::tend()?;
+        if self.found.as_ref().is_some_and(|it| it != "never") {
+            tracing::warn!("--found has no effect; `reprise cluster init` founds a cluster");
+        }
         let secrets = NodeSecrets::read(&self.secrets)?;
         if let Some(own) = secrets.reader.clone() {
             return self.run_confined(&own, secrets);
@@ -305,7 +302,7 @@ impl Node {
             name: self.name.clone(),
             founders,
             contacts: Vec::new(),
-            objection_to_founding: None,
+            remembers_founding: false,
             machine: self.machine.describe(),
             auth: Authenticator {
                 secret: secrets.secret,
@@ -346,10 +343,7 @@ impl Node {
     fn founding_notes(&self, marks: Option<&Path>, config: &Config) -> FoundingNotes {
         let folders = marks.into_iter().chain(self.secrets.parent());
         let paths = folders.map(|it| note_path(it, config.cluster, config.node));
-        FoundingNotes {
-            found: self.found,
-            paths: paths.filter(|_| self.join.is_none()).collect(),
-        }
+        FoundingNotes(paths.filter(|_| self.join.is_none()).collect())
     }
 
     fn mark_folder(&self, config: &Config) -> Option<PathBuf> {

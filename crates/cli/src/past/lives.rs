@@ -28,7 +28,7 @@ pub(super) fn choose(
 }
 
 /// The last life of the world that has this nonce, which is empty if it has yet to be archived.
-pub(super) fn latest_of(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Result<Archive> {
+pub(crate) fn latest_of(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Result<Archive> {
     let mut lives = Archive::lives(bucket, name)?.into_iter();
     let latest = lives.rfind(|it| it.life().nonce == nonce);
     Ok(latest.unwrap_or_else(|| Archive::new(bucket.clone(), name, Timeline::first(nonce))))

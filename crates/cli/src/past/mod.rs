@@ -146,7 +146,7 @@ impl Source {
     }
 }
 
-fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
+pub(crate) fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
     Ok(Past {
         recording,
         runtime: Runtime::new(Compilation::Parallel)?,

@@ -1,4 +1,4 @@
-//! A cluster that is founded again with the same secrets shares nothing with the disks of the first.
+//! Only `reprise cluster init` founds a cluster. One that is founded again with the same secrets shares nothing with the disks of the first.
 
 use std::fs;
 
@@ -78,25 +78,37 @@ fn a_client_from_before_a_cluster_was_founded_again_gets_a_new_session_and_the_n
     );
 }
 
-/// Waits until a node has objected once more, and fails if it says that a world does not exist.
+/// Waits until every founder has asked for an operator, and fails if one says that a world does not exist.
 #[track_caller]
-fn restart_founders_empty(stage: &mut Stage, words: [&[&str]; 3], objector: usize) {
-    let objections = |stage: &Stage| {
-        let log = stage.log(objector).unwrap();
-        log.matches("may have been founded before").count()
+fn restart_founders_empty(stage: &mut Stage, flags: &[&str]) {
+    let pleas = |stage: &Stage| {
+        let count = |node| {
+            stage
+                .log(node)
+                .unwrap()
+                .matches("every founder's data folder is empty")
+                .count()
+        };
+        NODES.map(count)
     };
     stage.kill_together(&NODES);
-    let before = objections(stage);
+    let before = pleas(stage);
     for node in NODES {
         stage.wipe(node).unwrap();
-        stage.restart_with(node, words[node]).unwrap();
+        stage.restart_with(node, flags).unwrap();
     }
-    wait_until("a founder to object", || {
-        let has_objected = objections(stage) > before;
+    wait_until("the founders to ask for an operator", || {
+        let have_asked = NODES.iter().all(|&node| pleas(stage)[node] > before[node]);
         let answer = stage.sql(A, stage.world(), "SELECT * FROM tally");
         assert!(!answer.is_ok_and(|it| it.status == 404), "a second cluster");
-        has_objected
+        have_asked
     });
+    for node in NODES {
+        let health = stage
+            .http(node, "GET", "health", &stage.token, &[])
+            .unwrap();
+        assert_says(health.success().unwrap_err(), "reprise cluster init");
+    }
 }
 
 /// As a new machine would have.
@@ -121,13 +133,17 @@ fn founders_that_are_all_empty_wait_for_the_nodes_that_have_the_cluster() {
     let acknowledged = Crowd::gather_at(&stage, &WORLDS[..1], &[3]).disperse();
     stage.kill_together(&[3, 4, 5]);
 
-    restart_founders_empty(&mut stage, [&[]; 3], A);
-    // One founder that remembers is enough, and so is one that has been told.
+    // One founder that remembers is enough to refuse the order.
     remove_notes(&stage, A);
     remove_notes(&stage, B);
-    restart_founders_empty(&mut stage, [&[]; 3], C);
+    restart_founders_empty(&mut stage, &[]);
+    assert_says(
+        stage.init(&[]).unwrap_err(),
+        "node c has been part of a cluster",
+    );
+    // Nothing tells new machines from those of a first start, whatever flag they have.
     remove_notes(&stage, C);
-    restart_founders_empty(&mut stage, [&[], &["--found=never"], &[]], B);
+    restart_founders_empty(&mut stage, &["--found=first"]);
 
     stage.restart_all(&[3, 4, 5]);
     wait_until("a founder to find the cluster", || {
@@ -138,35 +154,70 @@ fn founders_that_are_all_empty_wait_for_the_nodes_that_have_the_cluster() {
 }
 
 #[test]
-fn the_word_to_found_a_cluster_again_is_used_up() {
+fn init_waits_for_every_founder_and_then_is_refused_for_as_long_as_one_has_the_cluster() {
     let mut stage = Stage::start("mischief", &WORLDS[..1], &[]);
-    let first = NODES.map(|node| stage.founding(node));
-    stage.kill_together(&NODES);
-    NODES.iter().for_each(|&node| stage.wipe(node).unwrap());
-    stage.found_again();
-    wait_until("another founding", || {
-        NODES
-            .iter()
-            .all(|&node| stage.founding(node) != first[node])
+    let first = stage.founding(A);
+    NODES.iter().for_each(|&node| remove_notes(&stage, node));
+    restart_founders_empty(&mut stage, &["--found=never"]);
+    stage.kill(C).unwrap();
+    wait_until("the order to be refused", || {
+        let answer = stage
+            .http(A, "POST", "cluster/init", &stage.token, &[])
+            .unwrap();
+        assert_eq!(answer.status, 503);
+        answer.body.to_string().contains("node c is out of reach")
     });
+    assert_eq!(
+        stage
+            .http(A, "POST", "cluster/init", "guess", &[])
+            .unwrap()
+            .status,
+        401
+    );
 
-    let word = format!("--found={}", first[A]);
-    restart_founders_empty(&mut stage, [&[&word]; 3], A);
+    // Any founder's URL will do.
+    let mut init = stage.at(vec![stage.urls[B].clone()]).command();
+    let mut init = init.args(["cluster", "init"]).spawn().unwrap();
+    stage.restart(C).unwrap();
+    assert!(init.wait().unwrap().success());
+    let second = stage.founding(A);
+    assert_ne!(second, first);
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    stage.publish(stage.world(), &module).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+
+    assert_says(stage.init(&[]).unwrap_err(), "already has a cluster");
+    stage.kill(A).unwrap();
+    stage.wipe(A).unwrap();
+    stage.restart(A).unwrap();
+    assert_says(
+        stage.init(&["--replace"]).unwrap_err(),
+        "already has a cluster",
+    );
+    stage.settle();
+    assert_eq!(stage.founding(A), second);
+    acknowledged.assert_kept(&stage);
 }
 
 #[test]
-fn a_lone_founder_does_not_start_on_an_empty_folder() {
+fn a_lone_founder_on_an_empty_folder_waits_for_its_volume_or_for_an_order() {
     let mut stage = Stage::of_size(1, "mischief", &WORLDS[..1], &[]);
-    let word = format!("--found {}", stage.founding(A));
     stage.kill(A).unwrap();
     let volume = stage.back_up(A).unwrap();
     stage.wipe(A).unwrap();
 
-    stage.launch(A, &[]).unwrap();
-    wait_until("the node to exit", || stage.has_died(A).unwrap());
-    assert_says(stage.log(A).unwrap(), &word);
+    stage.restart(A).unwrap();
+    assert_says(stage.init(&[]).unwrap_err(), "--replace");
+    assert_says(stage.log(A).unwrap(), "has been founded before");
 
+    stage.kill(A).unwrap();
     stage.restore(A, &volume).unwrap();
     stage.restart(A).unwrap();
     stage.wait_to_serve(A);
+
+    stage.kill(A).unwrap();
+    stage.wipe(A).unwrap();
+    stage.restart(A).unwrap();
+    stage.init(&["--replace"]).unwrap();
+    assert_eq!(stage.order("world list")["worlds"], json!([]));
 }

@@ -32,6 +32,7 @@ mod identities;
 mod imports;
 mod in_doubt;
 mod lives;
+mod loss_reports;
 mod losses;
 mod monitoring;
 mod names;

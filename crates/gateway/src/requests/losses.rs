@@ -31,6 +31,9 @@ impl Gateway {
                 let node = node.ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?;
                 Loss::Node(node, disks.clone())
             }
+            &RecoveryRequest::Init { replace } => {
+                return self.ask_replicator(ToReplicator::Init { ticket, replace });
+            }
             RecoveryRequest::Survey => return self.ask_replicator(ToReplicator::Survey(ticket)),
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
             &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),

@@ -319,6 +319,9 @@ impl Gateway {
                 );
             }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::Founded(it), _) => {
+                self.respond(pending.requester, it.map(|()| serde_json::json!({})))
+            }
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(pending.requester, answer);

@@ -1,7 +1,7 @@
 //! A copy's part in an accepted loss: saying what it has, standing if it has the most, and keeping it if the
 //! world goes on without it.
 
-use reprise_actor::survey::{Condition, Holding};
+use reprise_actor::survey::{Condition, Gap, Holding};
 use reprise_directory::{self as directory, calls};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
@@ -34,7 +34,12 @@ impl WorldCopy {
             world,
             last: self.group.log().last(),
             condition,
-            gap: self.state_manager.gap(self.group.log()),
+            extent: self.extent(world),
+            nonce: self.nonce,
+            gap: self.state_manager.gap(self.group.log()).map(|gap| Gap {
+                before: self.extent_before_gap(world),
+                ..gap
+            }),
             refusal: self.service.refusal(),
         }
     }

@@ -2,6 +2,7 @@
 
 mod creation;
 mod deletion;
+mod extent;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
 mod messages;
@@ -154,6 +155,7 @@ impl WorldCopy {
             | ToReplicator::EndIfIdle(..)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
+            | ToReplicator::Init { .. }
             | ToReplicator::Wake => {}
         }
     }

@@ -25,6 +25,7 @@ use crate::state::fence::Fence;
 use crate::state::{StateManager, poison};
 
 const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
+const UNFOUNDED: &str = "this node is empty, and has heard from no node that has a cluster; if the cluster is new, run `reprise cluster init`";
 
 /// How long a node that is about to stop takes to send its players away.
 const LEAVING_NOTICE: Duration = Duration::from_secs(1);
@@ -60,6 +61,10 @@ pub(crate) struct Parts<'a> {
 fn second_history(group: &Group, context: &Context<'_>) -> Option<&'static str> {
     let own = group.has_rival().then_some(WORLD_HAS_TWO_HISTORIES);
     context.host.has_rival.then_some(TWO_HISTORIES).or(own)
+}
+
+fn awaits_founding(context: &Context<'_>) -> bool {
+    context.host.peers.founding().is_none() && !context.config().founders.is_empty()
 }
 
 fn has_one_seat(group: &Group) -> bool {
@@ -108,7 +113,11 @@ impl Service {
             _ => (role == Role::Recovering)
                 .then(|| "this copy is catching up with its peers".to_owned()),
         };
-        let trouble = lifecycle.explain().map(str::to_owned).or(trouble);
+        let absence = awaits_founding(context).then_some(UNFOUNDED);
+        let trouble = absence
+            .or(lifecycle.explain())
+            .map(str::to_owned)
+            .or(trouble);
         let is_lagging = role == Role::Replica && apply_lag.is_straggling(delivery, context);
         if trouble.is_some() || is_lagging {
             reads.doubt();

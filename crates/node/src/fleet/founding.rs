@@ -3,31 +3,44 @@
 //! A cluster can be founded again with the same secrets, and then uses the same ids, epochs and indexes
 //! for another history. So the first founder draws an id, every log records it before it takes anything from a peer,
 //! and only nodes that have flushed the same id have a link. An empty node takes the first that it hears.
-//! No id is drawn while any founder objects, as one does that knows of an earlier founding.
+//!
+//! Founders that are all empty may be new, or their disks may be lost or not yet mounted, and nothing that they can
+//! see tells which. So an id is drawn only on an operator's order. The order is carried out at once or refused, and
+//! is never kept, so it cannot take effect later.
 
 use rand::Rng;
 use reprise_actor::{Effect, Report};
-use reprise_types::probe::reached;
-use reprise_types::{FoundingId, Moment, NodeId, WorldId};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Error, ErrorCode, FoundingId, Moment, NodeId, WorldId};
 use reprise_wal::{RecordBody, Recovered};
+use serde::{Deserialize, Serialize};
 
 use crate::limits::FOUNDING_GRACE;
 use crate::replicator::Replicator;
 use crate::replicator::context::Host;
 
+/// What tells an empty founder that the cluster has been founded before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum EarlierCluster {
+    /// It has a note of that, outside its data folder.
+    Note,
+    /// This confined reader has called.
+    Reader(NodeId),
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Bootstrap {
     /// With the moment since which every founder has been heard to have none, while that lasts.
     Unknown(Option<Moment>),
-    /// It has said why it will not found the cluster, and waits to hear of a founding.
-    Objecting,
+    /// That has lasted long enough for a node that has the cluster to call, and the operator has been told.
+    AwaitingOrder,
     /// It is told to no one until this write is flushed, or a crash could leave two ids in one cluster.
     Writing(FoundingId, u64),
     Known,
 }
 
 impl Bootstrap {
-    /// When to found the cluster, if no one has called by then.
+    /// When to ask for the operator's order, if no one has called by then.
     pub(crate) fn deadline(self) -> Option<Moment> {
         match self {
             Self::Unknown(since) => Some(since? + FOUNDING_GRACE),
@@ -45,7 +58,7 @@ impl Replicator {
 
     /// Takes what a peer's present process says that its founding is.
     pub(crate) fn hear_founding(&mut self, id: FoundingId) {
-        if let Bootstrap::Unknown(_) | Bootstrap::Objecting = self.founding {
+        if let Bootstrap::Unknown(_) | Bootstrap::AwaitingOrder = self.founding {
             self.adopt(id);
         }
     }
@@ -62,14 +75,21 @@ impl Replicator {
     /// The pings of a node that has peers give this its turns.
     pub(crate) fn review_founding(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         match self.founding {
+            Bootstrap::Unknown(_) | Bootstrap::AwaitingOrder
+                if self.unheard_founder().is_some() =>
+            {
+                self.founding = Bootstrap::Unknown(None);
+            }
             Bootstrap::Unknown(since) if !self.host.process.config.founders.is_empty() => {
-                let Host { process, peers, .. } = &self.host;
-                let are_all_empty =
-                    (process.config.fellow_founders()).all(|it| peers.has_no_founding(it));
-                let since = are_all_empty.then(|| since.unwrap_or(now));
-                self.founding = Bootstrap::Unknown(since);
-                if since.is_some_and(|since| now >= since + FOUNDING_GRACE) {
-                    self.found_or_object(effects);
+                let since = since.unwrap_or(now);
+                self.founding = Bootstrap::Unknown(Some(since));
+                if now >= since + FOUNDING_GRACE {
+                    self.founding = Bootstrap::AwaitingOrder;
+                    let remembers = self.host.process.config.remembers_founding;
+                    effects.push(Effect::Report(Report::Unfounded { remembers }));
+                    if planted("found-without-an-order") {
+                        _ = self.found(true);
+                    }
                 }
             }
             Bootstrap::Writing(id, write) if write <= self.host.writes.flushed() => {
@@ -79,28 +99,81 @@ impl Replicator {
         }
     }
 
-    fn found_or_object(&mut self, effects: &mut Vec<Effect>) {
+    /// A fellow founder that is not known to be empty.
+    fn unheard_founder(&self) -> Option<NodeId> {
         let Host { process, peers, .. } = &self.host;
-        let is_agreed = !(process.config.fellow_founders()).any(|it| peers.objects_to_founding(it));
-        let reader = self.readers.keys().next().map(|reader| {
-            format!("node {reader}, a confined reader, is of an earlier founding; keep its folder, stop it, and start the founders again")
-        });
-        if let Some(objection) = process.config.objection_to_founding.clone().or(reader) {
-            effects.push(Effect::Report(Report::NotFounding(objection)));
-            self.founding = Bootstrap::Objecting;
-        } else if is_agreed && self.is_first_founder() {
-            self.draw_founding();
-        }
+        (process.config.fellow_founders()).find(|&it| !peers.has_no_founding(it))
     }
 
-    fn is_first_founder(&self) -> bool {
+    /// Whether its log has a founding.
+    pub(crate) fn is_founded(&self) -> bool {
+        matches!(self.founding, Bootstrap::Known)
+    }
+
+    /// The operator's order. Only the first founder takes it, so that two orders cannot draw two ids.
+    pub(crate) fn found(&mut self, replace: bool) -> Result<(), Error> {
         let config = &self.host.process.config;
-        config.founders.iter().map(|it| it.id).min() == Some(config.node)
-    }
+        let name = |node| self.host.directory.name(node, config);
+        let first = config.founders.iter().map(|it| it.id).min();
+        if let Bootstrap::Writing(..) | Bootstrap::Known = self.founding {
+            return Err(ErrorCode::Superseded.because("this node already has a cluster"));
+        }
+        if first != Some(config.node) {
+            return Err(ErrorCode::Malformed.because("only the first --member takes this order"));
+        }
+        if let Some(founder) = self.unheard_founder() {
+            let words = format!(
+                "every founder is needed, and node {} is out of reach",
+                name(founder)
+            );
+            return Err(ErrorCode::Unavailable.because(words));
+        }
+        if let Bootstrap::Unknown(_) = self.founding {
+            return Err(ErrorCode::Unavailable.because("the founders have only just met"));
+        }
+        self.check_for_earlier_cluster(replace)?;
 
-    fn draw_founding(&mut self) {
         let id = FoundingId(self.host.random.random_range(1..=u64::MAX));
         self.adopt(id);
+        Ok(())
+    }
+
+    /// A confined reader cannot bring the cluster back, but would go on showing its worlds.
+    fn check_for_earlier_cluster(&self, replace: bool) -> Result<(), Error> {
+        let Host {
+            process,
+            peers,
+            directory,
+            ..
+        } = &self.host;
+        let config = &process.config;
+        let own = self.earlier_cluster();
+        let fellows = config
+            .fellow_founders()
+            .map(|it| (it, peers.earlier_cluster(it)));
+        for (founder, sign) in fellows.chain([(config.node, own)]) {
+            let name = directory.name(founder, config);
+            let words = match sign {
+                Some(EarlierCluster::Reader(reader)) => format!(
+                    "node {reader}, a confined reader, is of an earlier founding; keep its folder, stop it, \
+                     and start the founders again"
+                ),
+                Some(EarlierCluster::Note) if !replace => format!(
+                    "node {name} has been part of a cluster with these secrets. Bring back its disks or \
+                     its other nodes. If they are gone for good, `reprise cluster init --replace` founds \
+                     one with no worlds"
+                ),
+                _ => continue,
+            };
+            return Err(ErrorCode::Superseded.because(words));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn earlier_cluster(&self) -> Option<EarlierCluster> {
+        let reader = self.readers.keys().next().copied();
+        let note = self.host.process.config.remembers_founding;
+        (reader.map(EarlierCluster::Reader)).or(note.then_some(EarlierCluster::Note))
     }
 
     fn adopt(&mut self, id: FoundingId) {
@@ -117,5 +190,6 @@ impl Replicator {
         effects.push(Effect::Report(Report::Founding(id)));
         self.founding = Bootstrap::Known;
         self.host.peers.set_founding(id);
+        self.woken.insert(WorldId::DIRECTORY);
     }
 }

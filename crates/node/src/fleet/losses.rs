@@ -47,6 +47,7 @@ impl Replicator {
             (self.copies.iter()).filter(|&(&world, copy)| copy.is_held() && is_of_use(world));
         Inventory {
             node: config.node,
+            is_founded: self.is_founded(),
             stamp: directory.stamp(),
             nodes: directory.members(config).collect(),
             worlds: directory::worlds(directory.tables())
@@ -56,6 +57,8 @@ impl Replicator {
                 .filter(|&node| self.host.is_lost(node))
                 .collect(),
             disks: self.known_lives().map(|it| (it.node, it.disk)).collect(),
+            archive: (config.archiving.as_ref())
+                .and_then(|it| Some(it.bucket.location()?.to_owned())),
             copies: held.map(|(&world, copy)| copy.holding(world)).collect(),
         }
     }

@@ -13,6 +13,7 @@ use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::controller::NodeReport;
+use crate::fleet::founding::EarlierCluster;
 use crate::fleet::fullness::Memory;
 
 /// Every message, with what the receiver needs to tell whether it is current.
@@ -95,8 +96,8 @@ pub(crate) struct Health {
     pub revision: Revision,
     /// Whether it has been given an archive.
     pub archives: bool,
-    /// Whether the cluster must not be founded, even if every founder is empty.
-    pub objects_to_founding: bool,
+    /// Why it thinks that the cluster has been founded, even if every founder is empty.
+    pub earlier_cluster: Option<EarlierCluster>,
     /// The era and the position that it knows the directory up to.
     pub directory: (u64, Position),
     /// That of its directory.

@@ -37,6 +37,7 @@ use self::chunking::ChunkedMessages;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
 use self::lag::Lag;
+use crate::fleet::founding::EarlierCluster;
 use crate::fleet::fullness::Memory;
 use crate::peers::message::{Body, Envelope, Health, Ping};
 
@@ -243,8 +244,8 @@ impl Peers {
         link.is_some_and(|it| it.heard_at.is_some() && it.hears_us && it.founding.is_none())
     }
 
-    pub(crate) fn objects_to_founding(&self, peer: NodeId) -> bool {
-        (self.links.get(&peer)).is_some_and(|link| link.health.objects_to_founding)
+    pub(crate) fn earlier_cluster(&self, peer: NodeId) -> Option<EarlierCluster> {
+        self.links.get(&peer)?.health.earlier_cluster
     }
 
     /// Refuses a disk from now on. Returns whether that is news.

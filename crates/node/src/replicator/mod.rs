@@ -112,6 +112,9 @@ impl Actor for Replicator {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
             }
+            ReplicatorEvent::Local(world, ToReplicator::Init { ticket, replace }) => {
+                effects.push(ticket.done(world, Done::Founded(self.found(replace))));
+            }
             ReplicatorEvent::Local(world, ToReplicator::AwaitStart(ticket)) => {
                 self.await_start(world, ticket, now, effects);
             }
@@ -181,7 +184,7 @@ impl Actor for Replicator {
             votes_in_directory: self.directory_copy().configuration().names(config.node),
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
-            objects_to_founding: config.objection_to_founding.is_some() || !self.readers.is_empty(),
+            earlier_cluster: self.earlier_cluster(),
             archives: config.archiving.is_some(),
             directory: self.host.directory.stamp(),
             growth: self.directory_copy().growth(),

@@ -156,6 +156,7 @@ impl Restore {
         self.is_fetching_entries().then_some(Gap {
             through,
             is_lasting,
+            before: Default::default(),
         })
     }
 

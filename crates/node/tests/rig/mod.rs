@@ -18,7 +18,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
         node: NodeId(1),
         name: "a".into(),
         founders: Vec::new(),
-        objection_to_founding: None,
+        remembers_founding: false,
         machine: Default::default(),
         auth: Authenticator {
             secret: [0; 32],

@@ -31,7 +31,6 @@ pub(crate) struct Reports {
     receiver: UnboundedReceiver<Result<Report>>,
     gauges: Arc<Gauges>,
     notes: FoundingNotes,
-    is_lone_founder: bool,
 }
 
 /// Why a node has stopped, if it has not failed.
@@ -69,7 +68,6 @@ impl Supervisor {
                 receiver,
                 gauges,
                 notes: settings.founding.clone(),
-                is_lone_founder: settings.config.is_lone_founder(),
             },
         )
     }
@@ -150,8 +148,6 @@ impl Reports {
                 Report::Drained => break,
                 Report::Retired | Report::DeclaredLost => return Ok(Exit::Dismissed),
                 Report::Outgrown | Report::Restored => return Ok(Exit::Again),
-                // It may have no one to wait for.
-                Report::NotFounding(reason) if self.is_lone_founder => return Err(anyhow!(reason)),
                 _ => {}
             }
         }

@@ -93,6 +93,18 @@ impl Backups {
         Self::new(store, settings, vec![Outage { during, node, odds }], dice)
     }
 
+    /// One that never fails, and is sent the log only after this long.
+    pub(crate) fn reliable(interval: Duration, dice: Dice) -> Self {
+        let mut backups = Self::unreliable(Moment(0)..Moment(0), dice);
+        backups.settings.interval = interval;
+        backups
+    }
+
+    /// Whether any copy may have dropped entries that it had not seen archived.
+    pub(crate) fn may_lack_entries(&self) -> bool {
+        !self.forgetful.is_empty()
+    }
+
     fn new(store: Arc<Store>, settings: Archiving, outages: Vec<Outage>, dice: Dice) -> Self {
         Self {
             forgetful: BTreeSet::new(),

@@ -18,6 +18,11 @@ const HUNTS_AT_ONCE: usize = 4;
 /// The bugs that storms seldom bring out, and the scenario that each is hunted in instead.
 const DIRECTED: &[(&str, &str)] = &[
     ("archive-ignores-failure", "unreliable_archive"),
+    (
+        "full-disk-skips-the-archive",
+        "full_disks_beside_a_working_archive",
+    ),
+    ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
     ("keep-wrong-listing", "wrong_listing"),

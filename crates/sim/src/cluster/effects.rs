@@ -10,7 +10,7 @@ use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
 use crate::faults::{Cue, is_rewinders};
-use crate::fleet::OPERATOR;
+use crate::fleet::{INIT, OPERATOR};
 use crate::simulation::Simulation;
 use crate::trace::Phase;
 
@@ -130,6 +130,7 @@ impl Simulation {
         let has_wrong_directory =
             id == OPERATOR && self.is_doubtful_answer(node) || self.is_unreliable(node, 0);
         match answer {
+            _ if id == INIT => Self::init_answered(answer),
             _ if self.administrator.has_sent(id) && has_wrong_directory => Ok(()),
             _ if self.administrator.has_sent(id) => self.administered(id, answer),
             // A wrong directory may refuse anything. Whoever must have an answer asks again.

@@ -78,6 +78,7 @@ impl Simulation {
             self.wake(node, address);
         }
         self.schedule(node, time, Internal::TendLog);
+        self.plan_init(node);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Which machines are in service, and what the directory wants of each.
 
 mod deletions;
+mod founding;
 mod operator;
 mod upkeep;
 
@@ -10,6 +11,7 @@ use reprise_directory as directory;
 use reprise_store::Tables;
 use reprise_types::{NodeId, WorldId};
 
+pub(crate) use self::founding::INIT;
 pub(crate) use self::operator::OPERATOR;
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::settings::FOUNDERS;

@@ -232,12 +232,15 @@ impl Stage {
         })
     }
 
-    /// Starts the three founders, which have been wiped, with the word to give up their last founding.
+    /// Runs `reprise cluster init`.
+    pub(crate) fn init(&self, flags: &[&str]) -> Result<String, String> {
+        super::output(self.command().args(["cluster", "init"]).args(flags))
+    }
+
+    /// Starts the three founders, which have been wiped, and has them found another cluster.
     pub(crate) fn found_again(&mut self) {
-        for node in NODES {
-            let word = format!("--found={}", self.founding(node));
-            self.restart_with(node, &[&word]).unwrap();
-        }
+        self.restart_all(&NODES);
+        self.init(&["--replace"]).unwrap();
     }
 
     fn show_logs(&self) {

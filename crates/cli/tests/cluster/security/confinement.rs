@@ -253,7 +253,8 @@ fn empty_founders_that_it_reaches_begin_no_other_history() {
         stage.wipe(node).unwrap();
     }
     let earlier = stage.founding(0);
-    stage.found_again();
+    stage.restart_all(&[0, 1, 2]);
+    let refusal = stage.init(&["--replace"]).err().unwrap_or_default();
 
     // If the reader's call comes late they found another cluster, which it has no part in.
     wait_until("a founder to object, or to be of another founding", || {
@@ -263,7 +264,7 @@ fn empty_founders_that_it_reaches_begin_no_other_history() {
                 .count()
         };
         assert_eq!(logs.each_ref().map(adoptions), [1; 3]);
-        logs.concat().contains("a confined reader") || stage.founding(0) != earlier
+        refusal.contains("a confined reader") || stage.founding(0) != earlier
     });
     assert_eq!(reader.api.status(0, "mischief").unwrap()["serving"], false);
 }

@@ -101,6 +101,9 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             id: parameter(http, "id")?.map(NodeId),
             disks: disks(http)?,
         }),
+        ("POST", ["cluster", "init"]) => RequestKind::Recover(RecoveryRequest::Init {
+            replace: parameter(http, "replace")?.unwrap_or(false),
+        }),
         ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
         ("POST", ["accept-loss"]) => {
             let (world, last) = surveyed_log(http)?;

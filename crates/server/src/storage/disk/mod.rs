@@ -14,7 +14,7 @@ pub use crash_record::reach_path;
 pub(crate) use crash_record::{CrumbFiles, read_aborts};
 pub(crate) use folder::DataFolder;
 pub use folder::holder;
-pub use founding::{Found, FoundingNotes, note_path};
+pub use founding::{FoundingNotes, note_path};
 pub(crate) use generation::Generation;
 pub use generation::RestoreSigns;
 pub(crate) use mark::MarkFile;

@@ -2,16 +2,19 @@
 //!
 //! The directory may be down, and any one node's directory snapshot out of date. So both begin by asking every node.
 
+mod account;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use reprise_node::survey::{Inventory, Survey, Verdict};
+use anyhow::{Context, Result, bail, ensure};
+use reprise_node::survey::{DIRECTORY_NAME, Inventory, Survey, Verdict};
 use reprise_types::membership::EntryId;
 use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
+use self::account::{Account, Backups};
 use crate::api::{Cluster, Refusal, Request};
 use crate::output::{Output, list};
 
@@ -22,16 +25,30 @@ const WATCH_POLL: Duration = Duration::from_millis(250);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for copies that are still reading their disks, or need more than one order.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// The routes of the two orders.
+const CUT_BACK: &str = "cut-back";
+const ACCEPT_LOSS: &str = "accept-loss";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
+  reprise recover --dry-run --archive s3://studio/reprise
   reprise recover --accept-loss
   reprise recover --accept-loss --only meadow
   reprise recover --accept-loss --only '(directory)'")]
 pub(crate) struct Recover {
     /// Go on from the best log that is left, though it may lack acknowledged writes
-    #[arg(long, required = true)]
+    #[arg(long, required_unless_present = "dry_run")]
     accept_loss: bool,
+    /// Say what each stopped world would keep and give up, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Go on even where nothing is left of a world, not even its module
+    #[arg(long)]
+    allow_empty: bool,
+    /// The archive to compare each world with: a folder, or s3://BUCKET/PREFIX [default: the nodes' folder, if
+    /// this machine has it]
+    #[arg(long, value_name = "PLACE", env = "REPRISE_ARCHIVE")]
+    archive: Option<String>,
     /// Leave every other world stopped
     #[arg(long, value_name = "WORLD")]
     only: Option<String>,
@@ -39,66 +56,145 @@ pub(crate) struct Recover {
     cluster: Cluster,
 }
 
+/// One world in one survey.
+struct Stopped<'a> {
+    survey: &'a Survey,
+    urls: &'a BTreeMap<NodeId, String>,
+    world: WorldId,
+    name: &'a str,
+}
+
+/// What has come of the surveys so far.
+#[derive(Default)]
+struct Progress {
+    /// The worlds that have taken an order.
+    revived: BTreeSet<String>,
+    /// What each world lacked at the last survey.
+    stopped: BTreeMap<String, String>,
+    accounts: BTreeMap<String, Account>,
+    /// Whether the last survey found something to wait for.
+    is_waiting: bool,
+}
+
+impl Progress {
+    /// Brings a world's account up to date. It has none if no node has a copy.
+    fn account(&mut self, stopped: &Stopped<'_>, backups: &mut Backups) -> Option<&Account> {
+        let forecast = stopped.survey.forecast(stopped.world)?;
+        let account = (self.accounts.entry(stopped.name.to_owned()))
+            .or_insert_with(|| Account::new(stopped.name, forecast, backups));
+        account.update(forecast, stopped.survey);
+        Some(account)
+    }
+}
+
 impl Recover {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let (began, mut news_at) = (Instant::now(), Instant::now());
-        let (mut revived, mut stopped) = (BTreeSet::new(), BTreeMap::new());
+        let (mut progress, mut backups) = (Progress::default(), None);
         while news_at.elapsed() < WATCH {
             let (survey, urls) = survey(&self.cluster, "")?;
-            if revived.is_empty() {
+            if progress.revived.is_empty() {
                 self.check(&survey)?;
             }
-            stopped.clear();
+            let backups =
+                backups.get_or_insert_with(|| Backups::open(self.archive.as_deref(), &survey));
+            let revived = progress.revived.len();
+            (progress.stopped, progress.is_waiting) = (BTreeMap::new(), false);
             let is_shown = |it: &(WorldId, &str)| it.0 == WorldId::DIRECTORY || self.concerns(it.1);
             for (world, name) in survey.worlds().filter(is_shown) {
-                let mut order = |verb, node, EntryId { epoch, index }| {
-                    let path = format!("{verb}?world={world}&epoch={epoch}&index={index}");
-                    let answer = self.cluster.send_to(&urls[&node], &Request::post(path, ""));
-                    let obeys = answer.is_ok_and(|it| !list(&it["worlds"]).is_empty());
-                    if obeys && (revived.insert(name.to_owned()) || began.elapsed() < TIMEOUT) {
-                        news_at = Instant::now();
-                    }
-                    survey.name(node)
+                let stopped = Stopped {
+                    survey: &survey,
+                    urls: &urls,
+                    world,
+                    name,
                 };
-                let lack = match survey.judge(world) {
-                    Verdict::Serves => continue,
-                    Verdict::Lacks(lack) => lack,
-                    _ if !self.concerns(name) => format!(
-                        "it has stopped too, and an empty node needs it to find its worlds; run this with \
-                         --only '{name}'"
-                    ),
-                    Verdict::AwaitNode(node) => {
-                        if began.elapsed() < TIMEOUT {
-                            news_at = Instant::now();
-                        }
-                        format!(
-                            "node {} is still loading; run this again",
-                            survey.name(node)
-                        )
-                    }
-                    Verdict::CutBack(node, last) => {
-                        format!(
-                            "node {} has a log that cannot be run; run this again",
-                            order("cut-back", node, last)
-                        )
-                    }
-                    Verdict::Stand(node, last) => {
-                        let best = order("accept-loss", node, last);
-                        let is_awaited = self.provide_second_copy(&survey, world, name);
-                        if is_awaited && began.elapsed() < TIMEOUT {
-                            news_at = Instant::now();
-                        }
-                        format!(
-                            "node {best} has the best log, and reaches no second copy; start a lost voter's \
-                             node on an empty folder, and declare any other lost again"
-                        )
-                    }
-                };
-                stopped.insert(name.to_owned(), lack);
+                if let Some(lack) = self.attend(&stopped, &mut progress, backups) {
+                    progress.stopped.insert(name.to_owned(), lack);
+                }
+            }
+            if progress.revived.len() > revived || progress.is_waiting && began.elapsed() < TIMEOUT
+            {
+                news_at = Instant::now();
             }
             thread::sleep(WATCH_POLL);
         }
-        report(&revived, &stopped, output)
+        self.report(progress, output)
+    }
+
+    /// Takes one world's next step. Returns what it still lacks, unless it serves.
+    fn attend(
+        &self,
+        stopped: &Stopped<'_>,
+        progress: &mut Progress,
+        backups: &mut Backups,
+    ) -> Option<String> {
+        let &Stopped {
+            survey,
+            world,
+            name,
+            ..
+        } = stopped;
+        let (verb, node, last) = match survey.judge(world) {
+            Verdict::Serves => return None,
+            Verdict::Lacks(_)
+                if self.dry_run && self.concerns(name) && survey.awaits_directory(world) =>
+            {
+                progress.account(stopped, backups);
+                return Some("it waits for the directory".to_owned());
+            }
+            Verdict::Lacks(lack) => return Some(lack),
+            _ if !self.concerns(name) => {
+                return Some(format!(
+                    "it has stopped too, and an empty node needs it to find its worlds; run this with \
+                     --only '{name}'"
+                ));
+            }
+            Verdict::AwaitNode(node) => {
+                progress.is_waiting = true;
+                return Some(format!(
+                    "node {} is still loading; run this again",
+                    survey.name(node)
+                ));
+            }
+            Verdict::CutBack(node, last) => (CUT_BACK, node, last),
+            Verdict::Stand(node, last) => (ACCEPT_LOSS, node, last),
+        };
+
+        let account = progress.account(stopped, backups);
+        if account.is_some_and(|it| self.is_held_back(it)) {
+            return Some(
+                "nothing would be left of it; restore it from a backup, or add --allow-empty"
+                    .to_owned(),
+            );
+        } else if self.dry_run {
+            return Some("its loss has not been accepted".to_owned());
+        }
+
+        let EntryId { epoch, index } = last;
+        let order = Request::post(
+            format!("{verb}?world={world}&epoch={epoch}&index={index}"),
+            "",
+        );
+        let answer = self.cluster.send_to(&stopped.urls[&node], &order);
+        if answer.is_ok_and(|it| !list(&it["worlds"]).is_empty()) {
+            progress.revived.insert(name.to_owned());
+            progress.is_waiting = true;
+        }
+        let node = survey.name(node);
+        if verb == CUT_BACK {
+            return Some(format!(
+                "node {node} has a log that cannot be run; run this again"
+            ));
+        }
+        progress.is_waiting |= self.provide_second_copy(survey, world, name);
+        Some(format!(
+            "node {node} has the best log, and reaches no second copy; start a lost voter's node on an \
+             empty folder, and declare any other lost again"
+        ))
+    }
+
+    fn is_held_back(&self, account: &Account) -> bool {
+        account.keeps_nothing() && !self.allow_empty
     }
 
     /// An entry must be on two disks, so a world that has one copy left is given a read copy, on the node
@@ -147,31 +243,56 @@ impl Recover {
         );
         Ok(())
     }
-}
 
-fn report(
-    revived: &BTreeSet<String>,
-    stopped: &BTreeMap<String, String>,
-    output: Output,
-) -> Result<()> {
-    let line = |(world, lack)| format!("\n{world} does not serve yet: {lack}");
-    let lacks: String = stopped.iter().map(line).collect();
-    ensure!(
-        !revived.is_empty(),
-        "nothing was changed{}",
-        if lacks.is_empty() {
-            ": no world has stopped"
-        } else {
-            &lacks
+    fn report(&self, progress: Progress, output: Output) -> Result<()> {
+        let Progress {
+            revived,
+            stopped,
+            mut accounts,
+            ..
+        } = progress;
+        // A world may have come back by itself, when a node with a better disk did.
+        accounts.retain(|name, _| revived.contains(name) || stopped.contains_key(name));
+        let line = |(world, lack)| format!("\n{world} does not serve yet: {lack}");
+        let lacks: String = stopped.iter().map(line).collect();
+        let is_held_back =
+            |(name, it): &(&String, &Account)| stopped.contains_key(*name) && self.is_held_back(it);
+        let held_back =
+            BTreeSet::from_iter(accounts.iter().filter(is_held_back).map(|it| it.0.clone()));
+        if revived.is_empty() && held_back.is_empty() && !self.dry_run {
+            ensure!(lacks.is_empty(), "nothing was changed{lacks}");
+            bail!("nothing was changed: no world has stopped");
         }
-    );
-    output.show(&json!({"worlds": revived, "stopped": stopped}), || {
-        let mut text = format!("going on with what is left of {}", joined(revived));
-        if revived.contains(reprise_node::survey::DIRECTORY_NAME) {
-            text += "\nevery issued token has been revoked, since the directory may have forgotten a revocation";
-        }
-        text + &lacks
-    })
+
+        let compare = || {
+            accounts
+                .values_mut()
+                .for_each(Account::find_archived_position)
+        };
+        output.during("comparing with the archive", compare);
+        let losses = Value::from_iter(accounts.iter().map(|(name, it)| (name, it.json())));
+        let json = json!({"worlds": revived, "stopped": stopped, "losses": losses, "dry_run": self.dry_run});
+        output.show(&json, || {
+            let mut text = String::from_iter(accounts.iter().map(|(name, it)| it.text(name) + "\n"));
+            text += &match (revived.is_empty(), stopped.is_empty()) {
+                (true, true) => "nothing was changed: no world has stopped".to_owned(),
+                (true, false) => "nothing was changed".to_owned(),
+                (false, _) => format!("going on with what is left of {}", joined(&revived)),
+            };
+            if revived.contains(DIRECTORY_NAME) {
+                text += "\nevery issued token has been revoked, since the directory may have forgotten a revocation";
+            } else if self.dry_run && accounts.contains_key(DIRECTORY_NAME) {
+                text += "\naccepting the directory's loss revokes every issued token";
+            }
+            text + &lacks
+        })?;
+        ensure!(
+            self.dry_run || held_back.is_empty(),
+            "{} would lose everything, which takes --allow-empty",
+            joined(&held_back)
+        );
+        Ok(())
+    }
 }
 
 /// Asks the nodes that the operator has named, and then all but `except` of those in the newest directory snapshot that

@@ -2,6 +2,8 @@
 //!
 //! No one node can judge that a loss must be accepted: all that it knows of the others may be out of date.
 
+mod forecast;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -9,6 +11,7 @@ use reprise_types::membership::EntryId;
 use reprise_types::{DiskId, NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
+pub use self::forecast::{Extent, Forecast};
 use crate::Member;
 
 /// What the directory is called among the worlds.
@@ -19,6 +22,9 @@ pub const DIRECTORY_NAME: &str = "(directory)";
 pub struct Inventory {
     /// Which node.
     pub node: NodeId,
+    /// Whether it belongs to a cluster that has been founded.
+    #[serde(default)]
+    pub is_founded: bool,
     /// Its directory snapshot's [stamp](crate::DirectorySnapshot::stamp).
     pub stamp: (u64, Position),
     /// The nodes in that directory snapshot.
@@ -32,6 +38,8 @@ pub struct Inventory {
     pub disks: BTreeSet<(NodeId, DiskId)>,
     /// The copies that it holds.
     pub copies: Vec<Holding>,
+    /// Where it archives its worlds, if it does.
+    pub archive: Option<String>,
 }
 
 /// One copy of a world.
@@ -41,6 +49,11 @@ pub struct Holding {
     pub world: WorldId,
     /// Where its log ends.
     pub last: EntryId,
+    /// What that log leads to.
+    #[serde(default)]
+    pub extent: Extent,
+    /// That of its world's row in the directory.
+    pub nonce: Option<u64>,
     /// How it stands.
     pub condition: Condition,
     /// What keeps it from running that log, if anything does.
@@ -56,6 +69,9 @@ pub struct Gap {
     pub through: EntryId,
     /// Whether it has asked its peers in vain, and tried its own disk again.
     pub is_lasting: bool,
+    /// What it can run without that.
+    #[serde(default)]
+    pub before: Extent,
 }
 
 /// How a copy stands.
@@ -154,17 +170,20 @@ impl Survey {
                 false => Verdict::AwaitNode(node),
             };
         }
-        let is_ready = |copy: &Holding| copy.condition == Condition::Incomplete;
-        let best =
-            (self.copies(world)).max_by_key(|&(node, it)| (it.last, is_ready(it), Reverse(node)));
-        match best {
+        match self.best(world) {
             None => Verdict::Lacks("no node has a copy; restore it from the archive".to_owned()),
-            Some((node, copy)) if !is_ready(copy) => self.quote(
+            Some((node, copy)) if copy.condition != Condition::Incomplete => self.quote(
                 node,
                 copy.refusal.as_deref().unwrap_or("it has no primary yet"),
             ),
             Some((node, copy)) => Verdict::Stand(node, copy.last),
         }
+    }
+
+    /// A tie goes to a copy that will stand.
+    fn best(&self, world: WorldId) -> Option<(NodeId, &Holding)> {
+        let is_ready = |copy: &Holding| copy.condition == Condition::Incomplete;
+        (self.copies(world)).max_by_key(|&(node, it)| (it.last, is_ready(it), Reverse(node)))
     }
 
     fn copies(&self, world: WorldId) -> impl Iterator<Item = (NodeId, &Holding)> {
@@ -201,9 +220,9 @@ mod tests {
     use super::Condition::{Incomplete, Led, Loading, Waiting};
     use super::*;
 
-    const WORLD: WorldId = WorldId(1);
+    pub(super) const WORLD: WorldId = WorldId(1);
 
-    fn entry(index: u64) -> EntryId {
+    pub(super) fn entry(index: u64) -> EntryId {
         EntryId {
             epoch: Epoch(1),
             index: LogIndex(index),
@@ -211,7 +230,7 @@ mod tests {
     }
 
     /// Nodes from 1, each with a copy whose log is so long. The last has the newest directory snapshot, of `listed` nodes.
-    fn survey(listed: u64, copies: &[(u64, Condition)]) -> Survey {
+    pub(super) fn survey(listed: u64, copies: &[(u64, Condition)]) -> Survey {
         let member = |id| Member {
             id: NodeId(id),
             name: id.to_string(),
@@ -227,6 +246,8 @@ mod tests {
             copies: vec![Holding {
                 world: WORLD,
                 last: entry(last),
+                extent: Extent::default(),
+                nonce: None,
                 condition,
                 gap: None,
                 refusal: None,
@@ -276,6 +297,7 @@ mod tests {
             survey.0[0].copies[0].gap = Some(Gap {
                 through,
                 is_lasting,
+                before: Extent::default(),
             });
             survey.judge(WORLD)
         };
@@ -296,6 +318,7 @@ mod tests {
         holed.gap = Some(Gap {
             through: later(6),
             is_lasting: true,
+            before: Extent::default(),
         });
         assert_eq!(survey.judge(WORLD), Verdict::CutBack(NodeId(1), later(9)));
     }

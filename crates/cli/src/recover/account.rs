@@ -1,0 +1,192 @@
+//! What `reprise recover` tells its operator that each world keeps and gives up, and what the archive has of that.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use reprise_archive::{Archive, Bucket};
+use reprise_node::survey::{Forecast, Survey};
+use reprise_past::{Point, Reach, Recording};
+use reprise_types::{Position, Timestamp};
+use serde_json::{Value as Json, json};
+
+use crate::past::{lives, past_of, show};
+
+/// An archive's last position is found by a replay, unless its snapshot is larger than this.
+const MAX_REPLAYED_SNAPSHOT_BYTES: u64 = 256 << 20;
+
+/// The archive, or why the worlds cannot be compared with it. It is `None` if the cluster has none.
+pub(super) struct Backups(Option<Result<Arc<dyn Bucket>, String>>);
+
+impl Backups {
+    /// The nodes' own archive is used only if it is a folder, since a store needs the operator's keys.
+    pub(super) fn open(given: Option<&str>, survey: &Survey) -> Self {
+        let open = |place| reprise_server::open_bucket(place).map_err(|it| format!("{it:#}"));
+        let theirs = survey.0.iter().find_map(|it| it.archive.as_deref());
+        Self(given.map(open).or_else(|| {
+            Some(match theirs? {
+                folder if Path::new(folder).is_dir() => open(folder),
+                place => Err(format!(
+                    "give `--archive {place}` from a machine that reaches it"
+                )),
+            })
+        }))
+    }
+
+    /// After one failure it is asked nothing more, since worlds are waiting.
+    fn look_up(&mut self, name: &str, nonce: u64) -> Option<Result<Option<Backup>, String>> {
+        let found = match self.0.as_ref()? {
+            Ok(bucket) => Backup::find(bucket, name, nonce).map_err(|it| format!("{it:#}")),
+            Err(problem) => Err(problem.clone()),
+        };
+        if let Err(problem) = &found {
+            self.0 = Some(Err(problem.clone()));
+        }
+        Some(found)
+    }
+}
+
+/// The latest that the archive can restore of one world.
+struct Backup {
+    archive: Archive,
+    time: Timestamp,
+    position: Option<Position>,
+}
+
+impl Backup {
+    fn find(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Result<Option<Self>> {
+        let archive = lives::latest_of(bucket, name, nonce)?;
+        Ok(Reach::of(&archive)?.pop().map(|reach| Self {
+            archive,
+            time: reach.until,
+            position: None,
+        }))
+    }
+
+    fn replay(&self) -> Result<Position> {
+        let origin = self.archive.origins()?.pop().context("it is empty")?;
+        let snapshot = Recording::open(&self.archive, &origin)?;
+        let bytes = snapshot.map_or(0, |(_, it)| it.disk_bytes());
+        anyhow::ensure!(bytes <= MAX_REPLAYED_SNAPSHOT_BYTES, "it is too large");
+        let past = past_of(Box::new(self.archive.clone()))?;
+        Ok(past.state_at(Point::End)?.world.position())
+    }
+}
+
+/// One world's loss.
+pub(super) struct Account {
+    node: String,
+    forecast: Forecast,
+    /// It is looked up before the world goes on, and so before that begins a new life in the archive.
+    backup: Option<Result<Option<Backup>, String>>,
+}
+
+impl Account {
+    pub(super) fn new(name: &str, forecast: Forecast, backups: &mut Backups) -> Self {
+        let backup = forecast.nonce.and_then(|it| backups.look_up(name, it));
+        Self {
+            node: String::new(),
+            forecast,
+            backup,
+        }
+    }
+
+    /// A log that has been cut back no longer shows what it had, but has been run, so its position is known.
+    pub(super) fn update(&mut self, forecast: Forecast, survey: &Survey) {
+        self.node = survey.name(forecast.node);
+        self.forecast = Forecast {
+            damaged_until: forecast.damaged_until.max(self.forecast.damaged_until),
+            ..forecast
+        };
+    }
+
+    pub(super) fn keeps_nothing(&self) -> bool {
+        self.forecast.kept.is_empty
+    }
+
+    fn has_more(&self, backup: &Backup) -> bool {
+        let kept = self.forecast.kept;
+        match backup.position.filter(|_| kept.is_position_exact) {
+            Some(position) => position > kept.position,
+            None => Some(backup.time) > kept.time,
+        }
+    }
+
+    /// This may take a while, so it is left until the worlds serve. Without it only the time is shown.
+    pub(super) fn find_archived_position(&mut self) {
+        if let Some(Ok(Some(backup))) = &mut self.backup {
+            backup.position = backup.replay().ok();
+        }
+    }
+
+    pub(super) fn json(&self) -> Json {
+        let kept = self.forecast.kept;
+        let archive = match &self.backup {
+            None | Some(Ok(None)) => Json::Null,
+            Some(Err(problem)) => json!({"problem": problem}),
+            Some(Ok(Some(backup))) => json!({
+                "life": backup.archive.life().to_string(),
+                "position": backup.position,
+                "time": show::time(backup.time),
+                "has_more": self.has_more(backup),
+            }),
+        };
+        json!({
+            "node": self.node,
+            "keeps_nothing": kept.is_empty,
+            "position": kept.position,
+            "is_position_exact": kept.is_position_exact,
+            "time": kept.time.map(show::time),
+            "damaged_until": self.forecast.damaged_until.map(show::time),
+            "archive": archive,
+        })
+    }
+
+    pub(super) fn text(&self, name: &str) -> String {
+        let mut lines = vec![format!("{name}, from the log of node {}:", self.node)];
+        lines.push(format!("  keeps     {}", self.kept()));
+        lines.push(format!("  gives up  {}", self.given_up()));
+        lines.extend(self.archived(name).map(|it| format!("  archive   {it}")));
+        lines.join("\n")
+    }
+
+    fn kept(&self) -> String {
+        let kept = self.forecast.kept;
+        let time = kept.time.map(|it| format!(", at {}", show::time(it)));
+        let (position, time) = (kept.position, time.unwrap_or_default());
+        match (kept.is_empty, kept.is_position_exact) {
+            (true, _) => "nothing, not even its tables".to_owned(),
+            (false, true) => format!("every write through position {position}{time}"),
+            (false, false) => format!("every write through position {position} or beyond{time}"),
+        }
+    }
+
+    fn given_up(&self) -> String {
+        let which = match self.keeps_nothing() {
+            true => "every write",
+            false => "any later write",
+        };
+        match self.forecast.damaged_until.map(show::time) {
+            Some(time) => format!("{which}; a damaged log has some, until {time}"),
+            None => format!("{which}; the copies that are left cannot tell how many there were"),
+        }
+    }
+
+    fn archived(&self, name: &str) -> Option<String> {
+        let backup = match self.backup.as_ref()? {
+            Err(problem) => return Some(format!("was not compared, and may have more: {problem}")),
+            Ok(None) => return Some("has nothing of this world".to_owned()),
+            Ok(Some(backup)) => backup,
+        };
+        let position = backup.position.map(|it| format!("position {it}, at "));
+        let end = position.unwrap_or_default() + &show::time(backup.time);
+        let life = backup.archive.life();
+        Some(match self.has_more(backup) {
+            true => format!(
+                "has more, through {end}; `reprise restore --world {name} --life {life} --as NAME` brings \
+                 that back"
+            ),
+            false => format!("has no more: it ends at {end}"),
+        })
+    }
+}

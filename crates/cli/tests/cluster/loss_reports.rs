@@ -1,0 +1,111 @@
+//! `reprise recover` says what each world keeps and gives up, and gives up everything only if told to.
+
+use std::fs;
+
+use reprise_builder::bundled_module;
+use serde_json::{Value as Json, json};
+
+use crate::backups::with_folder;
+use crate::rig::files::{edit, files};
+use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+fn open_account(stage: &Stage, id: u32) -> u64 {
+    let answer = stage.attempt("open", json!({"first": id, "count": 1, "balance": 5}));
+    answer.success().unwrap()["position"].as_u64().unwrap()
+}
+
+fn lose_all_but_c(stage: &mut Stage) {
+    [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&NODES);
+}
+
+/// What a dry run says of the world, once its copies have found that they must stop.
+fn forecast(stage: &Stage) -> Json {
+    find("a forecast", || {
+        let mut said = json_lines(stage.command().args(["recover", "--dry-run"])).remove(0);
+        assert_eq!(said["worlds"], json!([]));
+        said.pointer_mut("/losses/bank").map(Json::take)
+    })
+}
+
+fn serves(stage: &Stage) -> bool {
+    (stage.status(C, "bank")).is_ok_and(|it| it["serving"] == true)
+}
+
+#[test]
+fn it_says_which_position_is_kept_and_how_to_get_the_later_ones_from_the_archive() {
+    let (_archive, operator, mut stage) = with_folder("bank");
+    let kept = open_account(&stage, 1);
+    stage.settle();
+    let position = stage.copy(C, "bank")["position"].take();
+    assert!(position.as_u64() >= Some(kept));
+    stage.terminate(C).unwrap();
+    let archived = (2..6).map(|id| open_account(&stage, id)).max().unwrap();
+    stage.wait_for_archive();
+    stage.kill_together(&[A, B]);
+    lose_all_but_c(&mut stage);
+
+    // It is not told where the archive is, and finds the nodes' folder.
+    let loss = forecast(&stage);
+    assert_eq!((&loss["node"], &loss["position"]), (&json!("c"), &position));
+    assert_eq!(loss["keeps_nothing"], false);
+    assert_eq!(loss["archive"]["has_more"], true);
+    assert!(loss["archive"]["position"].as_u64() >= Some(archived));
+    assert!(loss["archive"]["time"].as_str() > Some(loss["time"].as_str().unwrap()));
+    assert!(!serves(&stage));
+
+    let said = operator.reads(&["recover", "--accept-loss"]).unwrap();
+    assert_says(&said, &format!("every write through position {position}"));
+    assert_says(&said, loss["time"].as_str().unwrap());
+    let count = "SELECT COUNT(*) AS n FROM account";
+    assert_eq!(stage.rows(count), json!([{"n": 1}]));
+
+    let advice = said
+        .split('`')
+        .find_map(|it| it.strip_prefix("reprise restore"));
+    let advice = format!("restore{}", advice.unwrap().replace("NAME", "whole"));
+    operator.reads(&Vec::from_iter(advice.split(' '))).unwrap();
+    assert_eq!(stage.rows_from(NODES, "whole", count), json!([{"n": 5}]));
+}
+
+#[test]
+fn a_world_of_which_nothing_is_left_goes_on_only_if_that_is_allowed() {
+    let mut stage = Stage::with("bank");
+    (1..20).for_each(|id| _ = open_account(&stage, id));
+    stage.settle();
+    stage.kill_together(&NODES);
+    let module = bundled_module("bank").unwrap();
+    let find_module = |log: &[u8]| log.windows(100).position(|it| *it == module[5000..5100]);
+    let mut segments = files(stage.data(C), "log-");
+    segments.retain(|it| find_module(&fs::read(it).unwrap()).is_some());
+    edit(&segments[0], |log| {
+        let place = find_module(log).unwrap();
+        log[place] ^= 1;
+    });
+    lose_all_but_c(&mut stage);
+
+    let loss = forecast(&stage);
+    assert_eq!(loss["keeps_nothing"], true);
+    assert!(loss["damaged_until"].is_string());
+    let recover = |flags: &[&str]| {
+        output(
+            stage
+                .command()
+                .args(["recover", "--accept-loss"])
+                .args(flags),
+        )
+    };
+    assert_says(recover(&[]).unwrap_err(), "bank would lose everything");
+    assert!(!serves(&stage) && files(stage.data(C), "aside-").is_empty());
+
+    assert_says(recover(&["--allow-empty"]).unwrap(), "keeps     nothing");
+    wait_until("the empty world", || {
+        _ = recover(&["--allow-empty"]);
+        let answer = stage.sql(C, "bank", "SELECT * FROM account");
+        answer.is_ok_and(|it| it.status == 404)
+    });
+}

@@ -1,0 +1,64 @@
+//! Every disk fills, or every disk is lost.
+
+use super::script::ms;
+use crate::backups::Backups;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::proven_snapshots;
+use crate::faults::Fault;
+use crate::settings::FOUNDERS;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// The disks fill together while each has a snapshot that is newer than the last upload.
+    pub(super) fn full_disks_beside_a_working_archive(&mut self) -> Checked {
+        // That excuses a snapshot that finds no room.
+        self.storm.mix.push((Fault::DiskFull, 1));
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        self.backups = Some(Backups::reliable(ms(5000), self.dice.fork()));
+        let world = self.play()?;
+        for _ in 0..3 {
+            let before = FOUNDERS.map(|node| self.checker.ledger.last_entry(node, world));
+            self.until("a snapshot on every disk", |it| {
+                (it.machines.iter().zip(before)).all(|(machine, before)| {
+                    proven_snapshots(&machine.disk, world).any(|it| it.label().index > before)
+                })
+            })?;
+            let until = self.now() + ms(3000);
+            for node in FOUNDERS {
+                self.inflict(Fault::DiskFull, node, until);
+            }
+            self.run_for(ms(3000))?;
+            self.until_served(world)?;
+        }
+        require!(
+            Promise::Backup,
+            !self.backups.as_ref().is_some_and(Backups::may_lack_entries),
+            "entries were given up, though the archive never failed"
+        );
+        self.finish()
+    }
+
+    /// Every founder comes back empty, as when no volume has been mounted. Nothing follows, since they could
+    /// only begin a second cluster.
+    pub(super) fn empty_founders_wait_for_an_order(&mut self) -> Checked {
+        self.play()?;
+        for node in FOUNDERS {
+            self.harm_regardless(Fault::Wipe, node);
+        }
+        let is_running = |it: &Self, node| it.life(node).is_some();
+        self.run_for(ms(100))?;
+        self.until("them to start", |it| {
+            FOUNDERS.iter().all(|&node| is_running(it, node))
+        })?;
+        self.run_for(ms(5000))?;
+        for node in FOUNDERS {
+            let process = self.machine(node).process.as_ref();
+            require!(
+                Promise::NoBreakdown,
+                process.is_some_and(|it| !it.replicator().inventory().is_founded),
+                "node {node} is of a second cluster"
+            );
+        }
+        Ok(())
+    }
+}
