@@ -1,0 +1,19 @@
+# Only an order founds a cluster
+
+**The problem.** Founders that were all empty founded a cluster unless one had a note of an earlier founding or `--found never`. New pods with read-only secrets have neither, and look exactly
+like a first start. So unmounted volumes gave a second, empty cluster that answered 404 for every world (K22).
+
+**The rule.** What no node can know, an operator says: `reprise cluster init`.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| A flag or a command | A command | A flag stays in a file and is obeyed at the next accident. `--found ID` was used up, but `--found first` was not |
+| Is the order kept until the founders meet? | No. It is carried out or refused, and the command repeats it for 60 s | A kept order could fire long after, when the operator has gone to look for the disks |
+| Who takes it | The first founder, which the command finds by a survey | Any founder: two commands at once would draw two ids |
+| A repeat | Fails, and changes nothing | Success would hide from the operator that the cluster is not the new one that they expect |
+| The notes | Stay, and make the order need `--replace` | Without them, a deployment that runs `init` each time is as unsafe as before wherever a note could have told |
+| `--found` | Is read and has no effect | The shipped `node.toml` had `found = "never"`, so removing the key would stop existing nodes from starting |
+
+A lone founder used to exit when it was empty and had a note. It now waits, since it must be there to take the order.
+
+**What is left.** New machines with no notes still cannot refuse an `init` that a script sends by mistake. Do not run it from a node's start-up.
