@@ -296,6 +296,8 @@ impl Simulation {
             (Err(reason), Address::Executor(world)) => {
                 probe::reached("sim: corrupt memory makes an executor panic");
                 self.fail_executor(node, world, reason, None);
+                // The wrong state ends here. The next executor may have a new one after its very first turn.
+                self.watch_copy(node, world, true)?;
                 return Ok(());
             }
             (Err(reason), Address::Views(world, actor)) => {
