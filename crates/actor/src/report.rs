@@ -237,6 +237,18 @@ fn other_founding(
     )
 }
 
+fn unfounded(remembers: bool) -> &'static str {
+    match remembers {
+        false => {
+            "every founder's data folder is empty. If the cluster is new, run `reprise cluster init`"
+        }
+        true => {
+            "every founder's data folder is empty, but the cluster has been founded before. Bring back its \
+             disks or its other nodes. To found one with no worlds, run `reprise cluster init --replace`"
+        }
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let (_, Some(world)) = self.subject() {
@@ -264,13 +276,7 @@ impl fmt::Display for Report {
             Self::Outgrown => out.write_str(OUTGROWN),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),
-            Self::Unfounded { remembers: false } => out.write_str(
-                "every founder's data folder is empty. If the cluster is new, run `reprise cluster init`",
-            ),
-            Self::Unfounded { remembers: true } => out.write_str(
-                "every founder's data folder is empty, but the cluster has been founded before. Bring back its \
-                 disks or its other nodes. To found one with no worlds, run `reprise cluster init --replace`",
-            ),
+            Self::Unfounded { remembers } => out.write_str(unfounded(*remembers)),
             Self::OtherFounding { peer, ours, theirs } => other_founding(out, peer, *ours, *theirs),
             Self::Saved {
                 position, bytes, ..

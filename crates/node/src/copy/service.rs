@@ -63,8 +63,11 @@ fn second_history(group: &Group, context: &Context<'_>) -> Option<&'static str> 
     context.host.has_rival.then_some(TWO_HISTORIES).or(own)
 }
 
-fn awaits_founding(context: &Context<'_>) -> bool {
-    context.host.peers.founding().is_none() && !context.config().founders.is_empty()
+/// Why there is no copy to speak of, if there is none.
+fn absence(lifecycle: &Lifecycle, context: &Context<'_>) -> Option<String> {
+    let is_founder = !context.config().founders.is_empty();
+    let unfounded = (is_founder && context.host.peers.founding().is_none()).then_some(UNFOUNDED);
+    unfounded.or(lifecycle.explain()).map(str::to_owned)
 }
 
 fn has_one_seat(group: &Group) -> bool {
@@ -113,11 +116,7 @@ impl Service {
             _ => (role == Role::Recovering)
                 .then(|| "this copy is catching up with its peers".to_owned()),
         };
-        let absence = awaits_founding(context).then_some(UNFOUNDED);
-        let trouble = absence
-            .or(lifecycle.explain())
-            .map(str::to_owned)
-            .or(trouble);
+        let trouble = absence(lifecycle, context).or(trouble);
         let is_lagging = role == Role::Replica && apply_lag.is_straggling(delivery, context);
         if trouble.is_some() || is_lagging {
             reads.doubt();

@@ -81,13 +81,7 @@ impl Actor for Replicator {
                 self.receive_from_reader(it, &bytes, now, effects)
             }
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
-            ReplicatorEvent::Flushed { write } => {
-                if self.host.writes.is_full() {
-                    self.wake_all();
-                }
-                self.host.writes.on_flushed(write, now.steady);
-                self.woken.append(&mut self.writing);
-            }
+            ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
             ReplicatorEvent::DiskFull => {
                 self.host.writes.on_full();
                 self.wake_all();
@@ -283,6 +277,14 @@ impl Replicator {
     /// The same, for the last directory snapshot that a majority has confirmed.
     pub fn agreed_directory_mut(&mut self) -> &mut DirectorySnapshot {
         &mut self.host.agreed_directory
+    }
+
+    fn on_flushed(&mut self, write: u64, now: Now) {
+        if self.host.writes.is_full() {
+            self.wake_all();
+        }
+        self.host.writes.on_flushed(write, now.steady);
+        self.woken.append(&mut self.writing);
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
