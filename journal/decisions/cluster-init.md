@@ -17,3 +17,6 @@ like a first start. So unmounted volumes gave a second, empty cluster that answe
 A lone founder used to exit when it was empty and had a note. It now waits, since it must be there to take the order.
 
 **What is left.** New machines with no notes still cannot refuse an `init` that a script sends by mistake. Do not run it from a node's start-up.
+
+**In the simulator** the order shifts every seed. Of 300 storms none failed. One directed seed then did, by a fault of the simulator's own: when a corrupt executor panicked and its successor was given
+a state in its first turn, the copy stayed marked as corrupt for ever. The mark now ends at the panic, so that copy is checked again.
