@@ -126,6 +126,8 @@ pub enum ArchiveNews {
     Working,
     /// There was no room to keep the entries up to here until it was known to have them.
     Forsaken(LogIndex),
+    /// The disk is full and has dropped the entries up to here, so a restart would lose any that are unsent.
+    OnlyInMemory(LogIndex),
 }
 
 /// A revision that a node cannot run.
@@ -182,7 +184,11 @@ impl Report {
             | Self::Overloaded {
                 is_refusing: true, ..
             } => Severity::Warning,
-            Self::Link { up: false, .. } => Severity::Warning,
+            Self::Archive {
+                news: ArchiveNews::OnlyInMemory(_),
+                ..
+            }
+            | Self::Link { up: false, .. } => Severity::Warning,
             Self::Serving {
                 refusal: Some(_), ..
             } => Severity::Warning,
@@ -329,6 +335,10 @@ impl fmt::Display for ArchiveNews {
         match self {
             Self::Failing(problem) => write!(out, "the archive is failing: {problem}"),
             Self::Working => write!(out, "the archive works again"),
+            Self::OnlyInMemory(last) => write!(
+                out,
+                "the disk is full, so entries up to {last} wait for the archive in memory alone"
+            ),
             Self::Forsaken(last) => {
                 write!(
                     out,

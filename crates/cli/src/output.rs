@@ -13,6 +13,7 @@ use reprise_types::{Error, Escaped};
 use serde_json::{Value, json};
 
 use crate::api::Refusal;
+use crate::cluster::AlreadyFounded;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -61,6 +62,10 @@ impl Output {
         if kind == Some(io::ErrorKind::BrokenPipe) {
             return ExitCode::SUCCESS;
         }
+        let (code, status) = match error.is::<AlreadyFounded>() {
+            true => (AlreadyFounded::CODE, AlreadyFounded::EXIT_STATUS.into()),
+            false => ("failed", ExitCode::FAILURE),
+        };
         if self.json {
             let body = match (
                 error.downcast_ref::<Refusal>(),
@@ -68,13 +73,13 @@ impl Output {
             ) {
                 (Some(refusal), _) => json!(refusal),
                 (_, Some(error)) => json!(Refusal::from(error.clone())),
-                _ => json!({"code": "failed", "message": format!("{error:#}")}),
+                _ => json!({"code": code, "message": format!("{error:#}")}),
             };
             _ = writeln!(io::stdout(), "{}", Escaped(json!({"error": body})));
         } else {
             eprintln!("error: {}", escape_lines(&format!("{error:#}")));
         }
-        ExitCode::FAILURE
+        status
     }
 }
 

@@ -134,10 +134,6 @@ pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
 pub(crate) const ARCHIVE_ROUNDS_PER_SURVEY: u32 = 12;
 /// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a full disk waits even for an archive that has been failing, in case that has ended.
-pub(crate) const FULL_DISK_GRACE: Duration = Duration::from_secs(2);
-/// How soon a request to the archive is repeated while a full disk waits for it.
-pub(crate) const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The files of evidence that a copy keeps.

@@ -20,6 +20,9 @@ use crate::recovery::Recovery;
 use crate::storage::Storage;
 use crate::{Host, Log, Message, Settings, rules};
 
+/// About how many bytes of entries go in one record when they are written to the disk again.
+const PUT_BACK_BYTES: usize = 1 << 20;
+
 /// One copy's part in its world's Raft group.
 ///
 /// Tell it of events, then call [`keep_a_primary`](Self::keep_a_primary), propose, and call
@@ -186,7 +189,20 @@ impl Group {
         let through = through.min(LogIndex(self.raft.raft.raft_log.applied));
         let has_any = through > self.log().base().index;
         if has_any {
-            let EntryId { index, epoch } = self.raft.mut_store().log.trim(through);
+            self.trim_disk(through, host);
+            self.raft.mut_store().log.trim(through);
+        }
+        has_any
+    }
+
+    /// Like [`trim`](Self::trim), but the entries stay in memory until that is called too.
+    pub fn trim_disk(&mut self, through: LogIndex, host: &mut impl Host) -> bool {
+        let through = through.min(LogIndex(self.raft.raft.raft_log.applied));
+        let log = &mut self.raft.mut_store().log;
+        let has_any = through > log.stored_base();
+        if has_any {
+            let EntryId { index, epoch } = log.at(through).expect("only what is held is trimmed");
+            log.unstored = index;
             host.write(RecordBody::Trim { index, epoch });
         }
         has_any
@@ -199,11 +215,25 @@ impl Group {
         entries: Vec<Entry>,
         host: &mut impl Host,
     ) -> Option<u64> {
-        self.raft.mut_store().log.prepend(after, &entries).then(|| {
-            reached("replication: a log is made to begin earlier");
+        let log = &mut self.raft.mut_store().log;
+        let mut stored_base = log.at(log.stored_base())?;
+        log.prepend(after, &entries).then_some(())?;
+        reached("replication: a log is made to begin earlier");
+        log.unstored = LogIndex(0);
+
+        // The log on disk must have no hole, so whatever was only in memory goes back first.
+        let mut write = |after: EntryId, entries| {
             let base = (after.index, after.epoch);
             host.write(RecordBody::Earlier { base, entries })
-        })
+        };
+        let joint = LogIndex(after.index.0 + entries.len() as u64);
+        while stored_base.index > joint {
+            let (base, mut piece) = log.ending_at(stored_base, PUT_BACK_BYTES)?;
+            stored_base = log.at(base.index.max(joint))?;
+            piece.drain(..(stored_base.index.0 - base.index.0) as usize);
+            write(stored_base, piece);
+        }
+        Some(write(after, entries))
     }
 
     /// Makes sure that the log goes on from a snapshot, whose last entry is `base`. That entry is

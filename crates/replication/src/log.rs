@@ -27,6 +27,8 @@ pub struct Log {
     /// What damage has left of the committed entries before the base. They are lent to peers, and put back
     /// once the hole after them has been filled.
     earlier: Vec<Log>,
+    /// The disk has given up the entries through this one, though memory may still have them.
+    pub(crate) unstored: LogIndex,
 }
 
 /// An entry, and what it was when it was put here.
@@ -74,6 +76,7 @@ impl Log {
                 .map(|(index, entry)| Held::new(index, entry))
                 .collect(),
             earlier: Vec::new(),
+            unstored: LogIndex(0),
         }
     }
 
@@ -89,6 +92,11 @@ impl Log {
     /// The entry before the first that is held.
     pub fn base(&self) -> EntryId {
         self.base.get()
+    }
+
+    /// The entry before the first that the disk holds too.
+    pub fn stored_base(&self) -> LogIndex {
+        self.unstored.max(self.base().index)
     }
 
     /// The last entry, or the base if there is none.

@@ -1,10 +1,9 @@
 //! `reprise cluster init`: the operator's order that empty nodes are to found a cluster.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use reprise_types::ErrorCode;
 use serde_json::{Value as Json, json};
 
 use crate::api::{self, Cluster, Refusal, Request};
@@ -16,8 +15,12 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  reprise cluster init --url https://a.example.com:7001")]
+#[command(
+    after_help = "It exits with 3 if the nodes already have a cluster, and with 1 if it fails.
+
+Example:
+  reprise cluster init --url https://a.example.com:7001"
+)]
 pub(crate) struct Init {
     /// Go ahead although a founder remembers an earlier cluster, whose disks are all gone for good
     #[arg(long)]
@@ -25,6 +28,29 @@ pub(crate) struct Init {
     #[command(flatten)]
     cluster: Cluster,
 }
+
+/// The nodes have a cluster that this command did not found. A script can tell that from a failure.
+#[derive(Debug)]
+pub(crate) struct AlreadyFounded {
+    node: String,
+}
+
+impl AlreadyFounded {
+    pub(crate) const CODE: &str = "already_founded";
+    pub(crate) const EXIT_STATUS: u8 = 3;
+}
+
+impl fmt::Display for AlreadyFounded {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let node = &self.node;
+        write!(
+            out,
+            "nothing was changed: node {node} already has a cluster"
+        )
+    }
+}
+
+impl std::error::Error for AlreadyFounded {}
 
 /// Asks the first founder once. It refuses unless every founder is empty and within its reach.
 pub(super) fn order(cluster: &Cluster, url: &str, replace: bool) -> Result<Json, Refusal> {
@@ -42,14 +68,13 @@ impl Init {
     /// Returns the founders' names, once they serve.
     fn found(&self) -> Result<Vec<String>> {
         let give_up_at = Instant::now() + TIMEOUT;
-        let mut may_have_founded = false;
+        let (mut may_have_founded, mut was_refused) = (false, false);
         loop {
             let (survey, urls) = survey(&self.cluster, "")?;
             let obstacle = if let Some(holder) = survey.0.iter().find(|it| it.is_founded) {
                 if !may_have_founded {
-                    let name = survey.name(holder.node);
-                    let words = format!("nothing was changed: node {name} already has a cluster");
-                    bail!(Refusal::from(ErrorCode::Superseded.because(words)));
+                    let node = survey.name(holder.node).to_string();
+                    bail!(AlreadyFounded { node });
                 }
                 let authority = self.cluster.authority.as_deref();
                 match urls
@@ -82,6 +107,8 @@ impl Init {
                     Some(Err(refusal)) if refusal.is_transient() => refusal.to_string(),
                     // It may be this command's own founding that is in the way.
                     Some(Err(refusal)) if may_have_founded => refusal.to_string(),
+                    // Another order may have come since the survey, which the next one shows.
+                    Some(Err(_)) if !std::mem::replace(&mut was_refused, true) => continue,
                     Some(Err(refusal)) => bail!(refusal.after("nothing was changed")),
                 }
             };

@@ -9,6 +9,8 @@ mod reader;
 mod rotate;
 mod up;
 
+pub(crate) use self::init::AlreadyFounded;
+
 use std::path::PathBuf;
 
 use anyhow::Result;

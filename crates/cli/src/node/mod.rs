@@ -82,9 +82,10 @@ struct Node {
     #[arg(long = "member", value_name = "NAME,URL,HOST:PORT")]
     #[arg(required_unless_present = "join", conflicts_with = "join")]
     members: Vec<Listed>,
-    /// Has no effect, since only `reprise cluster init` founds a cluster. Nodes' files still have it
+    /// Only `never` is accepted, which nodes' files have and which is what every node does
     #[arg(long, value_name = "WHEN", env = "REPRISE_FOUND", hide = true)]
-    found: Option<String>,
+    #[arg(value_parser = parse_found)]
+    found: Option<()>,
     /// Join the cluster that has a node at this URL, and take a share of its worlds. Later starts wait for no one
     #[arg(long, value_name = "URL", requires = "url", requires = "peer")]
     join: Option<String>,
@@ -184,13 +185,17 @@ impl FromStr for Listed {
     }
 }
 
+fn parse_found(when: &str) -> Result<(), &'static str> {
+    (when == "never").then_some(()).ok_or(
+        "a node never founds a cluster by itself. Remove this setting, and if the cluster is new, run \
+         `reprise cluster init` once its founders have started",
+    )
+}
+
 impl Node {
     fn run(self) -> Result<()> {
         self.log_format.install();
         reprise_heap::tend()?;
-        if self.found.as_ref().is_some_and(|it| it != "never") {
-            tracing::warn!("--found has no effect; `reprise cluster init` founds a cluster");
-        }
         let secrets = NodeSecrets::read(&self.secrets)?;
         if let Some(own) = secrets.reader.clone() {
             return self.run_confined(&own, secrets);

@@ -1,12 +1,13 @@
 //! Only `reprise cluster init` founds a cluster. One that is founded again with the same secrets shares nothing with the disks of the first.
 
 use std::fs;
+use std::process::Command;
 
 use reprise_client::Config;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::forgetting::WORLDS;
-use crate::rig::{Crowd, NODES, Player, Stage, assert_says, wait_until};
+use crate::rig::{Crowd, NODES, Player, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -111,6 +112,26 @@ fn restart_founders_empty(stage: &mut Stage, flags: &[&str]) {
     }
 }
 
+/// Returns the exit status and the error's code.
+fn init_for_a_script(stage: &Stage) -> (Option<i32>, Value) {
+    let mut command = stage.command();
+    let output = command
+        .args(["cluster", "init", "--json"])
+        .output()
+        .unwrap();
+    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+    (output.status.code(), answer["error"]["code"].clone())
+}
+
+#[test]
+fn a_node_that_is_told_to_found_a_cluster_names_the_command_that_does() {
+    for when in ["first", "00000000000000a7"] {
+        let mut node = Command::new(env!("CARGO_BIN_EXE_reprise"));
+        let refusal = output(node.args(["node", "--found", when])).unwrap_err();
+        assert_says(refusal, "reprise cluster init");
+    }
+}
+
 /// As a new machine would have.
 fn remove_notes(stage: &Stage, node: usize) {
     let ending = format!("-{}.founding", node + 1);
@@ -141,9 +162,10 @@ fn founders_that_are_all_empty_wait_for_the_nodes_that_have_the_cluster() {
         stage.init(&[]).unwrap_err(),
         "node c has been part of a cluster",
     );
-    // Nothing tells new machines from those of a first start, whatever flag they have.
+    assert_eq!(init_for_a_script(&stage), (Some(1), json!("superseded")));
+    // Nothing tells new machines from those of a first start, so they wait too.
     remove_notes(&stage, C);
-    restart_founders_empty(&mut stage, &["--found=first"]);
+    restart_founders_empty(&mut stage, &[]);
 
     stage.restart_all(&[3, 4, 5]);
     wait_until("a founder to find the cluster", || {
@@ -187,6 +209,8 @@ fn init_waits_for_every_founder_and_then_is_refused_for_as_long_as_one_has_the_c
     let acknowledged = Crowd::gather(&stage).disperse();
 
     assert_says(stage.init(&[]).unwrap_err(), "already has a cluster");
+    let repeat = init_for_a_script(&stage);
+    assert_eq!(repeat, (Some(3), json!("already_founded")));
     stage.kill(A).unwrap();
     stage.wipe(A).unwrap();
     stage.restart(A).unwrap();

@@ -220,7 +220,7 @@ impl LogSender {
                 false => (REPLICA_ARCHIVE_INTERVALS, first_seen),
             };
             let is_urgent = is_urgent && !self.is_resting && self.task.problem.is_none();
-            if is_urgent || context.has_come(since + brief.pause(intervals)) {
+            if is_urgent || context.has_come(since + brief.settings.interval * intervals) {
                 self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
                 if !brief.copy.is_primary || self.must_survey() {
                     self.lacking = None;

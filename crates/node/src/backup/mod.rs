@@ -3,7 +3,8 @@
 //!
 //! The primary sends the log as it grows, and now and then a snapshot. But no copy relies on that:
 //! each looks for itself before it drops an entry, and sends what it finds missing. So a failover
-//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it.
+//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it:
+//! a disk that is full drops its unsent entries at once, and they are sent from memory.
 //!
 //! One life in the archive holds one history. Each era has its own, and a primary that finds another history
 //! in it, as after every disk has been put back from an image, begins the next.
@@ -13,14 +14,11 @@
 
 mod alarm;
 mod backlog;
-mod full_disk;
 mod log;
 mod look;
 mod salvage;
 mod snapshots;
 mod task;
-
-use std::time::Duration;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
 use reprise_archive::{Archive, Timeline};
@@ -33,11 +31,10 @@ use reprise_wal::{Archived, RecordBody};
 
 use self::alarm::Alarm;
 pub(crate) use self::backlog::{Backlog, Share};
-use self::full_disk::FullDiskWait;
 use self::log::{LogSender, Mark, News};
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
-use crate::limits::{ARCHIVE_TIMEOUT, FULL_DISK_RETRY, REPLICA_ARCHIVE_INTERVALS};
+use crate::limits::{ARCHIVE_TIMEOUT, REPLICA_ARCHIVE_INTERVALS};
 use crate::replicator::context::Context;
 
 #[derive(Default)]
@@ -54,7 +51,6 @@ pub(crate) struct Archiver {
     salvage: Salvage,
     snapshots: SnapshotSender,
     share: Share,
-    full_disk: FullDiskWait,
     alarm: Alarm,
     forsaken: u64,
 }
@@ -82,19 +78,6 @@ struct Brief<'a> {
     archive: &'a Archive,
     settings: &'a Archiving,
     copy: &'a Holdings<'a>,
-    /// Whether the disk is full, and has log that only the archive keeps from being trimmed.
-    is_blocking: bool,
-}
-
-impl Brief<'_> {
-    /// How long to wait before a round or a retry that is usually so many intervals away.
-    fn pause(&self, intervals: u32) -> Duration {
-        let usual = self.settings.interval * intervals;
-        match self.is_blocking {
-            true => usual.min(FULL_DISK_RETRY),
-            false => usual,
-        }
-    }
 }
 
 impl Archiver {
@@ -136,7 +119,6 @@ impl Archiver {
                 archive,
                 settings,
                 copy,
-                is_blocking: self.is_blocking(copy, context),
             };
             let mut known = self.known_of(archive.life());
             (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
@@ -248,10 +230,6 @@ impl Archiver {
         self.archive.as_ref().map(Archive::life)
     }
 
-    fn is_blocking(&self, copy: &Holdings<'_>, context: &Context<'_>) -> bool {
-        copy.dispensable > self.settled(copy) && context.host.writes.is_full()
-    }
-
     /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
     /// and gives it up if there is no more room. Returns whether the archive had better hurry.
     fn weigh(
@@ -265,27 +243,22 @@ impl Archiver {
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
         let held = if is_counted { copy.log.bytes() } else { 0 };
         let total = self.share.set(held, &context.host.backlog);
-        let is_blocking = self.is_blocking(copy, context);
-        let is_failing = self.log.problem().or(self.salvage.problem()).is_some();
-        let (settled, now) = (self.settled(copy), context.now());
-        let deadline = self
-            .full_disk
-            .deadline(settled, is_failing, is_blocking, now);
-        let has_waited = deadline
-            .is_some_and(|it| planted("full-disk-skips-the-archive") || context.has_come(it));
-        if is_counted && total > settings.backlog_bytes || has_waited {
+        let is_full = is_held && context.host.writes.is_full();
+        let skips = is_full && planted("full-disk-skips-the-archive");
+        if is_counted && total > settings.backlog_bytes || skips {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
-            self.full_disk.on_forsaken(copy.dispensable);
             self.forsaken += 1;
             self.share.set(0, &context.host.backlog);
             let news = ArchiveNews::Forsaken(copy.dispensable);
             let world = context.world;
             context.report(Report::Archive { world, news });
         }
-        let is_short_of_room = is_blocking || is_held && total > settings.backlog_bytes / 4;
-        context.host.is_leaving || !context.votes() || is_short_of_room
+        let is_only_in_memory = is_held && copy.log.stored_base() > self.settled(copy);
+        let is_at_risk = is_full || is_only_in_memory;
+        let is_short_of_room = is_held && total > settings.backlog_bytes / 4;
+        context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
     }
 
     /// An entry may just miss one round, and so wait for two.

@@ -55,7 +55,7 @@ impl Salvage {
             }
             Some(Err(error)) => {
                 self.task.fail(&error);
-                self.rest_until = Some(context.now() + brief.pause(1));
+                self.rest_until = Some(context.now() + brief.settings.interval);
             }
         }
         if self.task.is_out()

@@ -9,7 +9,7 @@ mod messages;
 mod seat;
 pub(crate) mod service;
 
-use reprise_actor::{Effect, Fault, ToReplicator};
+use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
@@ -242,8 +242,11 @@ impl WorldCopy {
         let dispensable =
             self.state_manager
                 .dispensable(self.group.log(), held_by_all, &self.delivery, context);
-        let dispensable = self.archive(dispensable, context);
-        self.trim(dispensable, context);
+        let archived = self.archive(dispensable, context);
+        self.trim(archived, context);
+        if archived < dispensable && context.host.writes.is_full() {
+            self.trim_disk(dispensable, context);
+        }
         self.finish(context);
     }
 
@@ -313,6 +316,16 @@ impl WorldCopy {
         {
             reached("node: the log is trimmed");
             context.host.next_trim_at = context.wake_after(TRIM_PAUSE);
+        }
+    }
+
+    /// Frees the room of entries that only the archive needs. It is sent them from memory.
+    fn trim_disk(&mut self, through: LogIndex, context: &mut Context<'_>) {
+        if self.group.trim_disk(through, context) {
+            reached("node: entries wait for the archive in memory alone");
+            let news = ArchiveNews::OnlyInMemory(self.group.log().stored_base());
+            let world = context.world;
+            context.report(Report::Archive { world, news });
         }
     }
 

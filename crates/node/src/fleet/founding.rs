@@ -115,8 +115,11 @@ impl Replicator {
         let config = &self.host.process.config;
         let name = |node| self.host.directory.name(node, config);
         let first = config.founders.iter().map(|it| it.id).min();
-        if let Bootstrap::Writing(..) | Bootstrap::Known = self.founding {
+        if let Bootstrap::Known = self.founding {
             return Err(ErrorCode::Superseded.because("this node already has a cluster"));
+        }
+        if let Bootstrap::Writing(..) = self.founding {
+            return Err(ErrorCode::Unavailable.because("this node is writing a founding"));
         }
         if first != Some(config.node) {
             return Err(ErrorCode::Malformed.because("only the first --member takes this order"));

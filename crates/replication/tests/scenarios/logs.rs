@@ -54,6 +54,39 @@ fn entries_that_were_trimmed_can_be_put_back() {
 }
 
 #[test]
+fn entries_that_only_the_disk_has_dropped_last_until_a_restart() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let b = &mut cluster['b'];
+    let (base, last) = (b.group.log().base(), b.group.last_index());
+    assert!(b.group.trim_disk(last, &mut b.node) && !b.group.trim_disk(last, &mut b.node));
+    assert_eq!(b.group.log().base(), base);
+
+    cluster.run();
+    cluster.restart('b');
+    assert_eq!(cluster['b'].group.log().base().index, last);
+}
+
+#[test]
+fn putting_entries_back_leaves_no_hole_where_only_the_disk_had_dropped_some() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    assert!(trim_all(&mut cluster, 'b'));
+    let base = cluster['b'].group.log().base();
+    let (after, entries) = cluster['a'].group.log().ending_at(base, 1000).unwrap();
+    cluster.commit("gem");
+    cluster.commit("tin");
+
+    let b = &mut cluster['b'];
+    assert!(b.group.trim_disk(b.group.last_index(), &mut b.node));
+    b.group.prepend(after, entries, &mut b.node).unwrap();
+    cluster.run();
+    cluster.restart('b');
+    let whole = cluster['a'].group.log().to_run();
+    assert_eq!(cluster['b'].group.log().to_run(), whole);
+}
+
+#[test]
 fn a_copy_that_goes_on_from_a_snapshot_says_so_only_after_its_flush() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.connect("ab");

@@ -30,6 +30,8 @@ pub(crate) struct Backups {
     /// The copies that may have dropped entries without seeing them archived: by a harmed disk, by
     /// skipping to a snapshot, for want of room, or while they had no vote.
     forgetful: BTreeSet<(NodeId, WorldId)>,
+    /// Those whose disks have dropped unsent entries. That excuses no gap unless the process then ends.
+    unstored: BTreeSet<(NodeId, WorldId)>,
     /// Those that may have lost some, but only ones that the other two still had.
     holed: BTreeSet<(NodeId, WorldId)>,
     restorer: Option<Restorer>,
@@ -100,6 +102,17 @@ impl Backups {
         backups
     }
 
+    /// Makes every node's requests fail, or with `odds` of 0 hang.
+    pub(crate) fn fail(&mut self, during: Range<Moment>, odds: u32) {
+        let node = None;
+        self.outages.push(Outage { during, node, odds });
+    }
+
+    /// Whether a copy's disk has dropped entries that it had not seen archived.
+    pub(crate) fn has_freed_room(&self, node: NodeId, world: WorldId) -> bool {
+        self.unstored.contains(&(node, world))
+    }
+
     /// Whether any copy may have dropped entries that it had not seen archived.
     pub(crate) fn may_lack_entries(&self) -> bool {
         !self.forgetful.is_empty()
@@ -108,6 +121,7 @@ impl Backups {
     fn new(store: Arc<Store>, settings: Archiving, outages: Vec<Outage>, dice: Dice) -> Self {
         Self {
             forgetful: BTreeSet::new(),
+            unstored: BTreeSet::new(),
             holed: BTreeSet::new(),
             restorer: None,
             store,
@@ -155,6 +169,17 @@ impl Simulation {
         // A second may take what the others have lost before.
         if !backups.holed.insert((node, world)) {
             backups.forgetful.insert((node, world));
+        }
+    }
+
+    pub(crate) fn keeps_entries_in_memory(&mut self, node: NodeId, world: WorldId) {
+        (self.backups.iter_mut()).for_each(|it| _ = it.unstored.insert((node, world)));
+    }
+
+    pub(crate) fn lose_entries_in_memory(&mut self, node: NodeId) {
+        if let Some(backups) = &mut self.backups {
+            let lost = backups.unstored.iter().filter(|it| it.0 == node);
+            backups.forgetful.extend(lost);
         }
     }
 

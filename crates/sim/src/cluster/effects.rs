@@ -275,6 +275,10 @@ impl Simulation {
                 world,
                 news: ArchiveNews::Forsaken(_),
             } => self.may_have_lost_entries(node, world),
+            Report::Archive {
+                world,
+                news: ArchiveNews::OnlyInMemory(_),
+            } => self.keeps_entries_in_memory(node, world),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,

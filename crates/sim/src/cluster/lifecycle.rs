@@ -118,6 +118,7 @@ impl Simulation {
 
         if was_running {
             self.trace.down(now, node);
+            self.lose_entries_in_memory(node);
             self.drop_sockets(node, ending);
             self.drop_requests(node);
         }

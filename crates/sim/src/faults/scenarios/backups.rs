@@ -11,12 +11,29 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// The disks fill together while each has a snapshot that is newer than the last upload.
     pub(super) fn full_disks_beside_a_working_archive(&mut self) -> Checked {
+        self.fill_disks(None)
+    }
+
+    pub(super) fn full_disks_beside_a_failing_archive(&mut self) -> Checked {
+        self.fill_disks(Some(1))
+    }
+
+    pub(super) fn full_disks_beside_a_hung_archive(&mut self) -> Checked {
+        self.fill_disks(Some(0))
+    }
+
+    /// With `odds`, the archive takes nothing until the disks have room again. It must have no gap either way.
+    fn fill_disks(&mut self, odds: Option<u32>) -> Checked {
         // That excuses a snapshot that finds no room.
         self.storm.mix.push((Fault::DiskFull, 1));
         self.settings.tuning.snapshot_log_bytes = 1000;
         self.backups = Some(Backups::reliable(ms(5000), self.dice.fork()));
         let world = self.play()?;
         for _ in 0..3 {
+            let outage = self.now()..self.now() + ms(20_000);
+            if let Some((backups, odds)) = self.backups.as_mut().zip(odds) {
+                backups.fail(outage.clone(), odds);
+            }
             let before = FOUNDERS.map(|node| self.checker.ledger.last_entry(node, world));
             self.until("a snapshot on every disk", |it| {
                 (it.machines.iter().zip(before)).all(|(machine, before)| {
@@ -29,11 +46,20 @@ impl Simulation {
             }
             self.run_for(ms(3000))?;
             self.until_served(world)?;
+            if let Some(backups) = self.backups.as_ref().filter(|_| odds.is_some()) {
+                require!(
+                    Promise::Backup,
+                    outage.contains(&self.now())
+                        && (FOUNDERS.iter()).any(|&node| backups.has_freed_room(node, world)),
+                    "the full disks waited for the archive"
+                );
+                self.until("the archive to work again", |it| it.now() > outage.end)?;
+            }
         }
         require!(
             Promise::Backup,
             !self.backups.as_ref().is_some_and(Backups::may_lack_entries),
-            "entries were given up, though the archive never failed"
+            "entries were given up, though memory had room for them"
         );
         self.finish()
     }
