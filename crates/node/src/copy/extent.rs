@@ -75,7 +75,7 @@ fn measure(log: &Log, (index, position): (LogIndex, Position), world: WorldId) -
 
 /// Whether the world has anything to lose once this has run.
 fn opens(input: &Input, world: WorldId) -> bool {
-    let Input::Keyed(keyed) = input else {
+    let Some(keyed) = input.keyed() else {
         return false;
     };
     world == WorldId::DIRECTORY
