@@ -97,8 +97,8 @@ pub enum Report {
     Restored,
     /// This node's log belongs to this founding.
     Founding(FoundingId),
-    /// Every founder is empty, and for this reason this one will not found the cluster.
-    NotFounding(String),
+    /// Every founder is empty, and waits for an operator. This one may remember an earlier cluster.
+    Unfounded { remembers: bool },
     /// A peer has this cluster's secrets and the data of another founding, so it gets no link.
     OtherFounding {
         peer: String,
@@ -126,6 +126,8 @@ pub enum ArchiveNews {
     Working,
     /// There was no room to keep the entries up to here until it was known to have them.
     Forsaken(LogIndex),
+    /// The disk is full and has dropped the entries up to here, so a restart would lose any that are unsent.
+    OnlyInMemory(LogIndex),
 }
 
 /// A revision that a node cannot run.
@@ -168,7 +170,7 @@ impl Report {
             | Self::DeclaredLost
             | Self::Outgrown
             | Self::Restored
-            | Self::NotFounding(_)
+            | Self::Unfounded { remembers: true }
             | Self::OtherFounding { .. }
             | Self::TwoHistories { .. }
             | Self::RivalCopy { .. }
@@ -182,7 +184,11 @@ impl Report {
             | Self::Overloaded {
                 is_refusing: true, ..
             } => Severity::Warning,
-            Self::Link { up: false, .. } => Severity::Warning,
+            Self::Archive {
+                news: ArchiveNews::OnlyInMemory(_),
+                ..
+            }
+            | Self::Link { up: false, .. } => Severity::Warning,
             Self::Serving {
                 refusal: Some(_), ..
             } => Severity::Warning,
@@ -237,6 +243,18 @@ fn other_founding(
     )
 }
 
+fn unfounded(remembers: bool) -> &'static str {
+    match remembers {
+        false => {
+            "every founder's data folder is empty. If the cluster is new, run `reprise cluster init`"
+        }
+        true => {
+            "every founder's data folder is empty, but the cluster has been founded before. Bring back its \
+             disks or its other nodes. To found one with no worlds, run `reprise cluster init --replace`"
+        }
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let (_, Some(world)) = self.subject() {
@@ -264,7 +282,7 @@ impl fmt::Display for Report {
             Self::Outgrown => out.write_str(OUTGROWN),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),
-            Self::NotFounding(objection) => out.write_str(objection),
+            Self::Unfounded { remembers } => out.write_str(unfounded(*remembers)),
             Self::OtherFounding { peer, ours, theirs } => other_founding(out, peer, *ours, *theirs),
             Self::Saved {
                 position, bytes, ..
@@ -317,6 +335,10 @@ impl fmt::Display for ArchiveNews {
         match self {
             Self::Failing(problem) => write!(out, "the archive is failing: {problem}"),
             Self::Working => write!(out, "the archive works again"),
+            Self::OnlyInMemory(last) => write!(
+                out,
+                "the disk is full, so entries up to {last} wait for the archive in memory alone"
+            ),
             Self::Forsaken(last) => {
                 write!(
                     out,

@@ -78,6 +78,7 @@ impl Simulation {
             self.wake(node, address);
         }
         self.schedule(node, time, Internal::TendLog);
+        self.plan_init(node);
         Ok(())
     }
 
@@ -117,6 +118,7 @@ impl Simulation {
 
         if was_running {
             self.trace.down(now, node);
+            self.lose_entries_in_memory(node);
             self.drop_sockets(node, ending);
             self.drop_requests(node);
         }
