@@ -85,13 +85,7 @@ impl Actor for Replicator {
                 self.receive_from_reader(it, &bytes, now, effects)
             }
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
-            ReplicatorEvent::Flushed { write } => {
-                if self.host.writes.is_full() {
-                    self.wake_all();
-                }
-                self.host.writes.on_flushed(write, now.steady);
-                self.woken.append(&mut self.writing);
-            }
+            ReplicatorEvent::Flushed { write } => self.on_flushed(write, now),
             ReplicatorEvent::DiskFull => {
                 self.host.writes.on_full();
                 self.wake_all();
@@ -115,6 +109,9 @@ impl Actor for Replicator {
             ReplicatorEvent::Local(world, ToReplicator::Loss(ticket, loss)) => {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
+            }
+            ReplicatorEvent::Local(world, ToReplicator::Init { ticket, replace }) => {
+                effects.push(ticket.done(world, Done::Founded(self.found(replace))));
             }
             ReplicatorEvent::Local(world, ToReplicator::AwaitStart(ticket)) => {
                 self.await_start(world, ticket, now, effects);
@@ -193,7 +190,7 @@ impl Actor for Replicator {
             lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
             fleet_revision: self.fleet_revision,
-            objects_to_founding: config.objection_to_founding.is_some() || !self.readers.is_empty(),
+            earlier_cluster: self.earlier_cluster(),
             archives: config.archiving.is_some(),
             directory: self.host.directory.stamp(),
             growth: self.directory_copy().growth(),
@@ -293,6 +290,14 @@ impl Replicator {
     /// The same, for the last directory snapshot that a majority has confirmed.
     pub fn agreed_directory_mut(&mut self) -> &mut DirectorySnapshot {
         &mut self.host.agreed_directory
+    }
+
+    fn on_flushed(&mut self, write: u64, now: Now) {
+        if self.host.writes.is_full() {
+            self.wake_all();
+        }
+        self.host.writes.on_flushed(write, now.steady);
+        self.woken.append(&mut self.writing);
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
