@@ -33,6 +33,9 @@ namespace Reprise
         UnknownNode,
         Elsewhere,
         OutdatedClient,
+        RowChanged,
+        KeyExpired,
+        NonceRequired,
     }
 
     /// <summary>A code for programs, and a message that says what to fix.</summary>

@@ -25,7 +25,10 @@ declare const ERROR_CODES: readonly [
 	"condemned",
 	"unknown_node",
 	"elsewhere",
-	"outdated_client"
+	"outdated_client",
+	"row_changed",
+	"key_expired",
+	"nonce_required"
 ];
 /** A code that is newer than this client is `unrecognised`. */
 export type ErrorCode = (typeof ERROR_CODES)[number] | "unrecognised";

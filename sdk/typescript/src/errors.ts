@@ -33,6 +33,9 @@ export const ERROR_CODES = [
   "unknown_node",
   "elsewhere",
   "outdated_client",
+  "row_changed",
+  "key_expired",
+  "nonce_required",
 ] as const;
 
 /** A code that is newer than this client is `unrecognised`. */
