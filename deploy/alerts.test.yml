@@ -15,6 +15,19 @@ tests:
             exp_annotations: { summary: a had to rebuild its copy of ember }
       - { eval_time: 25m, alertname: CopyRebuilt }
 
+  - name: discarded timers ring for a while, and a copy that replays its log does not ring again
+    interval: 1m
+    input_series:
+      - { series: 'reprise_world_failed_timers_discarded_total{world="ember", instance="a"}', values: 0x20 5x20 0x2 5x20 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: TimersDiscarded }
+      - eval_time: 23m
+        alertname: TimersDiscarded
+        exp_alerts:
+          - exp_labels: { severity: critical, world: ember }
+            exp_annotations: { summary: "ember has no room for more failed timers, and is discarding the oldest" }
+      - { eval_time: 58m, alertname: TimersDiscarded }
+
   - name: a world is down only once its last copy is
     interval: 1m
     input_series:

@@ -99,6 +99,19 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has dropped log of {{ $labels.world }} that may not be archived" }
 
+      - alert: TimersFailed
+        expr: max by (world) (reprise_world_failed_timers) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.world }} keeps {{ $value }} timers whose reducers failed" }
+
+      # The count is part of the world's state, so a copy that restarts may show a lower one until it has caught up.
+      - alert: TimersDiscarded
+        expr: >
+          max by (world) (reprise_world_failed_timers_discarded_total)
+          > max by (world) (max_over_time(reprise_world_failed_timers_discarded_total[1h] offset 15m))
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.world }} has no room for more failed timers, and is discarding the oldest" }
+
       - alert: NearConnectionLimit
         expr: reprise_connections / reprise_connections_limit > 0.8
         for: 5m

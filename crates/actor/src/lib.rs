@@ -68,7 +68,9 @@ pub use timing::{DisconnectCosts, Stopwatch, Timing, Timings};
 pub use to_executor::{
     Admit, CatalogVersion, ExecutorEvent, Purpose, State, StateGeneration, ToExecutor,
 };
-pub use to_gateway::{Advance, Done, GatewayEvent, Invitation, Switch, ToGateway, Watching};
+pub use to_gateway::{
+    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, Switch, ToGateway, Watching,
+};
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };

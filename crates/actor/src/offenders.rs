@@ -17,12 +17,16 @@ pub struct Offenders {
 impl Offenders {
     /// Returns a report, unless there has been one like it, or too many.
     pub fn report(&mut self, world: WorldId, offence: String, now: Moment) -> Option<Effect> {
+        (self.is_news(&offence, now))
+            .then_some(Effect::Report(Report::Throttled { world, offence }))
+    }
+
+    /// Whether a subject is worth a report, since there has lately been none on it, and not too many others.
+    pub fn is_news(&mut self, subject: &str, now: Moment) -> bool {
         if now >= self.forget_at {
             self.reported.clear();
             self.forget_at = now + REPORT_GAP;
         }
-        let is_news =
-            self.reported.len() < MAX_REPORTED_OFFENDERS && self.reported.insert(offence.clone());
-        is_news.then_some(Effect::Report(Report::Throttled { world, offence }))
+        self.reported.len() < MAX_REPORTED_OFFENDERS && self.reported.insert(subject.to_owned())
     }
 }

@@ -78,6 +78,10 @@ pub enum Report {
     Disputed { world: WorldId },
     /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
     Throttled { world: WorldId, offence: String },
+    /// A timer's reducer has failed, and the world keeps the timer's row.
+    TimerFailed { world: WorldId, reducer: String },
+    /// A world has had no room for all its failed timers, and has lost so many in its life.
+    TimersDiscarded { world: WorldId, discarded: u64 },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
     Overloaded { world: WorldId, is_refusing: bool },
     /// The fleet controller wants a world to have these voters.
@@ -176,9 +180,11 @@ impl Report {
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::CorruptInput { .. }
+            | Self::TimersDiscarded { .. }
             | Self::FirstDifference { .. } => Severity::Error,
             Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
             Self::Throttled { .. }
+            | Self::TimerFailed { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
             } => Severity::Warning,
@@ -291,6 +297,14 @@ impl fmt::Display for Report {
                 write!(out, "stopped: {shortfall}")
             }
             Self::Disputed { .. } => out.write_str(DISPUTED),
+            Self::TimerFailed { reducer, .. } => write!(
+                out,
+                "a timer for `{reducer}` has failed, and its row is kept; see `reprise timers list`"
+            ),
+            Self::TimersDiscarded { discarded, .. } => write!(
+                out,
+                "there is no room for more failed timers, and {discarded} have been discarded; mend the module, and retry or drop the rest"
+            ),
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use reprise_auth::Need;
 use reprise_directory::{Grant, Newcomer};
+use reprise_types::failed_timers::TimerOrder;
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
@@ -70,6 +71,17 @@ pub enum RequestKind {
     },
     /// `{"position", "lines": [{"position", "time", "level", "reducer", "message"}]}`.
     Logs { after: Position },
+    /// A page of the world's failed timers, from the oldest on: `{"position", "count", "discarded",
+    /// "timers": [{"id", "time", "table", "reducer", "kind", "error", "obstacle", "row"}]}`.
+    FailedTimers {
+        table: Option<String>,
+        after: Position,
+    },
+    /// Puts failed timers back, or drops them. `{"position", "value": {"done", "refused": [{"id", "reason"}]}}`.
+    DisposeOfTimers {
+        order: TimerOrder,
+        key: Option<String>,
+    },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
     Failover,
     /// Gives the world a quota of its own, or takes that away. `{"position"}`.
@@ -184,7 +196,7 @@ pub struct Publication {
 /// How far a publish goes before it is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Until {
-    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}]}`.
+    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}], "unused"}`.
     Planned,
     /// As `Live`, unless it is an upgrade: then `{"upgrade"}`, as in the world's status.
     Begun,
@@ -205,10 +217,11 @@ impl RequestKind {
             Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
             Self::Call { .. } => Need::Act,
-            Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,
+            Self::Logs { .. } | Self::FailedTimers { .. } | Self::Fleet(Copies) => Need::Inspect,
             Self::Publish { .. }
             | Self::Restore { .. }
             | Self::Import { .. }
+            | Self::DisposeOfTimers { .. }
             | Self::Failover
             | Self::Fleet(
                 CreateWorld | CreateWorldFor(_) | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_),

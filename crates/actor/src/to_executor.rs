@@ -65,6 +65,12 @@ pub enum ToExecutor {
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
     Logs { ticket: Ticket, after: Position },
+    /// Asks for a page of the failed timers.
+    FailedTimers {
+        ticket: Ticket,
+        table: Option<String>,
+        after: Position,
+    },
 }
 
 /// A player whom the game's `connect` is to be asked about.

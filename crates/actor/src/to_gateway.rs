@@ -133,6 +133,7 @@ pub enum Done {
         position: Position,
         lines: Vec<LogLine>,
     },
+    FailedTimers(Box<FailedTimersPage>),
     Surveyed(Box<crate::survey::Inventory>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
@@ -160,4 +161,16 @@ pub struct Switch {
     pub passage: Arc<Passage>,
     /// The feeds that could not be carried over, in order. They are silent until they are released.
     pub ended: Vec<FeedId>,
+}
+
+/// Some of a world's failed timers.
+pub struct FailedTimersPage {
+    /// Where the world stood.
+    pub position: Position,
+    /// How many it keeps in all.
+    pub count: u64,
+    /// How many it has ever had to discard.
+    pub discarded: u64,
+    /// From the oldest on.
+    pub timers: Vec<reprise_world::KeptTimer>,
 }

@@ -17,6 +17,7 @@ mod recover;
 mod requests;
 mod sql;
 mod subscribe;
+mod timers;
 mod tokens;
 mod verify;
 
@@ -70,6 +71,9 @@ enum Command {
     Subscribe(subscribe::Subscribe),
     /// Show what a world's module has logged
     Logs(requests::Logs),
+    /// List the timers whose reducers failed, and put them back or drop them
+    #[command(subcommand)]
+    Timers(timers::Timers),
     /// Show each node's copy of a world
     Status(requests::Status),
     /// Show how large a world is, or set how large it may grow
@@ -127,6 +131,7 @@ impl Command {
             Self::Sql(sql) => sql.run(output),
             Self::Subscribe(subscribe) => subscribe.run(output),
             Self::Logs(logs) => logs.run(output),
+            Self::Timers(command) => command.run(output),
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),

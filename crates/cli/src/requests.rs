@@ -44,6 +44,10 @@ impl Call {
         };
         let answer = (self.target.send(request.once_for(key.clone()))).map_err(explain)?;
         output.show(&answer, || match (&answer["position"], &answer["value"]) {
+            (position, _) if answer["omitted"].is_string() => format!(
+                "committed at position {position}, but its value is omitted: {}",
+                plain(&answer["omitted"])
+            ),
             (position, Value::Null) => format!("committed at position {position}"),
             (position, value) => format!("committed at position {position}: {}", Escaped(value)),
         })

@@ -18,6 +18,12 @@ pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
     };
     let value = outcome.result.as_ref();
     let value = value.map_err(|failure| ErrorCode::ReducerFailed.because(&failure.message))?;
+    // A request that returns nothing shows nothing, whatever a receipt that came with a restore may hold.
+    let value = if *returns == Type::UNIT {
+        &[][..]
+    } else {
+        value
+    };
     Ok(json::from_result(outcome.position, returns, value))
 }
 

@@ -106,7 +106,7 @@ impl Gateway {
                 self.on_request_answered(world, ticket, answer, None)
             }
             (NoticeBody::Recalled(answer, returns), _) => {
-                self.on_request_answered(world, ticket, answer, Some(returns))
+                self.on_request_answered(world, ticket, answer, Some(returns.as_deref()))
             }
             (NoticeBody::Concluded { end, .. }, _) => self.on_publish_concluded(world, ticket, end),
             (

@@ -95,6 +95,7 @@ fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static 
     });
     let name = match keyed.action {
         _ if has_run && keyed.action.import().is_some() => "(import)",
+        Action::FailedTimers(_) if has_run => "(timers)",
         Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. }) if has_run => {
             "(restore)"
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_store::IndexPredicate;
+use reprise_types::upgrade::{Declarations, Version};
 use reprise_types::{
     Error, ErrorCode, Features, Field, Identity, Revision, Schema, Table, TableId, Type, Visibility,
 };
@@ -19,6 +20,8 @@ use crate::{LiveQuery, Query, bad_query};
 #[derive(Debug)]
 pub struct Catalog {
     schema: Arc<Schema>,
+    /// What the schema's module says about upgrades, which the plan of a publish needs.
+    declarations: Option<Arc<Declarations>>,
     /// By table.
     rules: Vec<Option<Condition>>,
     /// By table too.
@@ -52,6 +55,7 @@ impl Catalog {
         let mut catalog = Self {
             covers: vec![Cover::default(); rules.len()],
             seal: 0,
+            declarations: None,
             rules,
             schema,
             shared: RwLock::default(),
@@ -86,6 +90,23 @@ impl Catalog {
             let (filter, schema) = (self.cover(id).predicate.clone()?, self.schema.clone());
             let predicate = move |row: &[u8]| filter.accepts(RowRef::new(schema.table(id), row));
             Some((id, Arc::new(predicate) as IndexPredicate))
+        })
+    }
+
+    /// The same catalog, with what its module says about upgrades.
+    pub fn declaring(self, declarations: Option<Arc<Declarations>>) -> Self {
+        Self {
+            declarations,
+            ..self
+        }
+    }
+
+    /// All that an upgrade from its module is reviewed by, if it has a module.
+    pub fn version(&self) -> Option<Version<'_>> {
+        let (schema, declarations) = (&self.schema, self.declarations.as_ref()?);
+        Some(Version {
+            schema,
+            declarations,
         })
     }
 

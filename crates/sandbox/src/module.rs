@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use reprise_types::upgrade::Heritage;
+use reprise_types::upgrade::{Declarations, Heritage, Version};
 use reprise_types::{Bytes, Features, Revision, Schema, abi, probe, wire};
 use wasmtime::{InstancePre, Linker, Trap};
 
@@ -18,7 +18,7 @@ pub struct Module {
     hash: [u8; 32],
     schema: Arc<Schema>,
     schema_hash: [u8; 32],
-    heritage: Vec<Heritage>,
+    declarations: Arc<Declarations>,
     linked: InstancePre<Host>,
     deep_linker: Arc<Linker<Host>>,
     image: Image,
@@ -78,7 +78,10 @@ impl Module {
             hash,
             schema_hash: Self::hash_of(&wire::encode(&schema)),
             schema: Arc::new(schema),
-            heritage,
+            declarations: Arc::new(Declarations {
+                module: hash,
+                heritage,
+            }),
             linked,
             deep_linker,
             image,
@@ -114,7 +117,20 @@ impl Module {
 
     /// What it says of its tables' earlier forms.
     pub fn heritage(&self) -> &[Heritage] {
-        &self.heritage
+        &self.declarations.heritage
+    }
+
+    /// The same, with its hash.
+    pub fn declarations(&self) -> &Arc<Declarations> {
+        &self.declarations
+    }
+
+    /// All that an upgrade from it or to it is reviewed by.
+    pub fn version(&self) -> Version<'_> {
+        Version {
+            schema: &self.schema,
+            declarations: &self.declarations,
+        }
     }
 
     /// The first revision that has all its imports.
@@ -199,10 +215,14 @@ fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>), LoadErr
     let unreadable =
         |_| "the module's schema is unreadable; build it with this release's module SDK".to_owned();
     let schema: Schema = wire::take(&mut bytes).map_err(unreadable)?;
-    let heritage = match bytes {
-        [] => Vec::new(),
-        _ => wire::decode(bytes).map_err(unreadable)?,
-    };
+    let mut heritage: Vec<Heritage> = Vec::new();
+    if !bytes.is_empty() {
+        heritage = wire::take(&mut bytes).map_err(unreadable)?;
+    }
+    if !bytes.is_empty() {
+        let reads: Vec<_> = wire::decode(bytes).map_err(unreadable)?;
+        (heritage.iter_mut().zip(reads)).for_each(|(it, reads)| it.reads = reads);
+    }
     schema.check()?;
     Ok((schema, heritage))
 }

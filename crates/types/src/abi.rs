@@ -10,7 +10,7 @@
 //! | Name | Type | Does |
 //! |---|---|---|
 //! | [`PREPARE`] | `()`, optional | Runs once, at publish. The memory that it leaves is where every call starts. |
-//! | [`DESCRIBE`] | `()` | Passes the [`wire`](crate::wire) form of a [`Schema`](crate::Schema) to `finish`, perhaps followed by a list of [`Heritage`](crate::upgrade::Heritage). |
+//! | [`DESCRIBE`] | `()` | Passes the [`wire`](crate::wire) form of a [`Schema`](crate::Schema) to `finish`, perhaps followed by a list of [`Heritage`](crate::upgrade::Heritage), and then perhaps by a list of their [`reads`](crate::upgrade::Heritage::reads). |
 //! | [`CALL`] | `(reducer, input_length)` | Runs a reducer. Unless it calls `finish`, it succeeds with an empty value. |
 //!
 //! The first two have no tables, and so have use only for `finish`, `panic` and `log`.

@@ -1,5 +1,6 @@
 //! Rust types that pack and unpack themselves, for code that knows its schema when it is compiled.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use crate::{
@@ -35,6 +36,24 @@ pub trait Data: Sized {
         let value = Self::unpack(&mut reader)?;
         reader.finish().map(|()| value)
     }
+}
+
+/// Runs the body of a derived [`Data::ty`]. If the type turns out to hold itself, it panics with the type's
+/// name, where the recursion would otherwise only overflow the stack.
+#[doc(hidden)]
+pub fn describe_once(name: &'static str, describe: fn() -> Type) -> Type {
+    thread_local! {
+        /// The types whose descriptions have begun and not ended.
+        static OPEN: RefCell<Vec<&'static str>> = const { RefCell::new(Vec::new()) };
+    }
+    if OPEN.with_borrow(|open| open.contains(&name)) {
+        OPEN.take();
+        panic!("`{name}` holds itself, which no column or argument can; put its parts in a table");
+    }
+    OPEN.with_borrow_mut(|open| open.push(name));
+    let ty = describe();
+    OPEN.with_borrow_mut(Vec::pop);
+    ty
 }
 
 /// A Rust type that can be one column of a key.

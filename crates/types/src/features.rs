@@ -95,6 +95,8 @@ features! {
     /// A timer's transaction knows the row that it consumed. It is credited with that row against the
     /// quota, and its table is paused if it is overdue and sets a timer for no later than itself.
     tracks_firing_timer: 5,
+    /// The row of a timer whose reducer fails is kept, with the error, unless the timer repeats.
+    keeps_failed_timers: 6,
 
     // Upgrades.
 
@@ -113,6 +115,10 @@ features! {
     records_former_reducers: 5,
     /// A world keeps the end of an upgrade that another has followed, for a retry of its publish.
     keeps_followed_upgrades: 5,
+    /// An upgrade fails if a migration function or a former name that looks meant for it would have no effect.
+    reviews_upgrade_declarations: 6,
+    /// A column that a migration function reads may be dropped without consent to destroy it.
+    migrations_consume_columns: 6,
 
     // The directory.
 

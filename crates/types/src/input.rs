@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::failed_timers::{FailedTimer, TimerForm, TimerOrder};
 use crate::membership::Configuration;
 use crate::{
     BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position,
@@ -335,6 +336,8 @@ pub enum Action {
         /// What the gateway's schema made of it.
         packing: Packing,
     },
+    /// Puts failed timers back, or drops them.
+    FailedTimers(TimerOrder),
 }
 
 /// What a schema makes of a request in JSON.
@@ -464,6 +467,15 @@ pub enum Restoration {
         time: Timestamp,
         /// Some of the receipts of keyed requests, as the world stores them.
         receipts: Vec<Bytes>,
+    },
+    /// Carries over some of the old world's failed timers. These come after the rows.
+    FailedTimers {
+        /// What their rows are packed for.
+        form: TimerForm,
+        /// The timers.
+        timers: Vec<FailedTimer>,
+        /// How many the old world had to discard.
+        discarded: u64,
     },
 }
 

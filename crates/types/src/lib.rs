@@ -10,6 +10,7 @@ mod data;
 mod decoder;
 mod error;
 mod escape;
+pub mod failed_timers;
 mod features;
 mod guarded;
 mod ids;
@@ -36,7 +37,7 @@ pub mod whereabouts;
 pub mod wire;
 
 pub use bytes::Bytes;
-pub use data::{Blob, Data, KeyPart};
+pub use data::{Blob, Data, KeyPart, describe_once};
 pub use decoder::BatchDecoder;
 pub use error::{Error, ErrorCode};
 pub use escape::Escaped;

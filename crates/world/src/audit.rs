@@ -20,9 +20,10 @@ pub struct Checksums {
     schema: Option<[u8; 32]>,
     sessions: u128,
     candidate: Option<u128>,
+    failed_timers: u128,
     /// Of the game's tables and the keyed receipts together.
     tables: u128,
-    /// Of its header, without the sessions.
+    /// Of its header, without the sessions and the failed timers.
     rest: u128,
 }
 
@@ -33,13 +34,14 @@ pub struct Audit {
 }
 
 impl Checksums {
-    /// The header has no sessions yet.
+    /// The header has no sessions or failed timers yet.
     pub(crate) fn of(world: &World, header: &Header) -> Self {
         Self {
             rules: world.game.rules_hash(),
             schema: world.game.schema_hash(),
             sessions: world.sessions.hash(),
             candidate: world.game.upgrades.candidate_hash(),
+            failed_timers: world.failed_timers().hash(),
             tables: world.tables().hash().0.wrapping_add(world.keys.hash()),
             rest: xxh3_128(&header.encode()),
         }
@@ -48,11 +50,16 @@ impl Checksums {
     /// Says what is wrong with a header, its module or the schema of its game's tables, if anything is.
     pub fn check(&self, mut header: Header, module: &[u8], schema: &Schema) -> Result<(), String> {
         let sessions = Sessions::hash_of(std::mem::take(&mut header.sessions));
+        let failed = std::mem::take(&mut header.sections.failed_timers);
         let schema = Module::hash_of(&wire::encode(schema));
         let verdicts = [
             ("the module", header.rules.hash(module) == self.rules),
             ("the schema", self.schema.is_none_or(|it| it == schema)),
             ("a session or its receipts", sessions == self.sessions),
+            (
+                "a failed timer",
+                failed.is_sound() && failed.hash() == self.failed_timers,
+            ),
             (
                 "the upgrade's module",
                 header.upgrades.candidate_hash() == self.candidate,

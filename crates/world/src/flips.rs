@@ -1,5 +1,7 @@
 //! Corrupting a world on purpose, so that the simulator and tests can see the audit catch it.
 
+use std::sync::Arc;
+
 use reprise_types::Bytes;
 
 use crate::World;
@@ -14,17 +16,19 @@ pub enum Part {
     Session,
     SessionReceipt,
     KeyedReceipt,
+    FailedTimer,
 }
 
 impl Part {
     /// Every one.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Module,
         Self::Schema,
         Self::Candidate,
         Self::Session,
         Self::SessionReceipt,
         Self::KeyedReceipt,
+        Self::FailedTimer,
     ];
 }
 
@@ -48,6 +52,10 @@ impl World {
                 Some(())
             }
             Part::KeyedReceipt => self.keys.flip_bit(choice).map(drop),
+            Part::FailedTimer => flip(
+                Arc::make_mut(&mut self.game.failed_timers).oldest_row_mut()?,
+                choice,
+            ),
         }
     }
 }

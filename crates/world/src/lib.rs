@@ -34,6 +34,7 @@ pub use game::Candidate;
 pub use game::FormerReducers;
 pub use game::QuotaUsage;
 pub use game::import_columns;
+pub use game::{FailedTimers, KeptTimer};
 pub use guests::{GuestBytes, GuestNews};
 pub use inputs::{attempt_of, hash_of_action};
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};

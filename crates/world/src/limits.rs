@@ -76,6 +76,18 @@ pub(crate) const TIMER_BYTES_PER_US: usize = 1_000;
 /// Keyed receipts that one tick drops.
 pub const MAX_TICK_EXPIRED_KEYS: usize = 1024;
 
+/// What a world's failed timers may weigh before the next one pushes others out. Each weighs its row, its
+/// error and a little more.
+pub const MAX_FAILED_TIMER_BYTES: u64 = 16 << 20;
+/// An upgrade pushes none out, and may take them to this weight as it converts their rows.
+pub(crate) const MAX_CONVERTED_TIMER_BYTES: u64 = 2 * MAX_FAILED_TIMER_BYTES;
+/// A restore may bring this much, which is more than any world can have kept.
+pub(crate) const MAX_RESTORED_TIMER_BYTES: u64 = 4 * MAX_FAILED_TIMER_BYTES;
+/// What a failed timer weighs beside its encoding.
+pub(crate) const FAILED_TIMER_BYTES: u64 = 192;
+/// How much of a failed timer's error is kept.
+pub const MAX_TIMER_MESSAGE_BYTES: usize = 512;
+
 /// A timer repeats no faster than this, whatever its row says.
 pub const MIN_TIMER_PERIOD: Duration = Duration::from_millis(1);
 /// A repeating timer that is no later than this fires for every period that it missed, so that a

@@ -37,6 +37,8 @@ pub struct Output {
     pub refusals: Vec<Refusal>,
     /// The reducers whose timers have been paused.
     pub pauses: Vec<Pause>,
+    /// The reducer of each timer that failed and has been kept.
+    pub failed_timers: Vec<ReducerId>,
     /// How many timers fired.
     pub timers_fired: u32,
     /// The bytes of the rows, events, results and log lines of the latest
@@ -101,7 +103,8 @@ pub enum NoticeBody {
     /// Answers a keyed request.
     Answered(Answer),
     /// Answers a retry of a request in JSON, whose result has this type whatever module is live now.
-    Recalled(Answer, Box<Type>),
+    /// The type is `None` if the world no longer knows it, so that the value cannot be shown.
+    Recalled(Answer, Option<Box<Type>>),
     /// Answers a retry of a publish, once a later upgrade has begun.
     Concluded {
         /// Where the world took it.
@@ -232,6 +235,7 @@ impl Output {
         self.costs.clear();
         self.refusals.clear();
         self.pauses.clear();
+        self.failed_timers.clear();
     }
 
     #[inline(always)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::{IndexPredicate, Tables};
 use reprise_types::input::Batch;
-use reprise_types::upgrade::Standing;
+use reprise_types::upgrade::{Declarations, Standing};
 use reprise_types::{
     BootId, Digest, Identity, NodeId, Position, Schema, TableId, Timestamp, Trigger, whereabouts,
 };
@@ -35,7 +35,7 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
+    /// Sessions, the receipts of calls and keyed requests, the quota, paused and failed timers, the latest
     /// upgrade, the revision, the era, the marks of service, whether the world is paused, and a
     /// trace of all that its transactions have written, sent and returned.
     pub receipts: Digest,
@@ -172,6 +172,11 @@ impl World {
         self.game.is_paused()
     }
 
+    /// What its module says about upgrades, if it has a module.
+    pub fn declarations(&self) -> Option<&Arc<Declarations>> {
+        self.game.declarations()
+    }
+
     /// How the latest upgrade stands, if there has been one.
     pub fn upgrade(&self) -> Option<&Arc<Standing>> {
         self.game.upgrades.standing()
@@ -188,6 +193,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.service.hash());
         let receipts = receipts.wrapping_add(self.game.limits.hash());
         let receipts = receipts.wrapping_add(self.game.relapses.hash());
+        let receipts = receipts.wrapping_add(self.game.failed_timers.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.game.trace.hash());
         let receipts = receipts.wrapping_add(self.game.former.hash());

@@ -43,7 +43,7 @@ pub(crate) fn derive(input: &DeriveInput, mut types: Path) -> Result<TokenStream
 
             #[automatically_derived]
             impl #parameters __types::Data for #name #arguments #bounds {
-                fn ty() -> __types::Type { #ty }
+                fn ty() -> __types::Type { __types::describe_once(::std::any::type_name::<Self>(), || #ty) }
 
                 #[inline]
                 fn pack(&self, out: &mut ::std::vec::Vec<u8>) { #pack }

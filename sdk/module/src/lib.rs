@@ -61,7 +61,9 @@ pub mod prelude {
 #[doc(hidden)]
 pub mod internal {
     pub use inventory;
-    pub use reprise_types::{Data, Field, KeyPart, Malformed, Reader, Trigger, Type};
+    pub use reprise_types::{
+        Data, Field, KeyPart, Malformed, Reader, Trigger, Type, describe_once,
+    };
 
     pub use crate::declarations::*;
 }

@@ -5,13 +5,16 @@
 //! and the seed, and time passes only when it says so. A mistake in the test itself, such as an
 //! unknown reducer, panics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use reprise_module::{Event, Row};
+use reprise_module::{Event, Row, Timer};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_types::failed_timers::{
+    Disposal, FailedTimer, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder,
+};
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
@@ -198,6 +201,39 @@ impl TestWorld {
     pub fn rows<R: Row>(&self) -> Vec<R> {
         let rows = self.world.tables().rows(self.table(R::declaration().name));
         rows.map(unpacked).collect()
+    }
+
+    /// The timers of one table whose reducers have failed, from the oldest on, each with its failure. A row
+    /// that an upgrade could not convert is left out.
+    pub fn failed_timers<R: Timer>(&self) -> Vec<(R, Failure)> {
+        let groups = self.world.failed_timers().groups();
+        let own = groups
+            .filter(|(form, _)| form.table == R::declaration().name && form.obstacle.is_none());
+        let show = |timer: &Arc<FailedTimer>| {
+            let (kind, message) = (timer.kind, timer.message.clone());
+            (unpacked(&timer.row), Failure { kind, message })
+        };
+        own.flat_map(|(_, timers)| timers.map(show)).collect()
+    }
+
+    /// Puts every failed timer back, as `reprise timers retry --all` does. They fire in the next
+    /// [`wait`](Self::wait). The error says why the first that had to stay could not be put back.
+    pub fn retry_failed_timers(&mut self) -> Result<(), String> {
+        let groups = self.world.failed_timers().groups();
+        let ids = BTreeSet::from_iter(groups.flat_map(|(_, timers)| timers.map(|it| it.id)));
+        let mut refusals = Vec::new();
+        for ids in Vec::from_iter(ids).chunks(MAX_TIMERS_PER_REQUEST) {
+            let (disposal, ids) = (Disposal::Retry, ids.to_vec());
+            let result = self.ask(
+                Identity::OWNER,
+                Action::FailedTimers(TimerOrder { disposal, ids }),
+            );
+            refusals.extend(unpacked::<OrderResult>(&result.expect("an order runs no reducer")).1);
+        }
+        refusals
+            .into_iter()
+            .next()
+            .map_or(Ok(()), |(_, reason)| Err(reason))
     }
 
     /// The events of one kind from the last call, connection or wait.

@@ -58,6 +58,14 @@ const ARCHIVE_FORSAKEN: Family = Family(
     "reprise_world_archive_forsaken_total",
     "Times that this copy had no room to keep its log for the archive, or found a gap there.",
 );
+const FAILED_TIMERS: Family = Family(
+    "reprise_world_failed_timers",
+    "Timers that are kept because their reducers failed.",
+);
+const DISCARDED_TIMERS: Family = Family(
+    "reprise_world_failed_timers_discarded_total",
+    "Failed timers that the world has had no room to keep.",
+);
 
 /// Each part has its own lock, so that no actor ever waits for another.
 #[derive(Default)]
@@ -66,6 +74,8 @@ pub struct CopyMeter {
     headway: Mutex<Headway>,
     work: Mutex<Work>,
     busy_us: Count,
+    /// How many are kept, and how many have been discarded.
+    failed_timers: Mutex<(u64, u64)>,
     traffic: Mutex<BTreeMap<GatewayId, Arc<Traffic>>>,
 }
 
@@ -94,6 +104,11 @@ impl CopyMeter {
     /// Counts what a run of transactions did.
     pub fn on_work(&self, schema: &Arc<Schema>, output: &Output, now: Moment) {
         lock(&self.work).add(schema, output, now);
+    }
+
+    /// Notes how many failed timers the world keeps, and how many it has ever discarded.
+    pub fn on_failed_timers(&self, count: u64, discarded: u64) {
+        *lock(&self.failed_timers) = (count, discarded);
     }
 
     /// Counts a turn that the executor had on a thread.
@@ -161,6 +176,10 @@ impl CopyMeter {
         page.add(LAG, labels, lag.as_secs_f64());
         page.add(AGREED, labels, headway.agreed.unwrap_or_default());
         page.add_flag(DISPUTED, labels, headway.is_disputed);
+
+        let (failed, discarded) = *lock(&self.failed_timers);
+        page.add(FAILED_TIMERS, labels, failed);
+        page.add(DISCARDED_TIMERS, labels, discarded);
 
         page.add_micros(BUSY, labels, self.busy_us.get());
         let work = lock(&self.work).clone();

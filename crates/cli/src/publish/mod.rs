@@ -81,7 +81,10 @@ impl Publish {
         if let [only] = &plans[..] {
             let position = release.carry_out(only, &output.spinner("publishing"))?;
             let summary = || format!("published to {} at position {position}", only.target.world);
-            return output.show(&json!({"position": position, "steps": only.steps}), summary);
+            return output.show(
+                &json!({"position": position, "steps": only.steps, "unused": only.unused}),
+                summary,
+            );
         }
         let rollout = Rollout {
             release: &release,

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::Release;
 use crate::api::Target;
-use crate::output::Output;
+use crate::output::{Output, list, plain};
 
 /// How many worlds are named over a plan that they share.
 const NAMES_SHOWN: usize = 8;
@@ -15,6 +15,8 @@ pub(crate) struct Plan {
     pub(super) target: Target,
     is_new: bool,
     pub(super) steps: Vec<Step>,
+    /// A sentence for each declaration about upgrades that does nothing to this world.
+    pub(super) unused: Vec<String>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -31,6 +33,7 @@ impl Plan {
         Ok(Self {
             is_new: answer["is_new"] == true,
             steps: serde_json::from_value(answer["steps"].take())?,
+            unused: list(&answer["unused"]).iter().map(plain).collect(),
             target: target.pinned_by(&answer),
         })
     }
@@ -54,18 +57,19 @@ impl Plan {
         Ok(())
     }
 
-    /// A line for each step.
+    /// A line for each step, and for each declaration that is not used.
     pub(crate) fn describe(&self) -> String {
         let line = |step: &Step| match (&step.destroys, step.breaks_clients) {
             (Some(_), _) => format!("  - {}  (DESTROYS DATA)", step.text),
             (None, true) => format!("  - {}  (clients that use it need rebuilding)", step.text),
             (None, false) => format!("  - {}", step.text),
         };
-        match (self.is_new, &self.steps[..]) {
+        let steps = match (self.is_new, &self.steps[..]) {
             (true, _) => "  - create the world".to_owned(),
             (false, []) => "  - replace the code, and keep the schema".to_owned(),
             (false, steps) => Vec::from_iter(steps.iter().map(line)).join("\n"),
-        }
+        };
+        (self.unused.iter()).fold(steps, |text, it| text + "\n  note: " + it)
     }
 }
 
@@ -74,10 +78,10 @@ pub(super) fn show(plans: &[Plan], output: Output) -> Result<()> {
     let mut rest: Vec<&Plan> = plans.iter().collect();
     while let Some(&plan) = rest.first() {
         let alike = rest.extract_if(.., |it| {
-            (it.is_new, &it.steps) == (plan.is_new, &plan.steps)
+            (it.is_new, &it.steps, &it.unused) == (plan.is_new, &plan.steps, &plan.unused)
         });
         let worlds: Vec<_> = alike.map(|it| it.target.world.as_str()).collect();
-        let json = json!({"worlds": worlds, "is_new": plan.is_new, "steps": plan.steps});
+        let json = json!({"worlds": worlds, "is_new": plan.is_new, "steps": plan.steps, "unused": plan.unused});
         output.show(&json, || {
             format!("plan for {}:\n{}", some_of(&worlds), plan.describe())
         })?;

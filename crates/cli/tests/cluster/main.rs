@@ -22,6 +22,7 @@ mod deleted;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;
+mod failed_timers;
 mod failover;
 mod fleet;
 mod folders;

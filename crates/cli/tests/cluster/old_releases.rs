@@ -43,7 +43,7 @@ fn assert_whole(stage: &Stage, world: &str, release: &Release) {
         // Only the last call came after the last upgrade.
         let is_untyped =
             release.expected["revision"].as_u64() < Some(5) && Some(retry) != retries.last();
-        if !(is_untyped && answer.body["value"].is_null()) {
+        if !(is_untyped && answer.body["omitted"].is_string()) {
             assert_eq!(answer.body["value"], retry["body"]["value"], "{retry}");
         }
     }

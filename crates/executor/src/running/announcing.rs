@@ -28,6 +28,7 @@ impl Running {
         self.process.crash_record.reach(world).note_run(index);
         self.announce_upgrade(effects);
         self.report_guests();
+        self.report_failed_timers(self.waiting_since, effects);
         if let Some(since) = self.waiting_since.take() {
             self.hand_over(since, effects);
             self.report_offenders(since, effects);

@@ -26,7 +26,8 @@ impl Running {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Fault> {
         let catalog = Catalog::new(self.world.tables().schema().clone());
-        let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
+        let catalog = catalog.map_err(|error| self.fault(error))?;
+        let catalog = Arc::new(catalog.declaring(self.world.declarations().cloned()));
         self.catalog_version.publishes += 1;
         for (table, predicate) in catalog.index_predicates() {
             self.world.add_partial_index(table, predicate);

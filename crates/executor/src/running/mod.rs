@@ -3,6 +3,7 @@
 mod announcing;
 mod catalog_versions;
 mod corruption;
+mod failed_timers;
 mod handover;
 mod revisions;
 mod serving;
@@ -73,6 +74,8 @@ pub(super) struct Running {
     waiting_since: Option<Moment>,
     read_limiter: ReadLimiter,
     offenders: Offenders,
+    /// How many failed timers the metrics last said were kept, and discarded.
+    failed_timer_counts: Option<(u64, u64)>,
     /// What the node was last told is free for guests.
     free_for_guests: Option<GuestBytes>,
     pub(crate) meter: Arc<CopyMeter>,
@@ -139,6 +142,7 @@ impl Running {
             waiting_since: None,
             offenders: Offenders::default(),
             free_for_guests: None,
+            failed_timer_counts: None,
         }
     }
 

@@ -1,19 +1,20 @@
 //! What a request does once a world has answered its input.
 
 use reprise_actor::{Effect, RequestKind, Ticket};
-use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId};
+use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId, json};
 
 use super::{PendingRequest, Requester, Wait};
 use crate::{Gateway, describe};
 
 impl Gateway {
-    /// An answer from a receipt comes with the type of its result.
+    /// An answer from a receipt comes with the type of its result, or with `Some(None)` if the world no longer
+    /// knows that.
     pub(crate) fn on_request_answered(
         &mut self,
         from: WorldId,
         ticket: Ticket,
         answer: &Answer,
-        recalled: Option<&Type>,
+        recalled: Option<Option<&Type>>,
     ) {
         let Some(mut pending) = self.take_awaiting(from, ticket) else {
             return;
@@ -44,7 +45,15 @@ impl Gateway {
             .on_answer(self.now.since(*proposed_at));
         // Only a call has a value, whatever a receipt that came with a restore may say.
         let is_call = matches!(pending.kind, RequestKind::Call { .. });
-        let returns = recalled.filter(|_| is_call).unwrap_or(returns);
+        let returns = match (recalled.filter(|_| is_call), answer) {
+            (Some(None), Answer::Ran(Outcome { position, .. })) => {
+                return self.respond(
+                    pending.requester,
+                    Ok(json::from_unreadable_result(*position)),
+                );
+            }
+            (recalled, _) => recalled.flatten().unwrap_or(returns),
+        };
         if is_call && matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient)
         {
             return self.call_again(from, pending);

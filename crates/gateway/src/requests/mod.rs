@@ -7,6 +7,7 @@ mod answers;
 mod by_name;
 mod cut_off;
 mod deletion;
+mod failed_timers;
 mod fleet;
 mod inquiry;
 mod load;
@@ -317,6 +318,9 @@ impl Gateway {
                     pending.requester,
                     Ok(describe::logs(since, position, &lines)),
                 );
+            }
+            (Done::FailedTimers(page), _) => {
+                self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
             (Done::LossNoted(worlds), _) => {

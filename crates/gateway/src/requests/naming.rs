@@ -83,6 +83,7 @@ impl PendingRequest {
             RequestKind::Publish(_)
             | RequestKind::Restore { .. }
             | RequestKind::Import { .. }
+            | RequestKind::DisposeOfTimers { .. }
             | RequestKind::SetQuota { .. }
             | RequestKind::Permit(Need::Manage) => {
                 let was_taken = matches!(self.requester, Requester::Http(_, Some(_), _));

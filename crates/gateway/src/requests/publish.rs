@@ -7,8 +7,8 @@ use reprise_query::Catalog;
 use reprise_sandbox::{LoadError, METERING_VERSION, Module};
 use reprise_types::input::Action;
 use reprise_types::limits::MAX_MODULE_BYTES;
-use reprise_types::upgrade::{Plan, Stage, Standing};
-use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Schema, Type, WorldId};
+use reprise_types::upgrade::{Plan, Stage, Standing, review};
+use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Type, WorldId};
 use serde_json::json;
 
 use super::steps::Stepped;
@@ -66,15 +66,19 @@ impl Gateway {
         pending: &PendingRequest,
         publication: &Publication,
     ) -> Stepped {
-        let catalog = self.routes.get(world).catalog.as_ref();
-        let live = catalog.map(|catalog| catalog.schema().clone());
+        let route = self.routes.get(world);
+        let (live, revision) = (
+            route.catalog.clone(),
+            route.status.as_ref().and_then(|it| it.revision),
+        );
+        let (live, revision) = (live.as_deref(), revision.unwrap_or_default());
         if publication.until == Until::Planned {
-            return pending.show_plan(live, self.nonce_of(world));
+            return pending.show_plan(live, revision, self.nonce_of(world));
         }
         let publish = action_of(publication);
         // The world will check this too, but only once every copy has compiled the module.
-        let consent = pending.plan(live).and_then(|plan| {
-            let consent = plan.check_consent(&publication.destroy);
+        let consent = pending.plan(live).and_then(|(plan, _)| {
+            let consent = plan.check_consent(&publication.destroy, revision);
             consent.map_err(|problem| ErrorCode::BadModule.because(problem))
         });
         if let Err(error) = consent {
@@ -150,21 +154,43 @@ impl Gateway {
 }
 
 impl PendingRequest {
-    fn plan(&self, live: Option<Arc<Schema>>) -> Result<Plan, Error> {
+    /// The plan, and a sentence for each of the module's declarations that it has no use for.
+    fn plan(&self, live: Option<&Catalog>) -> Result<(Plan, Vec<String>), Error> {
         let module = self.compiled.as_ref().expect("a publish is compiled first");
-        let plan = Plan::new(
-            live.unwrap_or_default(),
-            module.schema().clone(),
-            module.heritage(),
-        );
-        plan.map_err(|problem| ErrorCode::BadModule.because(problem))
+        let refuse = |problem| ErrorCode::BadModule.because(problem);
+        let reviewed = live
+            .and_then(Catalog::version)
+            .map(|live| review(live, module.version()));
+        let unused = reviewed.transpose().map_err(refuse)?.unwrap_or_default();
+
+        let old = live.map(|it| it.schema().clone()).unwrap_or_default();
+        let plan = Plan::new(old, module.schema().clone(), module.heritage());
+        Ok((plan.map_err(refuse)?, unused))
     }
 
-    pub(super) fn show_plan(&self, live: Option<Arc<Schema>>, nonce: Option<String>) -> Stepped {
-        let is_new = live.is_none();
-        let steps = Some(self.plan(live)?.steps()).filter(|_| !is_new);
+    pub(super) fn show_plan(
+        &self,
+        live: Option<&Catalog>,
+        revision: Revision,
+        nonce: Option<String>,
+    ) -> Stepped {
+        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live)?);
+        let mut steps = if is_new {
+            Vec::new()
+        } else {
+            plan.steps(revision)
+        };
+        // The module that is already live changes nothing, and its upgrade reducer does not run.
+        let module = self.compiled.as_ref().map(|it| it.hash());
+        if live
+            .and_then(Catalog::version)
+            .map(|it| it.declarations.module)
+            == module
+        {
+            steps.clear();
+        }
         Ok(Step::Respond(
-            json!({"nonce": nonce, "is_new": is_new, "steps": steps.unwrap_or_default()}),
+            json!({"nonce": nonce, "is_new": is_new, "steps": steps, "unused": unused}),
         ))
     }
 }

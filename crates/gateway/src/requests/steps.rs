@@ -12,6 +12,7 @@ use reprise_actor::{
 };
 use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
+use reprise_types::failed_timers::TimerOrder;
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Trigger, Type, WorldId};
@@ -104,7 +105,7 @@ impl Gateway {
             }
             (None, _) if pending.nonce.is_some() => Err(pending.unknown_world()),
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
-                pending.show_plan(None, None)
+                pending.show_plan(None, self.directory.revision(), None)
             }
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
                 let nonce = self.random.random();
@@ -162,6 +163,7 @@ impl Gateway {
             }
             | RequestKind::Outline { .. }
             | RequestKind::Schema
+            | RequestKind::FailedTimers { .. }
             | RequestKind::Publish(_)
                 if !is_synced =>
             {
@@ -184,6 +186,21 @@ impl Gateway {
                 self.catalog(world, pending)?.schema(),
             ))),
             &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
+            &RequestKind::FailedTimers { ref table, after } => {
+                let table = table.clone();
+                Ok(self.ask(
+                    world,
+                    ToExecutor::FailedTimers {
+                        ticket,
+                        table,
+                        after,
+                    },
+                ))
+            }
+            RequestKind::DisposeOfTimers { order, .. } => {
+                let action = Action::FailedTimers(order.clone());
+                self.propose(world, ticket, pending, action, TimerOrder::result_type())
+            }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
             RequestKind::Import {
@@ -315,6 +332,7 @@ impl Gateway {
             RequestKind::Call { key: Some(key), .. }
             | RequestKind::Restore { key: Some(key), .. }
             | RequestKind::Import { key: Some(key), .. }
+            | RequestKind::DisposeOfTimers { key: Some(key), .. }
             | RequestKind::Publish(Publication { key: Some(key), .. })
                 if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
             {

@@ -213,6 +213,16 @@ impl Simulation {
             transplant(&world, &mut new)? && new.hashes().state == hashes.state,
             "it restores wrongly"
         );
+        let failed = |it: &World| {
+            (
+                it.failed_timers().count(),
+                it.failed_timers().page(None, Position(0)),
+            )
+        };
+        ensure!(
+            failed(&new) == failed(&world),
+            "it restores other failed timers"
+        );
         ensure!(
             new.position() > history.position(),
             "its position goes down"

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use reprise_directory as directory;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
+use reprise_types::failed_timers::OrderResult;
 use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
 use reprise_types::membership::VoterId;
 use reprise_types::{
-    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
+    Answer, Data, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
 use reprise_wal::Entry;
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
@@ -333,7 +334,12 @@ impl History {
             return Ok(State::default());
         };
         let (name, position, input) = (&self.name, self.replay.position(), &batch.inputs[0]);
-        let told: Vec<_> = output.notices.iter().map(without_wording).collect();
+        let mut told: Vec<_> = output.notices.iter().map(without_wording).collect();
+        let is_about_timers =
+            matches!(input, Input::Keyed(it) if matches!(it.action, Action::FailedTimers(_)));
+        if is_about_timers {
+            told.iter_mut().for_each(|(_, it)| drop_reasons(it));
+        }
         let hints = Hints {
             schema: (output.published).then(|| self.replay.tables().schema().clone()),
             timers_fired: output.timers_fired,
@@ -355,6 +361,10 @@ impl History {
             model.position,
             step.told
         );
+
+        if is_about_timers || output.published || step.runs.iter().any(|it| it.result.is_err()) {
+            model.check_failed_timers(self.replay.failed_timers())?;
+        }
 
         let sent = output.events.iter().map(|event| &event.row[..]);
         let events = step.runs.iter().flat_map(|run| &run.events);
@@ -383,6 +393,7 @@ impl History {
             input,
             Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
         ) && !output.published
+            && !is_about_timers
         {
             self.failure_leaves_no_trace(&step.runs)?;
         }
@@ -445,4 +456,14 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
         NoticeBody::Detached(_) => Told::Detached,
     };
     (notice.to, told)
+}
+
+/// Takes the wording out of the answer to an order about failed timers.
+fn drop_reasons(told: &mut Told) {
+    if let Told::Answered(Fate::Ran(_, Ok(value))) = told
+        && let Ok(mut result) = OrderResult::from_packed(value)
+    {
+        result.1.iter_mut().for_each(|(_, reason)| reason.clear());
+        *value = result.to_packed().into();
+    }
 }

@@ -1,6 +1,7 @@
 //! What a caller can ask for over HTTP, and what each answer must be like.
 
 use reprise_node::{Publication, RequestKind, Until};
+use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::Invocation;
 use reprise_types::{Bytes, Identity, Position, Type, json};
 
@@ -28,6 +29,9 @@ pub(super) enum Goal {
     Logs,
     Failover,
     SetQuota(Option<u64>),
+    ListFailedTimers,
+    /// It has no key, so each attempt is a request of its own.
+    DisposeOfTimers(TimerOrder),
 }
 
 impl Goal {
@@ -41,6 +45,9 @@ impl Goal {
                 Self::set_quota(history, dice)
             }
             5..9 if is_owner && history.model().game.is_large() => Self::set_quota(history, dice),
+            9..16 if is_owner && !history.model().failed_timers.is_empty() => {
+                Self::tend_failed_timers(history, dice)
+            }
             5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
             _ => Self::call(choose_call(caller, history, dice), history, dice),
         }
@@ -53,6 +60,18 @@ impl Goal {
         let near = model.used_bytes(&model.state) + step * dice.within(0..400);
         let near = near.saturating_sub(step * 100);
         Self::SetQuota((!dice.one_in(4)).then_some(near))
+    }
+
+    /// An order may name a timer twice, or one that is gone by the time that it arrives.
+    fn tend_failed_timers(history: &History, dice: &mut Dice) -> Self {
+        let disposal = match dice.within(0..6) {
+            0 => return Self::ListFailedTimers,
+            1 => Disposal::Drop,
+            _ => Disposal::Retry,
+        };
+        let kept = Vec::from_iter(history.model().failed_timers.keys().copied());
+        let ids = (0..dice.within(1..=4)).map(|_| *dice.pick(&kept)).collect();
+        Self::DisposeOfTimers(TimerOrder { disposal, ids })
     }
 
     pub(super) fn call(invocation: Invocation, history: &History, dice: &mut Dice) -> Self {
@@ -97,6 +116,11 @@ impl Goal {
             Self::Status => RequestKind::Status,
             Self::Logs => RequestKind::Logs { after: Position(0) },
             Self::SetQuota(bytes) => RequestKind::SetQuota { bytes },
+            Self::ListFailedTimers => RequestKind::FailedTimers {
+                table: None,
+                after: Position(0),
+            },
+            Self::DisposeOfTimers(order) => RequestKind::DisposeOfTimers { order, key: None },
             Self::Failover => RequestKind::Failover,
         }
     }

@@ -3,6 +3,7 @@
 //! It shares nothing with the store, the sandbox, the world or the query engine: tables are sorted
 //! lists of unpacked rows, a query is a closure, and a rollback is a copy thrown away.
 
+mod failed_timers;
 mod keys;
 mod room;
 mod rows;

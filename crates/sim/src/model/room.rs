@@ -34,13 +34,13 @@ impl Model {
     }
 
     /// Whether a transaction that leads to this state has made the world larger, and too large.
-    pub(super) fn outgrows_room(&self, reducer: &Reducer, after: &State) -> bool {
+    pub(super) fn outgrows_room(&self, reducer: Option<&Reducer>, after: &State) -> bool {
         let Some(room) = self.room.quota.into_iter().chain(self.room.cap).min() else {
             return false;
         };
-        let most = match reducer.trigger {
-            Trigger::Timer | Trigger::Background | Trigger::Disconnect => room + room / 8,
-            Trigger::Migration | Trigger::Upgrade => u64::MAX,
+        let most = match reducer.map(|it| it.trigger) {
+            Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect) => room + room / 8,
+            Some(Trigger::Migration | Trigger::Upgrade) => u64::MAX,
             _ => room,
         };
         let before = self.used_bytes(&self.state) + self.step.freed_bytes;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use reprise_types::{Features, Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
 use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
+use super::failed_timers::FailedTimer;
 use super::{Model, Row, Source};
 
 struct Timer {
@@ -43,7 +44,13 @@ impl Model {
             if Features::at(self.revision).tracks_firing_timer {
                 self.step.freed_bytes = bytes_before - self.state.bytes();
             }
-            drop(self.run(reducer, &argument, Identity::WORLD, Source::World));
+            if let Err(kind) = self.run(reducer, &argument, Identity::WORLD, Source::World)
+                && timer.period.is_none()
+                && Features::at(self.revision).keeps_failed_timers
+            {
+                let (table, row) = (schema.table(timer.table).name.clone(), timer.row);
+                (self.failed_timers).insert(self.position, FailedTimer { table, row, kind });
+            }
             self.step.freed_bytes = 0;
         }
     }

@@ -14,6 +14,7 @@ use reprise_types::{
 };
 use reprise_world::Pause;
 
+use super::failed_timers::FailedTimer;
 use super::keys::Receipt;
 use super::room::Room;
 use super::sessions::Session;
@@ -45,6 +46,8 @@ pub(crate) struct Model {
     /// The calls without a key that have been settled from revision 5. The model never forgets one.
     pub(super) settled: BTreeSet<u128>,
     pub(crate) modules: Modules,
+    /// By the position at which each failed.
+    pub(crate) failed_timers: BTreeMap<Position, FailedTimer>,
 }
 
 /// The few things that rest on the sandbox, which the model is told and does not work out.
@@ -136,6 +139,7 @@ impl Model {
             receipts: BTreeMap::new(),
             settled: BTreeSet::new(),
             modules: Modules::default(),
+            failed_timers: BTreeMap::new(),
         }
     }
 
@@ -318,7 +322,7 @@ impl Model {
         let mut transaction = self.begin(caller, session);
         let result = self.game.run(&mut transaction, reducer, arguments);
         let result = match result {
-            Ok(_) if self.outgrows_room(reducer, &transaction.state) => {
+            Ok(_) if self.outgrows_room(Some(reducer), &transaction.state) => {
                 self.game.miss(reducer);
                 Err(FailureKind::OutOfMemory)
             }

@@ -1,18 +1,20 @@
 //! A bit that flips outside the game's tables. The hashes that copies compare stay as they were, so
 //! the audit must find it, and so must the reading back of a snapshot.
 
+use std::time::Duration;
+
 use reprise_builder::bundled_module;
 use reprise_sandbox::METERING_VERSION;
 use reprise_snapshot::{Check, Writer};
-use reprise_types::input::{Action, Attach, Call, Claim, Input};
-use reprise_types::{Identity, Sequence, SessionId};
-use reprise_world::{Frozen, Part, World};
+use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input};
+use reprise_types::{Identity, Sequence, Timestamp};
+use reprise_world::{Frozen, NoticeBody, Output, Part, World};
 
 use crate::disk::Disk;
 use crate::fixture::{ORIGIN, apply, ask, invocation};
 use crate::rig::{OPTIONS, folder, label, runtime};
 
-/// A world with a player who has made a call, and with an upgrade under way.
+/// A world with a player who has made a call, with a failed timer, and with an upgrade under way.
 fn world() -> World {
     let publish = |name| Action::Publish {
         module: bundled_module(name).unwrap().into(),
@@ -26,8 +28,8 @@ fn world() -> World {
         claim: Claim::Open { nonce: 1 },
         attachment: 1,
     };
-    let call = Call {
-        session: SessionId(2),
+    let call = |session| Call {
+        session,
         sequence: Sequence(1),
         after: Sequence(0),
         acknowledged: Sequence(0),
@@ -36,11 +38,26 @@ fn world() -> World {
     let inputs = vec![
         ask(1, publish("mischief")),
         Input::Attach(attach.into()),
-        Input::Call(call),
+        ask(
+            3,
+            Action::Invoke(invocation(
+                "set_alarm",
+                (Duration::ZERO, None::<Duration>, true),
+            )),
+        ),
+        Input::Tick,
         ask(2, publish("lanternfall")),
     ];
-    let mut world = World::new(runtime());
-    apply(&mut world, inputs);
+    let mut world = World::new(runtime()).at_newest_revision();
+    let mut out = Output::default();
+    world
+        .apply(&Batch::new(Timestamp(1), [0; 16], inputs), &mut out)
+        .unwrap();
+    let session = out.notices.iter().find_map(|it| match it.body {
+        NoticeBody::Attached { session, .. } => Some(session),
+        _ => None,
+    });
+    apply(&mut world, vec![Input::Call(call(session.unwrap()))]);
     world
 }
 

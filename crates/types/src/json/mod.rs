@@ -29,11 +29,20 @@ pub fn from_packed(ty: &Type, packed: &[u8]) -> Result<Json, Malformed> {
     Value::from_packed(ty, packed).map(|value| from_value(ty, &value))
 }
 
-/// Shows what a reducer returned, as `{"position": 7, "value": …}`. A value that does not fit its
-/// type, because it ran under another module, is `null`: that it ran matters more.
+/// Shows what a reducer returned, as `{"position": 7, "value": …}`.
 pub fn from_result(position: Position, ty: &Type, packed: &[u8]) -> Json {
-    let value = from_packed(ty, packed).unwrap_or_default();
-    serde_json::json!({"position": position, "value": value})
+    match from_packed(ty, packed) {
+        Ok(value) => serde_json::json!({"position": position, "value": value}),
+        Err(_) => from_unreadable_result(position),
+    }
+}
+
+/// Shows that a call has run, although the type of its value is no longer known. `"omitted"` tells that from a
+/// value that really is `null`.
+pub fn from_unreadable_result(position: Position) -> Json {
+    let omitted =
+        "the call ran under an earlier module, and the type of its value is no longer known";
+    serde_json::json!({"position": position, "value": null, "omitted": omitted})
 }
 
 /// Shows what a query found, as `{"position": 7, "rows": [{"column": …}]}`.

@@ -45,16 +45,11 @@ pub fn write_measured_result(
 }
 
 fn without_value(position: Position, problem: Malformed) -> Vec<u8> {
-    let mut text = Text::new(0);
-    text.bytes.extend(br#"{"position":"#);
-    text.scalar(&position);
-    text.bytes.extend(br#","value":null"#);
+    let mut shown = super::from_unreadable_result(position);
     if problem == TOO_LONG {
-        text.bytes
-            .extend(br#","omitted":"as JSON the value is too long; use a WebSocket""#);
+        shown["omitted"] = "as JSON the value is too long; use a WebSocket".into();
     }
-    text.bytes.push(b'}');
-    text.bytes
+    shown.to_string().into_bytes()
 }
 
 /// The text of [`from_rows`](super::from_rows), unless its rows are longer than `limit`.
@@ -194,7 +189,7 @@ mod tests {
     use crate::{Field, Position};
 
     #[test]
-    fn a_result_is_written_whole_or_is_null() {
+    fn a_result_is_written_whole_or_is_said_to_be_omitted() {
         let (at, ty, packed) = (Position(7), Vec::<u8>::ty(), vec![1u8; 20].to_packed());
         let write = |ty, limit| {
             let text = write_result(at, ty, &packed, limit);
@@ -210,8 +205,9 @@ mod tests {
             write(&ty, 100),
             json!({"position": 7, "value": vec![1; 20]})
         );
-        assert_eq!(write(&Type::U8, 100), json!({"position": 7, "value": null}));
-        assert!(write(&ty, 40)["value"].is_null() && write(&ty, 40)["omitted"].is_string());
+        for left_out in [write(&Type::U8, 100), write(&ty, 40)] {
+            assert!(left_out["value"].is_null() && left_out["omitted"].is_string());
+        }
     }
 
     #[test]

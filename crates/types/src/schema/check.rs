@@ -230,7 +230,7 @@ fn check_index(table: &Table, index: &Index) -> Checked {
     Ok(())
 }
 
-fn check_fields(fields: &[Field]) -> Checked {
+pub(crate) fn check_fields(fields: &[Field]) -> Checked {
     check_names(fields.iter().map(|field| &field.name))?;
     fields.iter().try_for_each(|field| check_type(&field.ty))
 }
@@ -266,7 +266,7 @@ pub(crate) fn check_type(ty: &Type) -> Checked {
     }
 }
 
-fn check_names<'a>(names: impl Iterator<Item = &'a String>) -> Checked {
+pub(crate) fn check_names<'a>(names: impl Iterator<Item = &'a String>) -> Checked {
     let mut seen = BTreeSet::new();
     for name in names {
         let is_word = name

@@ -2,12 +2,14 @@
 //! from that, and how far a world has got with it. `docs/guide/upgrades.md` is the guide.
 
 mod plan;
+mod review;
 mod steps;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::plan::{Descent, Plan, is_within};
+pub use self::review::{Version, review};
 pub use self::steps::Step;
 use crate::{Field, NodeId, Position, Timestamp, row};
 
@@ -24,6 +26,19 @@ pub struct Heritage {
     pub renamed: Vec<(String, String)>,
     /// Columns, each with the packed value that it starts with in rows that lack it.
     pub defaults: Vec<(String, Bytes)>,
+    /// Migration functions, each with an old column that it reads. In a module's description these follow
+    /// all the tables' heritage, as one list for each, and may be left out.
+    #[serde(skip)]
+    pub reads: Vec<(String, String)>,
+}
+
+/// What a module says about upgrades beside its schema, and which module it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Declarations {
+    /// The hash of the module.
+    pub module: [u8; 32],
+    /// The former names and the defaults of its tables.
+    pub heritage: Vec<Heritage>,
 }
 
 /// Where a column of an upgraded row gets its value.

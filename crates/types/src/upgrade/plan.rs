@@ -28,6 +28,8 @@ pub struct Descent {
     pub columns: Vec<Source>,
     /// The migration function that makes the new rows. With one, `columns` only tell the story.
     pub function: Option<ReducerId>,
+    /// The places of the old columns that the function is known to read.
+    pub read: Vec<u16>,
     /// Whether the rows need nothing done to their bytes.
     pub keeps_rows: bool,
     /// For each new index, the old one that already holds its entries.
@@ -42,15 +44,8 @@ impl Plan {
             let said = heritage.iter().find(|it| it.table == table.name);
             said.unwrap_or(&silent)
         };
-        let names = new
-            .tables
-            .iter()
-            .map(|it| (&it.name, said_of(it).was.as_ref()));
-        let ancestors = ancestors(&Vec::from_iter(old.tables.iter().map(|it| &it.name)), names);
-
-        let descend = |(table, ancestor): (&Table, Option<u16>)| {
-            let is_akin = |id: &TableId| is_stored(old.table(*id)) == is_stored(table);
-            let Some(from) = ancestor.map(TableId).filter(is_akin) else {
+        let descend = |(table, ancestor): (&Table, Option<TableId>)| {
+            let Some(from) = ancestor else {
                 return Ok(None);
             };
             match Descent::new(from, old.table(from), table, said_of(table), &new) {
@@ -60,6 +55,7 @@ impl Plan {
                 Ok(descent) => Ok(Some(descent)),
             }
         };
+        let ancestors = table_ancestors(&old, &new, heritage);
         let tables = new.tables.iter().zip(ancestors).map(descend);
         let tables = tables.collect::<Result<_, _>>()?;
         Ok(Self { old, new, tables })
@@ -99,6 +95,15 @@ impl Descent {
             ));
         }
 
+        let name = function.map(|id| &schema.reducer(id).name);
+        let reads = heritage
+            .reads
+            .iter()
+            .filter(|(reader, _)| Some(reader) == name);
+        let read = reads
+            .filter_map(|(_, column)| old.column_place(column))
+            .collect();
+
         let unmoved = (0..old.columns.len() as u16).map(Source::Column);
         let keeps_rows = function.is_none() && columns.iter().cloned().eq(unmoved);
         // Every index names its rows by their primary keys.
@@ -111,6 +116,7 @@ impl Descent {
             indexes: (0..new.indexes.len() as u16).map(kept).collect(),
             columns,
             function,
+            read,
             keeps_rows,
         })
     }
@@ -135,6 +141,41 @@ pub(super) fn is_stored(table: &Table) -> bool {
     table.kind != TableKind::Events
 }
 
+/// For each new table, the old one whose rows or events it takes over.
+pub(super) fn table_ancestors(
+    old: &Schema,
+    new: &Schema,
+    heritage: &[Heritage],
+) -> Vec<Option<TableId>> {
+    let was = |table: &Table| {
+        heritage
+            .iter()
+            .find(|it| it.table == table.name)?
+            .was
+            .as_ref()
+    };
+    let names = new.tables.iter().map(|it| (&it.name, was(it)));
+    let places = ancestors(&Vec::from_iter(old.tables.iter().map(|it| &it.name)), names);
+    let if_akin = |(table, place): (&Table, Option<u16>)| {
+        (place.map(TableId)).filter(|&id| is_stored(old.table(id)) == is_stored(table))
+    };
+    new.tables.iter().zip(places).map(if_akin).collect()
+}
+
+/// For each new column, the place of the old one whose values it takes over.
+pub(super) fn column_ancestors(old: &Table, new: &Table, heritage: &Heritage) -> Vec<Option<u16>> {
+    let names = (new.columns.iter()).map(|it| (&it.name, about(it, &heritage.renamed)));
+    ancestors(
+        &Vec::from_iter(old.columns.iter().map(|it| &it.name)),
+        names,
+    )
+}
+
+fn about<'a, T>(column: &Field, pairs: &'a [(String, T)]) -> Option<&'a T> {
+    let pair = pairs.iter().find(|(name, _)| *name == column.name);
+    pair.map(|(_, said)| said)
+}
+
 /// The old place of each thing that is given with its name and its former name. A former name
 /// counts only until the present one exists, and no old thing has two heirs.
 fn ancestors<'a>(
@@ -156,7 +197,7 @@ fn ancestors<'a>(
 }
 
 /// A function applies only to a change of shape, or every later publish would run it again.
-fn find_function(old: &Table, new: &Table, schema: &Schema) -> Option<ReducerId> {
+pub(super) fn find_function(old: &Table, new: &Table, schema: &Schema) -> Option<ReducerId> {
     let takes = [Field::new(&new.name, Type::Struct(old.columns.clone()))];
     let fits = |it: &Reducer| it.trigger == Trigger::Migration && it.parameters == takes;
     let place = schema.reducers.iter().position(fits)?;
@@ -164,16 +205,7 @@ fn find_function(old: &Table, new: &Table, schema: &Schema) -> Option<ReducerId>
 }
 
 fn sources(old: &Table, new: &Table, heritage: &Heritage) -> Result<Vec<Source>, String> {
-    fn about<'a, T>(column: &Field, pairs: &'a [(String, T)]) -> Option<&'a T> {
-        let pair = pairs.iter().find(|(name, _)| *name == column.name);
-        pair.map(|(_, said)| said)
-    }
-
-    let names = (new.columns.iter()).map(|it| (&it.name, about(it, &heritage.renamed)));
-    let ancestors = ancestors(
-        &Vec::from_iter(old.columns.iter().map(|it| &it.name)),
-        names,
-    );
+    let ancestors = column_ancestors(old, new, heritage);
     let source = |(column, ancestor): (&Field, Option<u16>)| match (
         ancestor,
         about(column, &heritage.defaults),

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
-use crate::{Reducer, Table, TableId, Trigger, Type, Value};
+use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value};
 
 /// One thing that an upgrade does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,8 +41,8 @@ impl Step {
 }
 
 impl Plan {
-    /// Everything that changes but the code.
-    pub fn steps(&self) -> Vec<Step> {
+    /// Everything that changes but the code, in a world that is at `revision`.
+    pub fn steps(&self, revision: Revision) -> Vec<Step> {
         let mut steps = Vec::new();
         for (id, table) in (0..).map(TableId).zip(&self.old.tables) {
             if self.heir_of(id).is_none() {
@@ -55,7 +55,7 @@ impl Plan {
         }
         for (table, descent) in self.new.tables.iter().zip(&self.tables) {
             match descent {
-                Some(descent) => self.tell_of_table(table, descent, &mut steps),
+                Some(descent) => self.tell_of_table(table, descent, revision, &mut steps),
                 None => steps.push(Step::harmless(format!("add table `{}`", table.name))),
             }
         }
@@ -64,8 +64,11 @@ impl Plan {
     }
 
     /// Checks that nothing is destroyed but the tables and columns that are named.
-    pub fn check_consent(&self, destroy: &[String]) -> Result<(), String> {
-        let lost = self.steps().into_iter().filter_map(|step| step.destroys);
+    pub fn check_consent(&self, destroy: &[String], revision: Revision) -> Result<(), String> {
+        let lost = self
+            .steps(revision)
+            .into_iter()
+            .filter_map(|step| step.destroys);
         let lost: Vec<_> = lost.filter(|name| !destroy.contains(name)).collect();
         match lost.is_empty() {
             true => Ok(()),
@@ -76,7 +79,13 @@ impl Plan {
         }
     }
 
-    fn tell_of_table(&self, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
+    fn tell_of_table(
+        &self,
+        new: &Table,
+        descent: &Descent,
+        revision: Revision,
+        steps: &mut Vec<Step>,
+    ) {
         let (old, name) = (self.old.table(descent.from), &new.name);
         if old.name != *name {
             steps.push(Step::breaking(format!(
@@ -87,12 +96,14 @@ impl Plan {
         if old.visibility != new.visibility {
             steps.push(Step::breaking(format!("change who may read `{name}`")));
         }
-        if let Some(function) = descent.function {
-            let function = &self.new.reducer(function).name;
+        let function = descent.function.map(|id| &self.new.reducer(id).name);
+        if let Some(function) = function {
             steps.push(Step::harmless(format!(
                 "convert `{name}` with `{function}`"
             )));
         }
+        let consumer = function.filter(|_| Features::at(revision).migrations_consume_columns);
+        tell_of_dropped_columns(old, descent, consumer, steps);
         tell_of_columns(old, new, descent, steps);
         tell_of_indexes(old, new, descent, steps);
     }
@@ -131,13 +142,27 @@ impl Plan {
     }
 }
 
-fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
+/// A column that a migration function reads is no loss, so that `--destroy` stays a sign of a real one.
+fn tell_of_dropped_columns(
+    old: &Table,
+    descent: &Descent,
+    consumer: Option<&String>,
+    steps: &mut Vec<Step>,
+) {
     for (place, column) in (0..).zip(&old.columns) {
         if descent.place_of(place).is_none() {
             let name = format!("{}.{}", old.name, column.name);
-            steps.push(Step::dropping("column", name, is_stored(old)));
+            steps.push(match consumer {
+                Some(function) if descent.read.contains(&place) => {
+                    Step::breaking(format!("drop column `{name}`, which `{function}` reads"))
+                }
+                _ => Step::dropping("column", name, is_stored(old)),
+            });
         }
     }
+}
+
+fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
     for (column, source) in new.columns.iter().zip(&descent.columns) {
         let (name, ty) = (format!("{}.{}", new.name, column.name), &column.ty);
         let before = match source {

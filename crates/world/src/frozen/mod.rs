@@ -121,6 +121,8 @@ impl World {
                 session_offset: self.clock.session_offset,
                 service: self.service.clone(),
                 relapses: self.game.relapses.clone(),
+                // They may be large, so they have their own checksum and are added below.
+                failed_timers: Arc::default(),
                 former: self.game.former.clone(),
                 allowance_bytes: self.game.limits.allowance_bytes,
                 trace: self.game.trace,
@@ -128,6 +130,7 @@ impl World {
         };
         header.checksums = Some(Checksums::of(self, &header));
         header.sessions = self.sessions.freeze();
+        header.sections.failed_timers = self.game.failed_timers.clone();
         (header, module)
     }
 
@@ -157,6 +160,9 @@ impl World {
             is_carrying: header.sections.is_carrying,
         };
         world.game.relapses = header.sections.relapses;
+        world.game.failed_timers = Some(header.sections.failed_timers)
+            .filter(|it| it.is_sound())
+            .ok_or_else(|| inconsistent("its failed timers contradict their hashes"))?;
         world.game.former = header.sections.former;
         world.game.limits.allowance_bytes = header.sections.allowance_bytes;
         world.game.trace = header.sections.trace;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use reprise_types::{Bytes, Malformed, wire};
 use serde::Serialize;
 
-use crate::game::{DraftRoom, FormerReducers, Relapses, Trace};
+use crate::game::{DraftRoom, FailedTimers, FormerReducers, Relapses, Trace};
 use crate::service::Service;
 
 /// Declares [`Sections`] from rows that each give a tag, a field and its type.
@@ -70,6 +70,8 @@ sections! {
     "former-reducers" => former: Arc<FormerReducers>,
     /// The tables whose overdue timers may be going round in a circle.
     "relapses" => relapses: Relapses,
+    /// The timers whose reducers have failed.
+    "failed-timers" => failed_timers: Arc<FailedTimers>,
 
     /// The hash of every write, event and result so far.
     "trace" => trace: Trace,

@@ -2,6 +2,7 @@
 //! transaction at a time.
 
 mod admission;
+mod failed_timers;
 mod former;
 mod import;
 mod limits;
@@ -25,6 +26,7 @@ use reprise_sandbox::{
 };
 use reprise_store::{IndexPredicate, Store, Tables, Trail};
 use reprise_types::input::Invocation;
+use reprise_types::upgrade::Declarations;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
     Outcome, Reducer, ReducerId, SessionId, Signature, TableId, Trigger, probe,
@@ -32,6 +34,7 @@ use reprise_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admission;
+pub use self::failed_timers::{FailedTimers, KeptTimer};
 pub use self::former::FormerReducers;
 pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
@@ -66,6 +69,8 @@ pub(crate) struct Game {
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) relapses: Relapses,
+    /// A snapshot shares them, and the next failure copies their pointers.
+    pub(crate) failed_timers: Arc<FailedTimers>,
     pub(crate) upgrades: Upgrades,
     pub(crate) trace: Trace,
     pub(crate) former: Arc<FormerReducers>,
@@ -89,6 +94,7 @@ struct Live {
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
     schema_hash: [u8; 32],
+    declarations: Arc<Declarations>,
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
     /// Those of the schema's tables whose rows are timers.
@@ -141,6 +147,7 @@ impl Game {
             result_room: None,
             limits: Limits::default(),
             relapses: Relapses::default(),
+            failed_timers: Arc::default(),
             upgrades: Upgrades::default(),
             trace: Trace::default(),
             former: Arc::default(),
@@ -203,6 +210,14 @@ impl Game {
         match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
             Rules::Module(live) | Rules::Restoring(live) => live.hash,
+        }
+    }
+
+    /// What the live module says about upgrades.
+    pub(crate) fn declarations(&self) -> Option<&Arc<Declarations>> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(&live.declarations),
         }
     }
 

@@ -70,6 +70,8 @@ impl Game {
         let store = Store::new(module.schema().clone());
         let game = Self::new(Arc::clone(&self.runtime), store, Rules::Module(live));
         self.hand_over(game, Some(Trigger::Init), clock, out)?;
+        // A restore that never opened may have brought some.
+        self.failed_timers = Arc::default();
         Ok(clock.position)
     }
 
@@ -188,6 +190,7 @@ pub(super) fn load(
         terms,
         hash: terms.hash(module.hash()),
         schema_hash: module.schema_hash(),
+        declarations: module.declarations().clone(),
         is_paused: false,
     };
     Ok((Box::new(live), module))

@@ -40,8 +40,11 @@ impl Game {
         (0..self.tables().schema().tables.len() as u16).map(TableId)
     }
 
-    fn is_restoring(&self) -> bool {
-        matches!(self.rules, Rules::Restoring(_))
+    pub(super) fn check_restoring(&self) -> Result<(), String> {
+        match self.rules {
+            Rules::Restoring(_) => Ok(()),
+            _ => Err(NOT_BEGUN.to_owned()),
+        }
     }
 
     /// Forgets whatever an earlier restore had got to.
@@ -57,6 +60,7 @@ impl Game {
         };
         let (rules, schema) = load_closed(&self.runtime, wasm, terms)?;
         (self.rules, *self.store) = (rules, Store::new(schema));
+        self.failed_timers = Arc::default();
         Ok(())
     }
 
@@ -85,9 +89,7 @@ impl Game {
 
     /// Sets the counters, and fails unless the tables then have that hash.
     pub(crate) fn complete(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {
-        if !self.is_restoring() {
-            return Err(NOT_BEGUN.to_owned());
-        }
+        self.check_restoring()?;
         for (table, &counter) in self.table_ids().zip(counters) {
             self.store.raise_counter(table, counter);
         }

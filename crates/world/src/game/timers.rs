@@ -91,7 +91,7 @@ impl Game {
 
     /// Fires the first timer of these kinds, if it is due. Its reducer gets the row as it was, and finds it
     /// already deleted or advanced. That step stands even if the reducer fails, or a failing timer
-    /// would fire for ever.
+    /// would fire for ever. A row that is deleted is then kept among the failed timers.
     pub(crate) fn fire_timer(
         &mut self,
         kinds: &[Trigger],
@@ -137,6 +137,12 @@ impl Game {
         }
         self.firing = (Features::at(clock.revision).tracks_firing_timer).then_some(firing);
         let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
+        if let Err(failure) = &finished.result
+            && !repeats
+            && Features::at(clock.revision).keeps_failed_timers
+        {
+            self.keep_failed_timer(id, reducer, &row, failure, clock, out);
+        }
         let has_relapsed = self.firing.take().is_some_and(|it| it.has_relapsed);
         let has_bred = has_relapsed || backlog.is_some_and(|before| self.count_timers() > before);
         if has_bred {

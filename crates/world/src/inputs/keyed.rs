@@ -138,6 +138,7 @@ impl World {
             }
             Action::Restore(ref step) => self.take_restoration(step, keyed.caller, out),
             Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
+            Action::FailedTimers(ref order) => Ok(game.dispose_of_timers(order, clock, out)),
             Action::Import(ref import)
             | Action::Sent {
                 packing: Packing::Import(ref import),
@@ -198,8 +199,10 @@ pub fn hash(action: &Action) -> u128 {
         Action::Publish {
             module, ceiling_us, ..
         } => xxh3_128_with_seed(module, ceiling_us.map_or(u64::MAX, u64::from)),
-        Action::Restore(_) | Action::Import(_) | Action::SetQuota(_) | Action::Sent { .. } => {
-            xxh3_128_with_seed(&wire::encode(action), 0)
-        }
+        Action::Restore(_)
+        | Action::Import(_)
+        | Action::SetQuota(_)
+        | Action::Sent { .. }
+        | Action::FailedTimers(_) => xxh3_128_with_seed(&wire::encode(action), 0),
     }
 }

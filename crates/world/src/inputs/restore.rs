@@ -39,7 +39,11 @@ impl World {
             receipts,
         };
         let carried = [first].into_iter().chain(receipts).map(carry);
-        Some(self.game.filling(step_bytes)?.chain(carried).chain([open]))
+        let (rows, failed) = (
+            self.game.filling(step_bytes)?,
+            self.game.failed_timer_steps(step_bytes),
+        );
+        Some(rows.chain(failed).chain(carried).chain([open]))
     }
 
     /// The same, but the new world runs no reducer until its next publish.
@@ -106,6 +110,11 @@ impl World {
                 self.game
                     .put_back(*table, rows, caller, self.clock.revision)
             }
+            Restoration::FailedTimers {
+                form,
+                timers,
+                discarded,
+            } => self.game.restore_failed_timers(form, timers, *discarded),
             Restoration::Carry {
                 counters,
                 state,

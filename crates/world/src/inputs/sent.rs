@@ -89,14 +89,18 @@ impl World {
             return Some(NoticeBody::Answered(key_reused()));
         }
         probe::reached("world: a keyed retry got its receipt");
-        // No value is shown for a type that holds nothing.
-        let returns = self.type_of_result(&receipt, reducer).unwrap_or(Type::UNIT);
-        Some(NoticeBody::Recalled(receipt.answer, Box::new(returns)))
+        let returns = self.type_of_result(&receipt, reducer);
+        Some(NoticeBody::Recalled(receipt.answer, returns.map(Box::new)))
     }
 
+    /// The type of a receipt's value, or `None` if it has a value and the world cannot be sure of the type.
     fn type_of_result(&self, receipt: &KeyedReceipt, reducer: &str) -> Option<Type> {
-        let Answer::Ran(Outcome { position, .. }) = receipt.answer else {
-            return None;
+        let position = match &receipt.answer {
+            Answer::Ran(Outcome {
+                position,
+                result: Ok(value),
+            }) if !value.is_empty() => *position,
+            _ => return Some(Type::UNIT),
         };
         match &receipt.sent {
             Some(Sent {

@@ -4,6 +4,7 @@ mod beginnings;
 mod bulk;
 mod calls;
 mod directory;
+mod failed_timers;
 mod history;
 mod hoarding;
 mod importing;

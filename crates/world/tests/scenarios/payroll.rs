@@ -86,21 +86,21 @@ fn a_keyed_call_that_is_packed_again_runs_once_even_if_its_first_module_comes_ba
 
     assert_eq!(
         stage.notice(stale),
-        NoticeBody::Recalled(first, Type::U8.into())
+        NoticeBody::Recalled(first, Some(Type::U8.into()))
     );
     assert_eq!(rows::<(u64, u8)>(&stage, "payment"), [(1, 1)]);
 }
 
 #[test]
-fn a_receipt_of_an_earlier_binary_answers_a_retry_but_shows_no_value_after_an_upgrade() {
+fn a_receipt_of_an_earlier_binary_answers_a_retry_but_claims_no_type_after_an_upgrade() {
     let mut stage = payroll();
     let first = stage.answer(keyed(Identity(2), 1, invoke("rent", 5_u32)));
     let retry = sent(Packing::Call(signed(&stage, "rent", 5_u32)));
-    let recalled = |ty: Type| NoticeBody::Recalled(first.clone(), ty.into());
+    let recalled = |ty: Option<Type>| NoticeBody::Recalled(first.clone(), ty.map(Box::new));
 
-    assert_eq!(stage.notice(retry.clone()), recalled(Type::I64));
+    assert_eq!(stage.notice(retry.clone()), recalled(Some(Type::I64)));
     stage.upgrade(version(2), None).unwrap();
-    assert_eq!(stage.notice(retry), recalled(Type::UNIT));
+    assert_eq!(stage.notice(retry), recalled(None));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Expands `#[table]` and `#[event]`.
 //!
 //! A table `Vein` gets `Data`, `Row` and a registered declaration. For `tx.vein().by_chunk()` it
-//! also gets a trait, `VeinAccess`, that extends `Tx`, and a handle, `VeinTable`, with a method for
-//! each index.
+//! also gets a trait, `VeinAccess`, that extends `Tx`, and a handle with a method for each index.
+//! The handle is called `__VeinTable`, so that a game may have a table that is called `VeinTable`.
 
 mod parse;
 
@@ -158,7 +158,7 @@ fn row_traits(row: &syn::Ident, table: &Table) -> TokenStream {
 fn access(item: &ItemStruct, table: &Table) -> TokenStream {
     let (row, visibility) = (&item.ident, &item.vis);
     let method = syn::Ident::new_raw(&table.name, row.span());
-    let (access, handle) = (format_ident!("{row}Access"), format_ident!("{row}Table"));
+    let (access, handle) = (format_ident!("{row}Access"), format_ident!("__{row}Table"));
     let about = format!("The table of [`{row}`] rows.");
 
     let indexes = (0u32..).zip(&table.indexes).skip(1).map(|(number, index)| {

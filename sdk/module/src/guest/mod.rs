@@ -30,10 +30,10 @@ extern "C" fn reprise_prepare() {
 
 #[unsafe(no_mangle)]
 extern "C" fn reprise_describe() {
-    finish(
-        abi::FINISH_VALUE,
-        &wire::encode(&(registry().schema(), registry().heritage())),
-    );
+    let heritage = registry().heritage();
+    let reads = Vec::from_iter(heritage.iter().map(|it| &it.reads));
+    let description = wire::encode(&(registry().schema(), &heritage, reads));
+    finish(abi::FINISH_VALUE, &description);
 }
 
 #[unsafe(no_mangle)]

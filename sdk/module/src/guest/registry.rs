@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use reprise_types::upgrade::Heritage;
 use reprise_types::{
-    Index, IndexId, Reducer, ReducerId, Schema, Table, TableKind, Type, Visibility,
+    Field, Index, IndexId, Reducer, ReducerId, Schema, Table, TableKind, Type, Visibility,
 };
 
 use crate::declarations::{Declaration, Readers, ReducerDeclaration, TableDeclaration};
@@ -44,7 +44,23 @@ impl Registry {
     }
 
     pub(super) fn heritage(&self) -> Vec<Heritage> {
-        self.tables.iter().map(|it| heritage(it)).collect()
+        let mut all = Vec::from_iter(self.tables.iter().map(|it| heritage(it)));
+        for function in self.reducers.iter().filter(|it| !it.mentions.is_empty()) {
+            if let [
+                Field {
+                    name,
+                    ty: Type::Struct(columns),
+                },
+            ] = &(function.signature)().0[..]
+                && let Some(heritage) = all.iter_mut().find(|it| it.table == *name)
+            {
+                let read = columns
+                    .iter()
+                    .filter(|it| function.mentions.contains(&it.name.as_str()));
+                (heritage.reads).extend(read.map(|it| (function.name.into(), it.name.clone())));
+            }
+        }
+        all
     }
 
     fn table(&self, table: &TableDeclaration) -> Table {
@@ -115,6 +131,7 @@ fn heritage(table: &TableDeclaration) -> Heritage {
         defaults: defaults
             .map(|&(name, pack)| (name.into(), pack().into()))
             .collect(),
+        reads: Vec::new(),
     }
 }
 

@@ -4,6 +4,7 @@
 mod answers;
 mod bodies;
 mod console;
+mod failed_timers;
 mod probes;
 mod restoration;
 mod routes;

@@ -10,6 +10,7 @@ use reprise_node::{
     Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
+use reprise_types::failed_timers::Disposal;
 use reprise_types::input::Staging;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::membership::EntryId;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::HttpRequest;
 use super::bodies::{Collector, put_off};
+use super::failed_timers::{self, MAX_ORDER_BYTES};
 use super::restoration::restoration;
 use crate::limits::{
     BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
@@ -204,6 +206,21 @@ async fn of_world(
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
         (method @ ("PUT" | "DELETE"), ["fence"]) => {
             RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
+        }
+        ("GET", ["failed-timers"]) => RequestKind::FailedTimers {
+            table: parameter(http, "table")?,
+            after: Position(parameter(http, "after")?.unwrap_or(0)),
+        },
+        ("POST", &["failed-timers", verb @ ("retry" | "drop")]) => {
+            let disposal = if verb == "retry" {
+                Disposal::Retry
+            } else {
+                Disposal::Drop
+            };
+            RequestKind::DisposeOfTimers {
+                order: failed_timers::order(disposal, &body(http, MAX_ORDER_BYTES).await?)?,
+                key: header(http, "Idempotency-Key")?.map(str::to_owned),
+            }
         }
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),

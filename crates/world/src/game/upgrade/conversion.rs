@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use reprise_sandbox::{CallContext, Emitted, LoadError, Runtime};
 use reprise_store::{Change, Frontier, Functions, Migration, Store, Tables};
-use reprise_types::upgrade::Plan;
+use reprise_types::upgrade::{Declarations, Plan, Version, review};
 use reprise_types::{Bytes, Features, Identity, Position, Revision, Timestamp};
 
+use crate::game::FailedTimers;
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
 use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE, FUNCTION_US_PER_KIB};
@@ -28,15 +29,24 @@ struct Converter {
 }
 
 impl Conversion {
-    /// Loads the module and makes the plan. It reads no rows yet.
+    /// Loads the module and makes the plan. It reads no rows yet. If `live` is given, the module's
+    /// declarations are first [reviewed](review) against it.
     pub(super) fn new(
         wasm: &Bytes,
         terms: Terms,
         runtime: &Runtime,
         tables: &Tables,
+        live: Option<&Declarations>,
         revision: Revision,
     ) -> Result<Self, LoadError> {
+        let before = live.map(|declarations| Version {
+            schema: tables.schema(),
+            declarations,
+        });
         let (live, module) = load(runtime, wasm, terms)?;
+        if let Some(before) = before {
+            review(before, module.version())?;
+        }
         let schema = module.schema().clone();
         let plan = Plan::new(tables.schema().clone(), schema.clone(), module.heritage())?;
         let void = Box::new(Store::new(schema));
@@ -50,6 +60,18 @@ impl Conversion {
             is_partial: false,
             unfollowed: Vec::new(),
         })
+    }
+
+    /// What a world's failed timers become at the switch.
+    pub(super) fn convert_failed_timers(
+        &mut self,
+        timers: &FailedTimers,
+    ) -> Result<FailedTimers, LoadError> {
+        let (plan, rekeyed) = (
+            self.migration.plan(),
+            Vec::from_iter(self.migration.rekeyed()),
+        );
+        (self.converter).lend(|functions| timers.upgraded(plan, &rekeyed, functions))
     }
 
     /// Whether its functions run as those of one that began at `revision` would.

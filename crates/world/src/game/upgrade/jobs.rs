@@ -4,7 +4,7 @@
 use reprise_store::Migration;
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Blob, Data, Features, Field, Table, TableId, TableKind, Type, cursor, probe, row,
+    Blob, Data, Features, Schema, Table, TableId, TableKind, Type, cursor, probe, row,
 };
 
 use crate::clock::Clock;
@@ -50,30 +50,38 @@ impl Game {
     fn job_in_the_way(&self, migration: &Migration) -> Option<&str> {
         let schema = self.tables().schema();
         let rekeyed = Vec::from_iter(migration.rekeyed());
-        let is_in_the_way = |packed: &[u8]| {
-            let Blob(bytes) = Blob::from_packed(packed).expect("the store checked the row");
-            match cursor::split(&bytes) {
-                // The table may have been renamed since the job's last slice.
-                Some((_, name)) => (str::from_utf8(name).ok())
-                    .and_then(|name| schema.table_id(name))
-                    .is_none_or(|table| rekeyed.contains(&table)),
-                // An earlier SDK wrote the key alone.
-                None => (rekeyed.iter()).any(|&id| cursor::is_key(schema.table(id), &bytes)),
-            }
-        };
         let has_job = |&(id, table): &(TableId, &Table)| {
-            let is_bytes = |column: &Field| column.ty == Type::Bytes;
-            let is_job = |row| {
-                let mut columns = table.columns.iter().zip(row::columns(&table.columns, row));
-                columns.any(|(column, packed)| is_bytes(column) && is_in_the_way(packed))
-            };
             !rekeyed.is_empty()
                 && matches!(table.kind, TableKind::Timers { .. })
-                && table.columns.iter().any(is_bytes)
+                && table.columns.iter().any(|it| it.ty == Type::Bytes)
                 && migration.plan().heir_of(id).is_some()
-                && self.tables().rows(id).any(is_job)
+                && (self.tables().rows(id))
+                    .any(|row| has_stale_cursor(schema, &rekeyed, table, row))
         };
         let (_, table) = (0..).map(TableId).zip(&schema.tables).find(has_job)?;
         Some(&table.name)
     }
+}
+
+/// Whether a row of a table of timers is a job that is part way through one of the `rekeyed` tables.
+pub(in crate::game) fn has_stale_cursor(
+    schema: &Schema,
+    rekeyed: &[TableId],
+    table: &Table,
+    row: &[u8],
+) -> bool {
+    let is_stale = |packed: &[u8]| {
+        let Blob(bytes) = Blob::from_packed(packed).expect("the row was checked");
+        match cursor::split(&bytes) {
+            // The table may have been renamed since the job's last slice.
+            Some((_, name)) => (str::from_utf8(name).ok())
+                .and_then(|name| schema.table_id(name))
+                .is_none_or(|table| rekeyed.contains(&table)),
+            // An earlier SDK wrote the key alone.
+            None => (rekeyed.iter()).any(|&id| cursor::is_key(schema.table(id), &bytes)),
+        }
+    };
+    let mut columns = table.columns.iter().zip(row::columns(&table.columns, row));
+    !rekeyed.is_empty()
+        && columns.any(|(column, packed)| column.ty == Type::Bytes && is_stale(packed))
 }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
+pub(super) use self::jobs::has_stale_cursor;
 use super::{Game, Relapses, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
@@ -85,11 +86,30 @@ impl Candidate {
         xxh3_128(&wire::encode(self))
     }
 
-    fn convert(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
+    /// Begins its conversion, unless that would pass over a declaration or destroy data without consent.
+    fn begin_converting(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
         let (runtime, tables) = (&game.runtime, game.tables());
-        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables, revision)?;
-        conversion.migration.plan().check_consent(&self.destroy)?;
+        let is_reviewed = Features::at(revision).reviews_upgrade_declarations;
+        let live = game.declarations().filter(|_| is_reviewed).map(|it| &**it);
+        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables, live, revision)?;
+        conversion
+            .migration
+            .plan()
+            .check_consent(&self.destroy, revision)?;
         Ok(conversion)
+    }
+
+    /// Makes its conversion anew, from a snapshot. That was let in under the rules of an earlier time, so it
+    /// is not judged again.
+    fn resume_converting(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
+        Conversion::new(
+            &self.wasm,
+            self.terms,
+            &game.runtime,
+            game.tables(),
+            None,
+            revision,
+        )
     }
 }
 
@@ -288,7 +308,7 @@ impl Game {
     ) -> Result<Stage, LoadError> {
         let conversion = match &mut pending.conversion {
             Some(conversion) => conversion,
-            none => none.insert(pending.candidate.convert(self, clock.revision)?),
+            none => none.insert(pending.candidate.begin_converting(self, clock.revision)?),
         };
         let room_bytes = pending.room.map(|it| it.bytes);
         if pending.room.is_some_and(|it| it.is_short) {
@@ -322,11 +342,12 @@ impl Game {
 
     fn switch(
         &mut self,
-        conversion: Conversion,
+        mut conversion: Conversion,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
         let plan = conversion.migration.plan().clone();
+        let failed_timers = conversion.convert_failed_timers(&self.failed_timers)?;
         let (live, store) = conversion.finish(self.tables())?;
         let is_only_new_terms = Features::at(clock.revision).same_module_skips_upgrade_reducer
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
@@ -334,6 +355,8 @@ impl Game {
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
         let old = self.tables().schema().clone();
         self.hand_over(next, trigger, clock, out)?;
+        let spent = std::mem::replace(&mut self.failed_timers, Arc::new(failed_timers));
+        out.spent.push(Box::new(spent));
         if Features::at(clock.revision).records_former_reducers {
             self.former = Arc::new(self.former.after(&old, self.tables().schema()));
         }
@@ -399,8 +422,15 @@ impl Game {
         if !self.is_published() {
             return self.found(wasm, terms, clock, out).map(|_| None);
         }
-        let mut conversion =
-            Conversion::new(wasm, terms, &self.runtime, self.tables(), clock.revision)?;
+        let live = self.declarations().map(|it| &**it);
+        let mut conversion = Conversion::new(
+            wasm,
+            terms,
+            &self.runtime,
+            self.tables(),
+            live,
+            clock.revision,
+        )?;
         while !conversion.advance(u32::MAX, self.tables())? {}
         self.upgrades.cancel(out);
         self.switch(conversion, clock, out)?;
@@ -421,7 +451,7 @@ impl Game {
         let mut pending = Pending::new(candidate);
         if let Some(frontier) = frontier {
             probe::reached("world: restored in the middle of a conversion");
-            let conversion = pending.candidate.convert(self, revision)?;
+            let conversion = pending.candidate.resume_converting(self, revision)?;
             let (tables, quota) = (self.tables(), self.limits.quota_bytes());
             (pending.conversion.insert(conversion)).catch_up(frontier, tables, quota)?;
         }

@@ -1,0 +1,377 @@
+//! Which declarations stop a publish, and which are only listed.
+
+use crate::upgrade::*;
+use crate::{Index, Reducer, Revision, Schema, Table, TableKind, Trigger, Type, Visibility};
+
+/// A module in brief. Columns are written as in `"id gold:u64"`, and are `u32` unless they say.
+#[derive(Clone, Default)]
+struct Module {
+    schema: Schema,
+    declarations: Declarations,
+}
+
+fn fields(columns: &str) -> Vec<Field> {
+    let field = |word: &str| match word.split_once(':') {
+        None => Field::new(word, Type::U32),
+        Some((name, "u64")) => Field::new(name, Type::U64),
+        Some((name, variants)) => {
+            let variant = |name| Field::new(name, Type::UNIT);
+            Field::new(name, Type::Enum(variants.split('|').map(variant).collect()))
+        }
+    };
+    columns.split(' ').map(field).collect()
+}
+
+fn purse(columns: &str) -> Module {
+    Module::default().table("purse", columns)
+}
+
+/// Each declaration is about the table that was added last.
+impl Module {
+    fn table(mut self, name: &str, columns: &str) -> Self {
+        self.schema.tables.push(Table {
+            name: name.into(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: fields(columns),
+            indexes: vec![Index {
+                name: "key".into(),
+                columns: vec![0],
+                unique: true,
+            }],
+            auto_increment: None,
+        });
+        self.declarations.heritage.push(Heritage {
+            table: name.into(),
+            ..Heritage::default()
+        });
+        self
+    }
+
+    fn reducer(
+        mut self,
+        name: &str,
+        trigger: Trigger,
+        parameters: Vec<Field>,
+        returns: Type,
+    ) -> Self {
+        let (name, budget_us) = (name.into(), None);
+        self.schema.reducers.push(Reducer {
+            name,
+            trigger,
+            parameters,
+            returns,
+            budget_us,
+        });
+        self
+    }
+
+    fn function(self, name: &str, takes: &str) -> Self {
+        let Table {
+            name: table,
+            columns,
+            ..
+        } = self.schema.tables.last().unwrap().clone();
+        let parameters = vec![Field::new(&table, Type::Struct(fields(takes)))];
+        self.reducer(name, Trigger::Migration, parameters, Type::Struct(columns))
+    }
+
+    fn heritage(mut self, change: impl FnOnce(&mut Heritage)) -> Self {
+        change(self.declarations.heritage.last_mut().unwrap());
+        self
+    }
+
+    fn was(self, table: &str) -> Self {
+        self.heritage(|it| it.was = Some(table.into()))
+    }
+
+    fn column_was(self, column: &str, was: &str) -> Self {
+        self.heritage(|it| it.renamed.push((column.into(), was.into())))
+    }
+
+    fn default_of(self, column: &str) -> Self {
+        self.heritage(|it| it.defaults.push((column.into(), vec![0, 0, 0, 7].into())))
+    }
+
+    fn version(&self) -> Version<'_> {
+        self.schema.check().unwrap();
+        Version {
+            schema: &self.schema,
+            declarations: &self.declarations,
+        }
+    }
+
+    fn then(&self, mut next: Self) -> Result<Vec<String>, String> {
+        next.declarations.module = [1; 32];
+        review(self.version(), next.version())
+    }
+
+    fn plan(&self, next: &Self) -> Plan {
+        let (old, new) = (self.schema.clone().into(), next.schema.clone().into());
+        Plan::new(old, new, &next.declarations.heritage).unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_refused(reviewed: Result<Vec<String>, String>, phrases: &[&str]) {
+    let problem = reviewed.unwrap_err();
+    assert!(phrases.iter().all(|it| problem.contains(it)), "{problem}");
+}
+
+#[track_caller]
+fn assert_listed(reviewed: Result<Vec<String>, String>, beginnings: &[&str]) {
+    let unused = reviewed.unwrap();
+    let is_listed = |(line, start): (&String, &&str)| line.starts_with(start);
+    let are_listed =
+        unused.len() == beginnings.len() && unused.iter().zip(beginnings).all(is_listed);
+    assert!(are_listed, "{unused:?}");
+}
+
+#[test]
+fn a_function_whose_argument_is_slightly_off_is_refused_with_the_field_that_differs() {
+    let slips = [
+        (
+            "id gold:u64 silver",
+            "it takes `gold` as u64, and the world has u32",
+        ),
+        ("id silver gold", "with `silver` where the world has `gold`"),
+        ("id gold", "it lacks the world's `silver`"),
+        ("id gold silvr", "the world has no `silvr`"),
+        ("id gold silver total", "the world has no `total`"),
+    ];
+    for (takes, difference) in slips {
+        for columns in [
+            "id total",
+            "id gold silver total",
+            "id gold",
+            "id gold:u64 silver",
+        ] {
+            let next = purse(columns).function("add_up", takes);
+            assert_refused(
+                purse("id gold silver").then(next),
+                &["`add_up`", difference],
+            );
+        }
+    }
+}
+
+#[test]
+fn a_function_that_has_been_applied_may_stay_through_later_changes() {
+    let live = purse("id total").function("add_up", "id gold silver");
+    for columns in ["id total", "id total gems", "id gems", "id"] {
+        for name in ["add_up", "from_first"] {
+            let next = purse(columns).function(name, "id gold silver");
+            assert_listed(
+                live.then(next),
+                &[&format!("`{name}` is not run on `purse`")],
+            );
+        }
+    }
+    let renamed = Module::default()
+        .table("wallet", "id total gems")
+        .was("purse");
+    assert_listed(
+        live.then(renamed.function("add_up", "id gold silver")),
+        &["`add_up` is not run"],
+    );
+}
+
+#[test]
+fn a_function_that_has_been_applied_may_share_an_enum_that_grows() {
+    let live = purse("id kind:a|b total").function("add_up", "id kind:a|b gold");
+    let next = purse("id kind:a|b|c total").function("add_up", "id kind:a|b|c gold");
+    assert_listed(live.then(next), &["`add_up` is not run"]);
+}
+
+#[test]
+fn a_function_that_is_edited_for_the_next_upgrade_is_judged_afresh() {
+    let live = purse("id total").function("convert", "id gold silver");
+    let next = purse("id gems").function("convert", "id total:u64");
+    assert_refused(live.then(next), &["`convert`", "`total`"]);
+}
+
+#[test]
+fn a_release_can_be_rolled_back_to_one_whose_function_has_since_been_removed() {
+    let earlier = purse("id total").function("add_up", "id gold silver");
+    assert_listed(
+        purse("id total gems").then(earlier),
+        &["`add_up` is not run"],
+    );
+}
+
+#[test]
+fn a_function_for_other_worlds_is_listed_beside_the_one_that_runs() {
+    let next = purse("id total")
+        .function("from_first", "id gold")
+        .function("from_second", "id gold silver");
+    assert_listed(
+        purse("id gold silver").then(next),
+        &["`from_first` is not run"],
+    );
+}
+
+#[test]
+fn a_function_for_a_later_version_is_listed_only_if_a_default_provides_for_this_one() {
+    let next = purse("wax id gold").function("melt", "seal id gold");
+    assert_refused(
+        purse("id gold").then(next.clone()),
+        &["the world has no `seal`"],
+    );
+    assert_listed(
+        purse("id gold").then(next.default_of("wax")),
+        &["`melt` is not run"],
+    );
+
+    for slip in ["gold id", "id gold:u64", "id glod", "id gold wax"] {
+        let next = purse("wax id gold")
+            .function("melt", slip)
+            .default_of("wax");
+        assert_refused(purse("id gold").then(next), &["`melt`"]);
+    }
+}
+
+#[test]
+fn a_function_that_changes_no_column_is_said_not_to_run() {
+    let next = purse("id gold").function("times_ten", "id gold");
+    let line = "`times_ten` is not run on `purse`: a migration runs only when the columns change";
+    assert_listed(purse("id gold").then(next), &[line]);
+}
+
+#[test]
+fn two_functions_that_both_fit_are_refused() {
+    let next = purse("id total")
+        .function("add_up", "id gold")
+        .function("round", "id gold");
+    assert_refused(purse("id gold").then(next), &["`add_up`", "`round`"]);
+}
+
+#[test]
+fn a_function_for_a_table_that_is_renamed_without_saying_so_is_refused() {
+    let wallet = Module::default()
+        .table("wallet", "id total")
+        .function("add_up", "id gold silver");
+    assert_refused(
+        purse("id gold silver").then(wallet.clone()),
+        &["`add_up`", "was = \"purse\""],
+    );
+    assert_listed(
+        purse("id gold silver").then(wallet.clone().was("purse")),
+        &[],
+    );
+    assert_listed(
+        purse("id colour").then(wallet),
+        &["`add_up` is not run on `wallet`: the table is new"],
+    );
+}
+
+#[test]
+fn a_former_name_that_is_misspelt_is_refused_if_its_likely_column_or_table_would_be_dropped() {
+    let live = purse("id gold silver");
+    assert_refused(
+        live.then(purse("id coins silver").column_was("coins", "glod")),
+        &["was(glod)", "`gold`"],
+    );
+    assert_listed(
+        live.then(purse("id gold silver coins").column_was("coins", "glod")),
+        &["`was(glod)`"],
+    );
+
+    let wallet = Module::default()
+        .table("wallet", "id gold silver")
+        .was("prse");
+    assert_refused(live.then(wallet.clone()), &["\"prse\"", "`purse`"]);
+    assert_listed(
+        live.then(wallet.table("purse", "id gold silver")),
+        &["`was = \"prse\"`"],
+    );
+}
+
+#[test]
+fn a_renaming_onto_a_name_that_is_taken_is_refused() {
+    let live = purse("id gold silver");
+    let swap = purse("id gold silver")
+        .column_was("gold", "silver")
+        .column_was("silver", "gold");
+    assert_refused(live.then(swap), &["was(silver)", "already has `gold`"]);
+    assert_refused(
+        live.then(purse("id gold").column_was("gold", "silver")),
+        &["was(silver)"],
+    );
+    let twins = purse("id a b silver")
+        .column_was("a", "gold")
+        .column_was("b", "gold");
+    assert_refused(live.then(twins), &["on `b`", "another column"]);
+
+    let live = live.table("wallet", "id");
+    assert_refused(
+        live.then(Module::default().table("wallet", "id").was("purse")),
+        &["\"purse\""],
+    );
+}
+
+#[test]
+fn a_former_name_that_has_been_applied_may_stay_even_once_it_is_used_again() {
+    let live = purse("id coins gold").column_was("coins", "gold");
+    for columns in ["id coins gold", "id coins"] {
+        assert_listed(
+            live.then(purse(columns).column_was("coins", "gold")),
+            &["`was(gold)` on `purse.coins`"],
+        );
+    }
+    let wallet = Module::default().table("wallet", "id").was("purse");
+    assert_listed(
+        wallet.clone().table("purse", "id").then(wallet),
+        &["`was = \"purse\"` on `wallet`"],
+    );
+}
+
+#[test]
+fn a_default_is_listed_unless_it_fills_a_column() {
+    let next = purse("id gold gems").default_of("gold").default_of("gems");
+    assert_listed(
+        purse("id gold").then(next.clone()),
+        &["`default` on `gold` of `purse` is not used"],
+    );
+    let line = "`default` on `gold`, `gems` of `purse` is not used: `convert` makes the rows";
+    assert_listed(
+        purse("id gold").then(next.function("convert", "id gold")),
+        &[line],
+    );
+}
+
+#[test]
+fn hooks_that_will_not_run_are_listed() {
+    let with = |name, trigger| purse("id").reducer(name, trigger, Vec::new(), Type::UNIT);
+    assert_listed(
+        purse("id").then(with("seed", Trigger::Init)),
+        &["`seed` is not run"],
+    );
+
+    let module = with("refill", Trigger::Upgrade);
+    assert_listed(module.then(module.clone()), &[]);
+    assert_listed(
+        review(module.version(), module.version()),
+        &["`refill` is not run"],
+    );
+}
+
+#[test]
+fn a_column_that_a_function_consumes_needs_no_consent_but_a_real_loss_does() {
+    let live = purse("id gold silver");
+    let reading = |columns: &[&str]| {
+        let reads = columns.iter().map(|&it| ("add_up".into(), it.into()));
+        let next = purse("id total").function("add_up", "id gold silver");
+        live.plan(&next.heritage(|it| it.reads.extend(reads)))
+    };
+    let (merged, forgetful) = (reading(&["gold", "silver"]), reading(&["gold"]));
+
+    let refusal = forgetful.check_consent(&[], Revision::NEWEST).unwrap_err();
+    assert!(refusal.contains("in `purse.silver`;"), "{refusal}");
+    assert_eq!(merged.check_consent(&[], Revision::NEWEST), Ok(()));
+    assert!(merged.check_consent(&[], Revision(5)).is_err());
+    assert!(
+        live.plan(&purse("id total"))
+            .check_consent(&[], Revision::NEWEST)
+            .is_err()
+    );
+}

@@ -1,0 +1,154 @@
+//! Taking failed timers across an upgrade.
+//!
+//! The usual cure for a failed timer is a new module, so its row is converted like those of its table. A row
+//! that cannot be converted neither stops the upgrade nor is lost: it keeps its old form, which says why.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reprise_sandbox::LoadError;
+use reprise_store::Functions;
+use reprise_types::failed_timers::{FailedTimer, TimerForm};
+use reprise_types::limits::MAX_ROW_BYTES;
+use reprise_types::upgrade::{self, Descent, Plan};
+use reprise_types::{Bytes, TableId, probe};
+
+use super::{FailedTimers, HashedForm, form_of, is_timers};
+use crate::game::upgrade::has_stale_cursor;
+use crate::limits::{FOLLOW_US, MAX_CONVERTED_TIMER_BYTES};
+
+const NO_TABLE: &str = "an upgrade left no table of timers for its row";
+const STALE_CURSOR: &str =
+    "an upgrade changed the keys of the table that its job was part way through";
+const FUNCTION_FAILED: &str = "an upgrade's migration function failed on its row";
+const TOO_COSTLY: &str = "an upgrade had no time or no room to convert its row";
+
+struct Converter<'a, 'f> {
+    plan: &'a Plan,
+    /// The old tables whose keys change.
+    rekeyed: &'a [TableId],
+    functions: &'a mut Functions<'f, LoadError>,
+    /// How much more work the functions may do, in nominal microseconds.
+    left_us: u64,
+    converted: FailedTimers,
+}
+
+impl FailedTimers {
+    /// What they are once the world has gone through with a plan. It fails only for a fault of this machine.
+    pub(in crate::game) fn upgraded(
+        &self,
+        plan: &Plan,
+        rekeyed: &[TableId],
+        functions: &mut Functions<'_, LoadError>,
+    ) -> Result<Self, LoadError> {
+        let mut converter = Converter {
+            plan,
+            rekeyed,
+            functions,
+            left_us: FOLLOW_US,
+            converted: self.clone(),
+        };
+        for (form, timers) in self.groups().filter(|(form, _)| form.obstacle.is_none()) {
+            converter.convert_group(form, timers)?;
+        }
+        Ok(converter.converted)
+    }
+}
+
+impl Converter<'_, '_> {
+    fn convert_group<'t>(
+        &mut self,
+        form: &Arc<TimerForm>,
+        timers: impl Iterator<Item = &'t Arc<FailedTimer>>,
+    ) -> Result<(), LoadError> {
+        let plan = self.plan;
+        let table = plan
+            .old
+            .table_id(&form.table)
+            .filter(|&id| plan.old.table(id).columns == form.columns);
+        let heir = table.and_then(|id| plan.heir_of(id));
+        let heir = heir
+            .map(|(id, descent)| (plan.new.table(id), descent))
+            .filter(|it| is_timers(it.0));
+        let is_unchanged =
+            heir.is_some_and(|(new, _)| (&new.name, &new.columns) == (&form.table, &form.columns));
+        if is_unchanged && heir.is_some_and(|it| it.1.keeps_rows) && self.rekeyed.is_empty() {
+            return Ok(());
+        }
+
+        let heir = heir.map(|(new, descent)| (form_of(new), descent));
+        let (old, mut stranded) = (HashedForm::new(form.clone()), BTreeMap::new());
+        for timer in timers {
+            self.converted.remove_from_form(&old, timer.id);
+            let converted = match &heir {
+                Some((new, descent)) => self.convert(timer, descent, new)?.map(|it| (new, it)),
+                None => Err(NO_TABLE),
+            };
+            match converted {
+                Ok((new, timer)) => self.converted.insert(new, Arc::new(timer)),
+                Err(obstacle) => {
+                    probe::reached("world: an upgrade could not convert a failed timer");
+                    let form = stranded.entry(obstacle).or_insert_with(|| {
+                        HashedForm::new(Arc::new(TimerForm {
+                            obstacle: Some(obstacle.to_owned()),
+                            ..TimerForm::clone(form)
+                        }))
+                    });
+                    self.converted.insert(form, timer.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The timer with its new row, or why it can have none.
+    fn convert(
+        &mut self,
+        timer: &FailedTimer,
+        descent: &Descent,
+        new: &HashedForm,
+    ) -> Result<Result<FailedTimer, &'static str>, LoadError> {
+        let old = self.plan.old.table(descent.from);
+        if has_stale_cursor(&self.plan.old, self.rekeyed, old, &timer.row) {
+            return Ok(Err(STALE_CURSOR));
+        }
+        if self.left_us == 0 {
+            return Ok(Err(TOO_COSTLY));
+        }
+        let (row, work_us) = match descent.function {
+            Some(function) => match (self.functions)(function, &timer.row) {
+                Ok(converted) => converted,
+                Err(LoadError::Invalid(_)) => {
+                    // A call that fails does not say what it used, and may have used its whole budget.
+                    let budget_us = self.plan.new.reducer(function).budget_us;
+                    self.spend(budget_us.unwrap_or(reprise_sandbox::DEFAULT_BUDGET_US));
+                    return Ok(Err(FUNCTION_FAILED));
+                }
+                Err(fault) => return Err(fault),
+            },
+            None => {
+                let mut row = Vec::new();
+                upgrade::reshape(&mut row, &descent.columns, &old.columns, &timer.row);
+                (Bytes::from(row), 0)
+            }
+        };
+        self.spend(work_us.saturating_add((row.len() >> 10) as u32));
+
+        let timer = FailedTimer {
+            row,
+            ..timer.clone()
+        };
+        let bytes = self.converted.bytes() + new.weight_with(&timer);
+        Ok(if !new.form().fits(&timer) {
+            Err(FUNCTION_FAILED)
+        } else if timer.row.len() > MAX_ROW_BYTES || bytes > MAX_CONVERTED_TIMER_BYTES {
+            Err(TOO_COSTLY)
+        } else {
+            Ok(timer)
+        })
+    }
+
+    fn spend(&mut self, work_us: u32) {
+        self.left_us = self.left_us.saturating_sub(work_us.into());
+    }
+}
