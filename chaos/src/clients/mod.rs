@@ -5,6 +5,7 @@
 //! and copy out the chain of deeds.
 
 mod caller;
+mod failed_timers;
 mod inspector;
 mod ledger;
 mod operator;
@@ -186,6 +187,8 @@ impl Load {
                 _ => operator::upgrade(seat, &other),
             });
             seat(&mut self.players, "operator".into(), operator)?;
+            let mender = Box::new(failed_timers::retry_failed_timers);
+            seat(&mut self.players, "mender".into(), mender)?;
             if target.is_fleet {
                 let shuffler = Box::new(operator::shuffle_read_copies);
                 seat(&mut self.players, "shuffler".into(), shuffler)?;
