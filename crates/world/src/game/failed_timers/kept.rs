@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use reprise_types::failed_timers::{FailedTimer, MAX_TIMERS_PER_REQUEST, TimerForm};
-use reprise_types::{Bytes, Position, probe, wire};
+use reprise_types::{Bytes, Position, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -146,7 +146,6 @@ impl FailedTimers {
         while self.bytes > MAX_FAILED_TIMER_BYTES
             && let Some((&form, heaviest)) = self.groups.iter().max_by_key(|(_, it)| it.bytes)
         {
-            probe::reached("world: a failed timer was discarded");
             let (&oldest, _) = heaviest
                 .timers
                 .first_key_value()

@@ -11,7 +11,7 @@ use reprise_store::Functions;
 use reprise_types::failed_timers::{FailedTimer, TimerForm};
 use reprise_types::limits::MAX_ROW_BYTES;
 use reprise_types::upgrade::{self, Descent, Plan};
-use reprise_types::{Bytes, TableId, probe};
+use reprise_types::{Bytes, TableId};
 
 use super::{FailedTimers, HashedForm, form_of, is_timers};
 use crate::game::upgrade::has_stale_cursor;
@@ -87,7 +87,6 @@ impl Converter<'_, '_> {
             match converted {
                 Ok((new, timer)) => self.converted.insert(new, Arc::new(timer)),
                 Err(obstacle) => {
-                    probe::reached("world: an upgrade could not convert a failed timer");
                     let form = stranded.entry(obstacle).or_insert_with(|| {
                         HashedForm::new(Arc::new(TimerForm {
                             obstacle: Some(obstacle.to_owned()),
