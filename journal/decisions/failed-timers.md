@@ -24,6 +24,9 @@ So the table that takes the most room loses its oldest, and a chatty table canno
 replicated state, named in the module's log, reported by the node and shown by the listing, and has a critical alert. The module's log line is a warning and not an error, because a staged publish
 stops at any error, and a game that fails timers by habit could then never be rolled out.
 
+My first version pushed timers out until the rest were within the bound. An upgrade that widens rows can leave them at twice that, so the next failure would have discarded
+tens of thousands at once. Now a failure pushes out only as much as it brings.
+
 ## Upgrades
 
 The cure is nearly always a new module, so kept rows must follow their table. Converting them when they are put back cannot work, since the functions of the modules in between

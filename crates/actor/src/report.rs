@@ -213,6 +213,10 @@ const DECLARED_LOST: &str =
 const RETIRED: &str = "this node has been retired; to join again, it needs an empty data folder";
 const CORRUPT_INPUT: &str =
     "an input was dropped, since memory has corrupted it here or on the node that sent it";
+const TIMER_FAILED: &str = "has failed on a timer, whose row is kept; see `reprise timers list`";
+const TIMERS_LOST: &str = "failed timers have been discarded for lack of room; mend the module, and retry or drop the rest";
+const SET_ASIDE: &str =
+    "a loss has been accepted, and what this node held is set aside in the files";
 const DISPUTED: &str = "stopped: its copies have different hashes, and no two agree";
 
 fn two_histories(out: &mut fmt::Formatter<'_>, voters: &[String]) -> fmt::Result {
@@ -297,14 +301,8 @@ impl fmt::Display for Report {
                 write!(out, "stopped: {shortfall}")
             }
             Self::Disputed { .. } => out.write_str(DISPUTED),
-            Self::TimerFailed { reducer, .. } => write!(
-                out,
-                "a timer for `{reducer}` has failed, and its row is kept; see `reprise timers list`"
-            ),
-            Self::TimersDiscarded { discarded, .. } => write!(
-                out,
-                "there is no room for more failed timers, and {discarded} have been discarded; mend the module, and retry or drop the rest"
-            ),
+            Self::TimerFailed { reducer, .. } => write!(out, "`{reducer}` {TIMER_FAILED}"),
+            Self::TimersDiscarded { discarded, .. } => write!(out, "{discarded} {TIMERS_LOST}"),
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }
@@ -316,10 +314,7 @@ impl fmt::Display for Report {
                 write!(out, "moving to {}", voters.join(", "))
             }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
-            Self::SetAside { prefix, .. } => write!(
-                out,
-                "a loss has been accepted, and what this node held is set aside in the files {prefix}*"
-            ),
+            Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
             Self::Drained => write!(out, "every world has been handed over"),
         }

@@ -65,12 +65,8 @@ pub enum ToExecutor {
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
     Logs { ticket: Ticket, after: Position },
-    /// Asks for a page of the failed timers.
-    FailedTimers {
-        ticket: Ticket,
-        table: Option<String>,
-        after: Position,
-    },
+    /// Asks for a page of the failed timers: those of one table if it is named, and after a position.
+    FailedTimers(Ticket, Option<String>, Position),
 }
 
 /// A player whom the game's `connect` is to be asked about.

@@ -85,6 +85,8 @@ pub(crate) const MAX_CONVERTED_TIMER_BYTES: u64 = 2 * MAX_FAILED_TIMER_BYTES;
 pub(crate) const MAX_RESTORED_TIMER_BYTES: u64 = 4 * MAX_FAILED_TIMER_BYTES;
 /// What a failed timer weighs beside its encoding.
 pub(crate) const FAILED_TIMER_BYTES: u64 = 192;
+/// What each table of failed timers weighs beside its columns. Some work visits them all, and this keeps them few.
+pub(crate) const TIMER_FORM_BYTES: u64 = 4 << 10;
 /// How much of a failed timer's error is kept.
 pub const MAX_TIMER_MESSAGE_BYTES: usize = 512;
 

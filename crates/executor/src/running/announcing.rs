@@ -44,15 +44,7 @@ impl Running {
             .iter()
             .map(|it| u64::from(it.work_us))
             .sum::<u64>();
-        self.logs.extend(self.output.logs.drain(..));
-        // A staged publish looks for errors, so no amount of chatter may push out the last.
-        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
-        if let Some(error) = dropped
-            .filter(|it| it.level == LogLevel::Error)
-            .max_by_key(|it| it.position)
-        {
-            self.logs.push_front(error);
-        }
+        self.keep_logs();
         self.output.clear();
         self.output_bytes = 0;
         if self.unfinished.is_some() {
@@ -129,6 +121,18 @@ impl Running {
                 ..self.fault(corruption)
             }
         })
+    }
+
+    fn keep_logs(&mut self) {
+        self.logs.extend(self.output.logs.drain(..));
+        // A staged publish looks for errors, so no amount of chatter may push out the last.
+        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        if let Some(error) = dropped
+            .filter(|it| it.level == LogLevel::Error)
+            .max_by_key(|it| it.position)
+        {
+            self.logs.push_front(error);
+        }
     }
 
     /// It comes before their answers, which end their reservations.

@@ -43,11 +43,9 @@ impl Running {
                     },
                 ))
             }
-            ToExecutor::FailedTimers {
-                ticket,
-                table,
-                after,
-            } => Some(self.answer(ticket, self.list_failed_timers(table.as_deref(), after))),
+            ToExecutor::FailedTimers(ticket, table, after) => {
+                Some(self.answer(ticket, self.list_failed_timers(table.as_deref(), after)))
+            }
             ToExecutor::Blame(viewer) => self.read_limiter.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
             ToExecutor::Query {

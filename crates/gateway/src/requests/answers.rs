@@ -1,7 +1,8 @@
 //! What a request does once a world has answered its input.
 
 use reprise_actor::{Effect, RequestKind, Ticket};
-use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId, json};
+use reprise_types::json::from_unreadable_result;
+use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId};
 
 use super::{PendingRequest, Requester, Wait};
 use crate::{Gateway, describe};
@@ -45,15 +46,10 @@ impl Gateway {
             .on_answer(self.now.since(*proposed_at));
         // Only a call has a value, whatever a receipt that came with a restore may say.
         let is_call = matches!(pending.kind, RequestKind::Call { .. });
-        let returns = match (recalled.filter(|_| is_call), answer) {
-            (Some(None), Answer::Ran(Outcome { position, .. })) => {
-                return self.respond(
-                    pending.requester,
-                    Ok(json::from_unreadable_result(*position)),
-                );
-            }
-            (recalled, _) => recalled.flatten().unwrap_or(returns),
-        };
+        if let (true, Some(None), Answer::Ran(it)) = (is_call, recalled, answer) {
+            return self.respond(pending.requester, Ok(from_unreadable_result(it.position)));
+        }
+        let returns = recalled.flatten().filter(|_| is_call).unwrap_or(returns);
         if is_call && matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient)
         {
             return self.call_again(from, pending);

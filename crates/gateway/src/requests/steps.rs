@@ -157,18 +157,7 @@ impl Gateway {
                 pending.caller,
                 None,
             ))),
-            RequestKind::Sql {
-                freshness: Freshness::Latest,
-                ..
-            }
-            | RequestKind::Outline { .. }
-            | RequestKind::Schema
-            | RequestKind::FailedTimers { .. }
-            | RequestKind::Publish(_)
-                if !is_synced =>
-            {
-                Ok(self.sync(world, ticket))
-            }
+            kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, pending) => Ok(self.admit(world, ticket, pending)),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
@@ -186,17 +175,10 @@ impl Gateway {
                 self.catalog(world, pending)?.schema(),
             ))),
             &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
-            &RequestKind::FailedTimers { ref table, after } => {
-                let table = table.clone();
-                Ok(self.ask(
-                    world,
-                    ToExecutor::FailedTimers {
-                        ticket,
-                        table,
-                        after,
-                    },
-                ))
-            }
+            RequestKind::FailedTimers { table, after } => Ok(self.ask(
+                world,
+                ToExecutor::FailedTimers(ticket, table.clone(), *after),
+            )),
             RequestKind::DisposeOfTimers { order, .. } => {
                 let action = Action::FailedTimers(order.clone());
                 self.propose(world, ticket, pending, action, TimerOrder::result_type())
@@ -409,5 +391,18 @@ impl Gateway {
             .catalog
             .clone()
             .ok_or_else(|| unknown_world(&pending.name))
+    }
+}
+
+/// Whether this copy must have caught up with every acknowledged write before it answers.
+fn reads_the_latest(kind: &RequestKind) -> bool {
+    use RequestKind::{FailedTimers, Outline, Publish, Schema, Sql};
+
+    match kind {
+        Sql { freshness, .. } => *freshness == Freshness::Latest,
+        _ => matches!(
+            kind,
+            Outline { .. } | Schema | FailedTimers { .. } | Publish(_)
+        ),
     }
 }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
-use reprise_types::{Answer, Bytes, ErrorCode, Features, Identity, Outcome, SessionId, probe};
+use reprise_types::{
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, SessionId, probe,
+};
 
 use crate::game::in_steps;
 use crate::keys::Keys;
@@ -65,13 +67,9 @@ impl World {
         }))
     }
 
-    pub(super) fn take_restoration(
-        &mut self,
-        step: &Restoration,
-        caller: Identity,
-        out: &mut Output,
-    ) -> Result<Answer, HostFault> {
-        let refuse = |code: ErrorCode, problem: &str| Ok(Answer::NeverRuns(code.because(problem)));
+    /// Fails if this caller may not take the step here, whatever it holds.
+    fn check_restoration(&self, step: &Restoration, caller: Identity) -> Result<(), Error> {
+        let refuse = |code: ErrorCode, problem: &str| Err(code.because(problem));
         if self.is_published() && !probe::planted("restore-over-live-world") {
             let problem =
                 "that world is live, and a restore never overwrites one; choose a new name";
@@ -92,7 +90,18 @@ impl World {
                            under its own name, or with the cluster's admin token";
             return refuse(ErrorCode::Forbidden, problem);
         }
+        Ok(())
+    }
 
+    pub(super) fn take_restoration(
+        &mut self,
+        step: &Restoration,
+        caller: Identity,
+        out: &mut Output,
+    ) -> Result<Answer, HostFault> {
+        if let Err(error) = self.check_restoration(step, caller) {
+            return Ok(Answer::NeverRuns(error));
+        }
         let taken = match step {
             Restoration::Begin {
                 module,
@@ -143,7 +152,7 @@ impl World {
             }
         };
         if let Err(problem) = taken {
-            return refuse(ErrorCode::BadArguments, &problem);
+            return Ok(Answer::NeverRuns(ErrorCode::BadArguments.because(problem)));
         }
         let (position, result) = (self.clock.position, Ok(Bytes::new()));
         Ok(Answer::Ran(Outcome { position, result }))

@@ -10,7 +10,6 @@ use reprise_node::{
     Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
-use reprise_types::failed_timers::Disposal;
 use reprise_types::input::Staging;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::membership::EntryId;
@@ -25,7 +24,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::HttpRequest;
 use super::bodies::{Collector, put_off};
-use super::failed_timers::{self, MAX_ORDER_BYTES};
+use super::failed_timers;
 use super::restoration::restoration;
 use crate::limits::{
     BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, SMALL_BODY_BYTES,
@@ -207,21 +206,7 @@ async fn of_world(
         (method @ ("PUT" | "DELETE"), ["fence"]) => {
             RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
         }
-        ("GET", ["failed-timers"]) => RequestKind::FailedTimers {
-            table: parameter(http, "table")?,
-            after: Position(parameter(http, "after")?.unwrap_or(0)),
-        },
-        ("POST", &["failed-timers", verb @ ("retry" | "drop")]) => {
-            let disposal = if verb == "retry" {
-                Disposal::Retry
-            } else {
-                Disposal::Drop
-            };
-            RequestKind::DisposeOfTimers {
-                order: failed_timers::order(disposal, &body(http, MAX_ORDER_BYTES).await?)?,
-                key: header(http, "Idempotency-Key")?.map(str::to_owned),
-            }
-        }
+        (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),
     })
@@ -275,14 +260,14 @@ fn steps(path: &str) -> Vec<&str> {
     path.trim_matches('/').splitn(6, '/').collect()
 }
 
-fn unknown_path(http: &HttpRequest) -> Error {
+pub(super) fn unknown_path(http: &HttpRequest) -> Error {
     let (method, path) = (http.method(), http.uri().path());
     ErrorCode::UnknownPath.because(format!(
         "there is no `{method} {path}`; see docs/reference/http.md"
     ))
 }
 
-fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {
+pub(super) fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {
     let text = http.headers().get(name).map(|value| value.to_str());
     (text.transpose()).map_err(|_| malformed(format!("the {name} header is not ASCII")))
 }

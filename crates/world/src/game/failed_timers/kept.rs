@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::fingerprint::Fingerprint;
-use crate::limits::{FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES};
+use crate::limits::{FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES, TIMER_FORM_BYTES};
 
 /// A failed timer, with the form of its row.
 pub type KeptTimer = (Arc<TimerForm>, Arc<FailedTimer>);
@@ -26,6 +26,8 @@ pub struct FailedTimers {
     groups: BTreeMap<u128, Group>,
     /// The weight of the groups' forms and timers.
     bytes: u64,
+    /// How many timers the groups have.
+    count: u64,
     /// How many timers have ever been pushed out for lack of room.
     discarded: u64,
 }
@@ -51,7 +53,7 @@ pub(super) struct HashedForm {
 
 impl HashedForm {
     pub(super) fn new(form: Arc<TimerForm>) -> Self {
-        let (hash, bytes) = measure(&form);
+        let (hash, bytes) = measure_form(&form);
         Self { form, hash, bytes }
     }
 
@@ -68,7 +70,7 @@ impl HashedForm {
 impl FailedTimers {
     /// How many are kept.
     pub fn count(&self) -> u64 {
-        self.groups.values().map(|it| it.timers.len() as u64).sum()
+        self.count
     }
 
     /// How many have ever been pushed out for lack of room.
@@ -76,7 +78,7 @@ impl FailedTimers {
         self.discarded
     }
 
-    /// What they weigh, which is kept within [`MAX_FAILED_TIMER_BYTES`].
+    /// What they weigh. No failure takes it further past [`MAX_FAILED_TIMER_BYTES`].
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -127,7 +129,7 @@ impl FailedTimers {
         let (hash, bytes) = measure(&timer);
         (group.hash, group.bytes) = (group.hash.wrapping_add(hash), group.bytes + bytes);
         group.timers.insert(timer.id, timer);
-        self.bytes += bytes;
+        (self.bytes, self.count) = (self.bytes + bytes, self.count + 1);
     }
 
     pub(super) fn remove(&mut self, id: Position) {
@@ -140,10 +142,12 @@ impl FailedTimers {
         }
     }
 
-    /// Pushes timers out until the rest are within the bound, and returns their ids.
-    pub(super) fn make_room(&mut self) -> Vec<Position> {
-        let mut ids = Vec::new();
-        while self.bytes > MAX_FAILED_TIMER_BYTES
+    /// Adds a timer that has just failed, and returns the ids of those that it pushes out. A collection that an
+    /// upgrade has taken past the bound loses only as much as it gains.
+    pub(super) fn keep(&mut self, form: &HashedForm, timer: FailedTimer) -> Vec<Position> {
+        let (most_bytes, mut ids) = (self.bytes.max(MAX_FAILED_TIMER_BYTES), Vec::new());
+        self.insert(form, Arc::new(timer));
+        while self.bytes > most_bytes
             && let Some((&form, heaviest)) = self.groups.iter().max_by_key(|(_, it)| it.bytes)
         {
             let (&oldest, _) = heaviest
@@ -177,8 +181,9 @@ impl FailedTimers {
         group.hash = group.hash.wrapping_sub(hash);
         group.bytes = group.bytes.saturating_sub(bytes);
         self.bytes = self.bytes.saturating_sub(bytes);
+        self.count = self.count.saturating_sub(1);
         if group.timers.is_empty() {
-            self.bytes = self.bytes.saturating_sub(measure(&group.form).1);
+            self.bytes = self.bytes.saturating_sub(measure_form(&group.form).1);
             self.groups.remove(&form);
         }
     }
@@ -207,21 +212,27 @@ impl FailedTimers {
     pub(crate) fn is_sound(&self) -> bool {
         let mut total = 0;
         let are_sound = self.groups.iter().all(|(&key, group)| {
-            let (form_hash, form_bytes) = measure(&group.form);
-            let sums = (group.timers.values().map(measure))
+            let (form_hash, form_bytes) = measure_form(&group.form);
+            let sums = (group.timers.values().map(|it| measure(it)))
                 .fold((0, 0), |sum, it| (it.0.wrapping_add(sum.0), sum.1 + it.1));
             total += form_bytes + sums.1;
             (form_hash, sums) == (key, (group.hash, group.bytes))
                 && !group.timers.is_empty()
                 && (group.timers.iter()).all(|(&id, it)| id == it.id && group.form.fits(it))
         });
-        are_sound && total == self.bytes
+        let count: usize = self.groups.values().map(|it| it.timers.len()).sum();
+        are_sound && (total, count as u64) == (self.bytes, self.count)
     }
 }
 
-/// The hash and the weight of a timer or a form.
-fn measure(item: &(impl Serialize + ?Sized)) -> (u128, u64) {
-    let encoded = wire::encode(item);
+fn measure_form(form: &TimerForm) -> (u128, u64) {
+    let encoded = wire::encode(form);
+    (xxh3_128(&encoded), TIMER_FORM_BYTES + encoded.len() as u64)
+}
+
+/// A timer's hash and weight.
+fn measure(timer: &FailedTimer) -> (u128, u64) {
+    let encoded = wire::encode(timer);
     (
         xxh3_128(&encoded),
         FAILED_TIMER_BYTES + encoded.len() as u64,

@@ -61,12 +61,11 @@ impl Game {
             row: Bytes::copy_from_slice(row),
         };
         let form = form_of(self.tables().schema().table(table));
-        let kept = Arc::make_mut(&mut self.failed_timers);
-        kept.insert(&form, Arc::new(timer));
+        let discarded = Arc::make_mut(&mut self.failed_timers).keep(&form, timer);
 
         let mut message =
             format!("its row is kept as failed timer {id}; see `reprise timers list`");
-        if let discarded @ [oldest, ..] = &kept.make_room()[..] {
+        if let Some(oldest) = discarded.first() {
             let count = discarded.len();
             message += &format!(
                 ". There is no more room, so {count} had to be DISCARDED, beginning with failed timer {oldest}"
