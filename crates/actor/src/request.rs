@@ -185,7 +185,8 @@ pub struct Publication {
     pub module: Bytes,
     /// The largest budget that a reducer may declare, if that is to change.
     pub ceiling_us: Option<u32>,
-    /// Each `table` and `table.column` whose data it may destroy.
+    /// Each `table` and `table.column` whose data it may destroy, and a waiver for each declaration that it may
+    /// leave unused.
     pub destroy: Vec<String>,
     /// Publishes with the same key run once between them, so a late retry cannot undo a later one.
     pub key: Option<String>,

@@ -319,7 +319,8 @@ pub enum Action {
         metering: u32,
         /// Sets the largest budget that a reducer may declare, in nominal microseconds.
         ceiling_us: Option<u32>,
-        /// Each `table` and `table.column` whose data it may destroy.
+        /// Each `table` and `table.column` whose data it may destroy, and a [waiver](crate::upgrade::waiver) for
+        /// each declaration that it may leave unused.
         destroy: Vec<String>,
     },
     /// Takes a step towards giving a new world the state that another once had.

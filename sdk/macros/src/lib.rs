@@ -2,6 +2,7 @@
 
 mod data;
 mod migration;
+mod reads;
 mod reducer;
 mod table;
 #[cfg(test)]

@@ -76,7 +76,7 @@ fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
                 signature: || (::std::vec![#(#fields),*], <#returns::Value as __sdk::Data>::ty()),
                 budget_us: #budget_us,
                 timers: #timers,
-                mentions: &[],
+                reads: &[],
                 run: |__tx, __arguments| {
                     #returns::packed(#function(__tx, #(__sdk::unpack::<#types>(__arguments)),*))
                 },

@@ -99,8 +99,8 @@ pub struct ReducerDeclaration {
     pub budget_us: Option<u32>,
     /// Gives the table whose rows make it run.
     pub timers: Option<fn() -> &'static TableDeclaration>,
-    /// The names in a migration function's source. It is taken to read the old columns that are among them.
-    pub mentions: &'static [&'static str],
+    /// The fields of its old row that a migration function is seen to use for the new one.
+    pub reads: &'static [&'static str],
     /// Unpacks the arguments, runs it and packs the result.
     pub run: fn(&mut Tx, &mut Reader<'_>) -> Result<Vec<u8>>,
 }

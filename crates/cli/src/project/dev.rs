@@ -41,6 +41,9 @@ pub(crate) struct Dev {
     /// Let a save drop tables and columns, and their data
     #[arg(long)]
     destroy: bool,
+    /// Go ahead although this migration function, or the `was` that gives this name, does nothing
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = crate::api::path_step)]
+    allow_unused: Vec<String>,
     /// The language of the bindings
     #[arg(long, short, default_value = "typescript")]
     language: LanguageName,
@@ -92,6 +95,7 @@ impl Dev {
         let release = Release {
             module: read_module(&self.folder, output)?,
             ceiling_us: None,
+            allow_unused: self.allow_unused.clone(),
         };
         let plan = Plan::ask(target.clone(), &release)?;
         plan.check_consent(self.destroy)?;

@@ -34,6 +34,9 @@ pub(crate) struct Publish {
     /// Go ahead although the plan drops tables or columns, and their data
     #[arg(long)]
     destroy: bool,
+    /// Go ahead although this migration function, or the `was` that gives this name, does nothing
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = path_step)]
+    allow_unused: Vec<String>,
     /// The most work that a reducer may declare, in microseconds
     #[arg(long)]
     ceiling_us: Option<u32>,
@@ -58,6 +61,7 @@ impl Publish {
         let release = Release {
             module: read_module(&self.path, output)?,
             ceiling_us: self.ceiling_us,
+            allow_unused: self.allow_unused.clone(),
         };
         let targets = self.targets()?;
 

@@ -18,12 +18,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Release {
     pub(crate) module: Vec<u8>,
     pub(crate) ceiling_us: Option<u32>,
+    /// The migration functions and former names that may have no effect.
+    pub(crate) allow_unused: Vec<String>,
 }
 
 impl Release {
     pub(super) fn request(&self, parameters: &str) -> Request {
         let ceiling = self.ceiling_us.map(|it| format!("&ceiling_us={it}"));
-        let path = format!("publish?{parameters}{}", ceiling.unwrap_or_default());
+        let mut path = format!("publish?{parameters}{}", ceiling.unwrap_or_default());
+        if !self.allow_unused.is_empty() {
+            path += &format!("&allow_unused={}", self.allow_unused.join(","));
+        }
         Request::post(path, self.module.clone())
     }
 

@@ -56,6 +56,30 @@ fn a_publish_stops_at_a_migration_that_would_not_run_and_names_one_that_is_left_
 }
 
 #[test]
+fn a_migration_that_would_not_run_can_be_waived_by_name_but_that_allows_no_loss() {
+    let stage = workshop();
+    stage.run("open", json!({"id": 1, "gold": 3, "silver": 4}));
+    let waive = |name, more: &[&str]| {
+        publish(
+            &stage,
+            "workshop-slip",
+            &[&["--allow-unused", name], more].concat(),
+        )
+    };
+
+    assert_says(
+        waive("another", &["--destroy"]).unwrap_err(),
+        "add --allow-unused add_up",
+    );
+    assert_says(waive("add_up", &[]).unwrap_err(), "this would destroy");
+    assert_says(
+        waive("add_up", &["--destroy"]).unwrap(),
+        "note: `add_up` is not used",
+    );
+    assert_eq!(stage.rows("SELECT total FROM purse"), json!([{"total": 0}]));
+}
+
+#[test]
 fn failed_timers_outlast_restarts_a_fork_and_an_upgrade_and_are_then_retried_or_dropped() {
     let mut stage = workshop();
     for gold in [1, 30, 250] {

@@ -73,14 +73,16 @@ impl Gateway {
         );
         let (live, revision) = (live.as_deref(), revision.unwrap_or_default());
         if publication.until == Until::Planned {
-            return pending.show_plan(live, revision, self.nonce_of(world));
+            return pending.show_plan(live, &publication.destroy, revision, self.nonce_of(world));
         }
         let publish = action_of(publication);
         // The world will check this too, but only once every copy has compiled the module.
-        let consent = pending.plan(live).and_then(|(plan, _)| {
-            let consent = plan.check_consent(&publication.destroy, revision);
-            consent.map_err(|problem| ErrorCode::BadModule.because(problem))
-        });
+        let consent = pending
+            .plan(live, &publication.destroy)
+            .and_then(|(plan, _)| {
+                let consent = plan.check_consent(&publication.destroy, revision);
+                consent.map_err(|problem| ErrorCode::BadModule.because(problem))
+            });
         if let Err(error) = consent {
             let (packing, returns) = pending.look_for_receipt(world, error)?;
             let digest = Some(reprise_world::hash_of_action(&publish));
@@ -155,12 +157,16 @@ impl Gateway {
 
 impl PendingRequest {
     /// The plan, and a sentence for each of the module's declarations that it has no use for.
-    fn plan(&self, live: Option<&Catalog>) -> Result<(Plan, Vec<String>), Error> {
+    fn plan(
+        &self,
+        live: Option<&Catalog>,
+        consents: &[String],
+    ) -> Result<(Plan, Vec<String>), Error> {
         let module = self.compiled.as_ref().expect("a publish is compiled first");
         let refuse = |problem| ErrorCode::BadModule.because(problem);
         let reviewed = live
             .and_then(Catalog::version)
-            .map(|live| review(live, module.version()));
+            .map(|live| review(live, module.version(), consents));
         let unused = reviewed.transpose().map_err(refuse)?.unwrap_or_default();
 
         let old = live.map(|it| it.schema().clone()).unwrap_or_default();
@@ -171,10 +177,11 @@ impl PendingRequest {
     pub(super) fn show_plan(
         &self,
         live: Option<&Catalog>,
+        consents: &[String],
         revision: Revision,
         nonce: Option<String>,
     ) -> Stepped {
-        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live)?);
+        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live, consents)?);
         let mut steps = if is_new {
             Vec::new()
         } else {

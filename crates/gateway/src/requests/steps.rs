@@ -105,7 +105,7 @@ impl Gateway {
             }
             (None, _) if pending.nonce.is_some() => Err(pending.unknown_world()),
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
-                pending.show_plan(None, self.directory.revision(), None)
+                pending.show_plan(None, &[], self.directory.revision(), None)
             }
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
                 let nonce = self.random.random();

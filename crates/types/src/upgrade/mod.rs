@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::plan::{Descent, Plan, is_within};
-pub use self::review::{Version, review};
+pub use self::review::{Version, review, waiver};
 pub use self::steps::Step;
 use crate::{Field, NodeId, Position, Timestamp, row};
 

@@ -45,7 +45,7 @@ impl Registry {
 
     pub(super) fn heritage(&self) -> Vec<Heritage> {
         let mut all = Vec::from_iter(self.tables.iter().map(|it| heritage(it)));
-        for function in self.reducers.iter().filter(|it| !it.mentions.is_empty()) {
+        for function in self.reducers.iter().filter(|it| !it.reads.is_empty()) {
             if let [
                 Field {
                     name,
@@ -56,7 +56,7 @@ impl Registry {
             {
                 let read = columns
                     .iter()
-                    .filter(|it| function.mentions.contains(&it.name.as_str()));
+                    .filter(|it| function.reads.contains(&it.name.as_str()));
                 (heritage.reads).extend(read.map(|it| (function.name.into(), it.name.clone())));
             }
         }

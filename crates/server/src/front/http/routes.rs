@@ -177,10 +177,18 @@ async fn of_world(
                 module => module?,
             };
             let destroy = parameter::<String>(http, "destroy")?.unwrap_or_default();
+            let unused = parameter::<String>(http, "allow_unused")?.unwrap_or_default();
+            let waivers = unused
+                .split_terminator(',')
+                .map(reprise_types::upgrade::waiver);
             RequestKind::Publish(Publication {
                 module: module.into(),
                 ceiling_us: parameter(http, "ceiling_us")?,
-                destroy: destroy.split_terminator(',').map(str::to_owned).collect(),
+                destroy: destroy
+                    .split_terminator(',')
+                    .map(str::to_owned)
+                    .chain(waivers)
+                    .collect(),
                 key: header(http, "Idempotency-Key")?.map(str::to_owned),
                 until: until(http)?,
             })

@@ -2,7 +2,9 @@
 //!
 //! A module serves worlds of many ages, so most such declarations are only left over, and the plan lists
 //! them. But one that the live module lacks was written since, and if there is a change that it could have
-//! been meant for, passing over it would give wrong rows. Then the publish is refused.
+//! been meant for, passing over it would give wrong rows. Then the publish is refused. The two
+//! schemas cannot always tell a slip from a rollback or a skipped version, so a publish may waive a
+//! declaration by name.
 
 #[cfg(test)]
 mod tests;
@@ -25,9 +27,19 @@ pub struct Version<'a> {
     pub declarations: &'a Declarations,
 }
 
+/// The entry in a publish's list of consents that lets a migration function or a former name go unused. No
+/// table or column can have such a name.
+pub fn waiver(name: &str) -> String {
+    format!("unused:{name}")
+}
+
 /// Returns a sentence for each declaration of `next` that does nothing to a world that has `live`. It
-/// fails if one of them looks meant for this upgrade, and says how to mend it.
-pub fn review(live: Version<'_>, next: Version<'_>) -> Result<Vec<String>, String> {
+/// fails if one of them looks meant for this upgrade and has no [`waiver`] in `consents`, and says how to mend it.
+pub fn review(
+    live: Version<'_>,
+    next: Version<'_>,
+    consents: &[String],
+) -> Result<Vec<String>, String> {
     let ancestors = table_ancestors(live.schema, next.schema, &next.declarations.heritage);
     let kept = BTreeSet::from_iter(ancestors.iter().flatten().map(|id| usize::from(id.0)));
     let dropped = (live.schema.tables.iter().enumerate())
@@ -35,6 +47,7 @@ pub fn review(live: Version<'_>, next: Version<'_>) -> Result<Vec<String>, Strin
     let mut review = Review {
         live,
         next,
+        consents: consents.iter().collect(),
         dropped: DroppedTables::new(dropped.map(|(_, table)| table)),
         unused: Vec::new(),
     };
@@ -51,6 +64,7 @@ pub fn review(live: Version<'_>, next: Version<'_>) -> Result<Vec<String>, Strin
 struct Review<'a> {
     live: Version<'a>,
     next: Version<'a>,
+    consents: BTreeSet<&'a String>,
     dropped: DroppedTables<'a>,
     unused: Vec<String>,
 }
@@ -62,14 +76,31 @@ impl Review<'_> {
         let heritage = self.next.heritage_of(&new.name);
 
         if let Some(was) = heritage.and_then(|it| it.was.as_ref()) {
-            self.former_table_name(old, new, was)?;
+            let judged = self.former_table_name(old, new, was);
+            judged.or_else(|problem| self.waive(was, new, &problem))?;
         }
         for (other, takes) in self.next.functions_for(&new.name) {
             if function.is_none_or(|it| it.name != other.name) {
-                self.idle_function((other, takes), function, old, new)?;
+                let judged = self.idle_function((other, takes), function, old, new);
+                judged.or_else(|problem| self.waive(&other.name, new, &problem))?;
             }
         }
         heritage.map_or(Ok(()), |it| self.columns(it, function, old, new))
+    }
+
+    /// Lists a declaration that looks meant for this upgrade if the publish waives it, and otherwise fails.
+    fn waive(&mut self, name: &str, table: &Table, problem: &str) -> Result<(), String> {
+        if !self.consents.contains(&waiver(name)) {
+            return Err(format!(
+                "{problem}. If this world has skipped a version, publish that one first. If it is right \
+                 that the declaration does nothing here, as in a rollback, add --allow-unused {name}"
+            ));
+        }
+        let table = &table.name;
+        (self.unused).push(format!(
+            "`{name}` is not used for `{table}`, as this publish allows"
+        ));
+        Ok(())
     }
 
     fn former_table_name(
@@ -220,8 +251,11 @@ impl Review<'_> {
                 continue;
             }
             // A function makes the whole row, so then no data rests on a former name.
-            if let (Some(old), Some(ancestors), None) = (old, &ancestors, function) {
-                self.check_renaming(renaming, (old, new), ancestors)?;
+            if let (Some(old), Some(ancestors), None) = (old, &ancestors, function)
+                && let Err(problem) = self.check_renaming(renaming, (old, new), ancestors)
+            {
+                self.waive(was, new, &problem)?;
+                continue;
             }
             let reason = match (old, ancestor(column)) {
                 (None, _) => "the table is new",

@@ -101,9 +101,13 @@ impl Module {
         }
     }
 
-    fn then(&self, mut next: Self) -> Result<Vec<String>, String> {
+    fn then(&self, next: Self) -> Result<Vec<String>, String> {
+        self.then_with(next, &[])
+    }
+
+    fn then_with(&self, mut next: Self, consents: &[String]) -> Result<Vec<String>, String> {
         next.declarations.module = [1; 32];
-        review(self.version(), next.version())
+        review(self.version(), next.version(), consents)
     }
 
     fn plan(&self, next: &Self) -> Plan {
@@ -326,6 +330,48 @@ fn a_former_name_that_has_been_applied_may_stay_even_once_it_is_used_again() {
 }
 
 #[test]
+fn a_rollback_or_a_skipped_version_that_looks_like_a_slip_goes_ahead_once_its_declaration_is_waived()
+ {
+    let wallet = Module::default().table("wallet", "id gold").was("pouch");
+    let honest = [
+        // Rollbacks, from releases that removed the declaration and added a column.
+        (
+            "id gold gems",
+            purse("id gold").function("fold", "id gold silver"),
+            "fold",
+        ),
+        (
+            "id coins gold",
+            purse("id coins").column_was("coins", "gold"),
+            "gold",
+        ),
+        // Worlds that never had the version in between.
+        (
+            "id gold",
+            purse("id gold tin:u64").function("widen", "id gold tin"),
+            "widen",
+        ),
+        (
+            "id luck",
+            purse("id coins").column_was("coins", "gold"),
+            "gold",
+        ),
+        ("id gold", wallet, "pouch"),
+    ];
+    for (columns, next, name) in honest {
+        let live = purse(columns);
+        assert_refused(
+            live.then_with(next.clone(), &[waiver("another"), name.to_owned()]),
+            &[&format!("--allow-unused {name}")],
+        );
+        assert_listed(
+            live.then_with(next, &[waiver(name)]),
+            &[&format!("`{name}` is not used")],
+        );
+    }
+}
+
+#[test]
 fn a_default_is_listed_unless_it_fills_a_column() {
     let next = purse("id gold gems").default_of("gold").default_of("gems");
     assert_listed(
@@ -350,7 +396,7 @@ fn hooks_that_will_not_run_are_listed() {
     let module = with("refill", Trigger::Upgrade);
     assert_listed(module.then(module.clone()), &[]);
     assert_listed(
-        review(module.version(), module.version()),
+        review(module.version(), module.version(), &[]),
         &["`refill` is not run"],
     );
 }

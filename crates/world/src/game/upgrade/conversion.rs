@@ -29,23 +29,27 @@ struct Converter {
 }
 
 impl Conversion {
-    /// Loads the module and makes the plan. It reads no rows yet. If `live` is given, the module's
-    /// declarations are first [reviewed](review) against it.
+    /// Loads the module and makes the plan. It reads no rows yet. If `before` is given, the module's
+    /// declarations are first [reviewed](review) against it, under the consents that come with it.
     pub(super) fn new(
         wasm: &Bytes,
         terms: Terms,
         runtime: &Runtime,
         tables: &Tables,
-        live: Option<&Declarations>,
+        before: Option<(&Declarations, &[String])>,
         revision: Revision,
     ) -> Result<Self, LoadError> {
-        let before = live.map(|declarations| Version {
-            schema: tables.schema(),
-            declarations,
-        });
         let (live, module) = load(runtime, wasm, terms)?;
-        if let Some(before) = before {
-            review(before, module.version())?;
+        if let Some((declarations, consents)) = before {
+            let schema = tables.schema();
+            review(
+                Version {
+                    schema,
+                    declarations,
+                },
+                module.version(),
+                consents,
+            )?;
         }
         let schema = module.schema().clone();
         let plan = Plan::new(tables.schema().clone(), schema.clone(), module.heritage())?;

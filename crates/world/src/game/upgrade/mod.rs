@@ -90,7 +90,8 @@ impl Candidate {
     fn begin_converting(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
         let (runtime, tables) = (&game.runtime, game.tables());
         let is_reviewed = Features::at(revision).reviews_upgrade_declarations;
-        let live = game.declarations().filter(|_| is_reviewed).map(|it| &**it);
+        let live = game.declarations().filter(|_| is_reviewed);
+        let live = live.map(|it| (&**it, &self.destroy[..]));
         let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables, live, revision)?;
         conversion
             .migration
@@ -422,7 +423,7 @@ impl Game {
         if !self.is_published() {
             return self.found(wasm, terms, clock, out).map(|_| None);
         }
-        let live = self.declarations().map(|it| &**it);
+        let live = self.declarations().map(|it| (&**it, &[][..]));
         let mut conversion = Conversion::new(
             wasm,
             terms,
