@@ -234,6 +234,7 @@ fn an_upgrade_gives_a_kept_row_its_tables_new_columns() {
     let wider = with_alarms(|columns| columns.insert(3, Field::new("volume", Type::U16)));
     stage.upgrade(recorder::build(&wider, None), None).unwrap();
 
+    assert_eq!(stage.world.audit().finish(), Ok(()));
     assert_eq!(dispose(&mut stage, Disposal::Retry, &[id]).0, 1);
     assert_eq!(
         stage.rows::<(u8, Timestamp, Option<std::time::Duration>, u16, u8)>(ALARMS),

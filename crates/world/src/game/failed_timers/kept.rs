@@ -61,9 +61,33 @@ impl HashedForm {
         &self.form
     }
 
-    /// The most that adding this timer adds to the weight of a collection.
-    pub(super) fn weight_with(&self, timer: &FailedTimer) -> u64 {
-        self.bytes + measure(timer).1
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+/// Timers of one form that are gathered to be added together, which is far cheaper than one by one.
+#[derive(Default)]
+pub(super) struct TimerBatch {
+    timers: Vec<(Position, Arc<FailedTimer>)>,
+    bytes: u64,
+    hash: u128,
+    scratch: Vec<u8>,
+}
+
+impl TimerBatch {
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Adds a timer unless it weighs more than `room_bytes`, and says whether it did.
+    pub(super) fn push(&mut self, timer: FailedTimer, room_bytes: u64) -> bool {
+        let (hash, bytes) = measure_in(&mut self.scratch, &timer);
+        if bytes <= room_bytes {
+            (self.hash, self.bytes) = (self.hash.wrapping_add(hash), self.bytes + bytes);
+            self.timers.push((timer.id, Arc::new(timer)));
+        }
+        bytes <= room_bytes
     }
 }
 
@@ -117,7 +141,32 @@ impl FailedTimers {
     /// Adds a timer, or replaces the one that has its form and id. The caller sees to the bound.
     pub(super) fn insert(&mut self, form: &HashedForm, timer: Arc<FailedTimer>) {
         self.remove_from(form.hash, timer.id);
-        let group = self.groups.entry(form.hash).or_insert_with(|| {
+        let (hash, bytes) = measure(&timer);
+        let group = self.group_of(form);
+        (group.hash, group.bytes) = (group.hash.wrapping_add(hash), group.bytes + bytes);
+        group.timers.insert(timer.id, timer);
+        (self.bytes, self.count) = (self.bytes + bytes, self.count + 1);
+    }
+
+    /// Adds timers that a group has given up. The caller sees to the bound.
+    pub(super) fn insert_all(&mut self, form: &HashedForm, batch: TimerBatch) {
+        if batch.timers.is_empty() {
+            return;
+        }
+        // An upgrade may give a table the form that another group still has.
+        if self.groups.contains_key(&form.hash) {
+            return (batch.timers.into_iter()).for_each(|(_, timer)| self.insert(form, timer));
+        }
+        self.bytes += batch.bytes;
+        self.count += batch.timers.len() as u64;
+        let group = self.group_of(form);
+        (group.hash, group.bytes) = (batch.hash, batch.bytes);
+        group.timers = BTreeMap::from_iter(batch.timers);
+    }
+
+    /// The caller must leave a timer in it.
+    fn group_of(&mut self, form: &HashedForm) -> &mut Group {
+        self.groups.entry(form.hash).or_insert_with(|| {
             self.bytes += form.bytes;
             Group {
                 form: form.form.clone(),
@@ -125,11 +174,7 @@ impl FailedTimers {
                 bytes: 0,
                 hash: 0,
             }
-        });
-        let (hash, bytes) = measure(&timer);
-        (group.hash, group.bytes) = (group.hash.wrapping_add(hash), group.bytes + bytes);
-        group.timers.insert(timer.id, timer);
-        (self.bytes, self.count) = (self.bytes + bytes, self.count + 1);
+        })
     }
 
     pub(super) fn remove(&mut self, id: Position) {
@@ -148,12 +193,8 @@ impl FailedTimers {
         let (most_bytes, mut ids) = (self.bytes.max(MAX_FAILED_TIMER_BYTES), Vec::new());
         self.insert(form, Arc::new(timer));
         while self.bytes > most_bytes
-            && let Some((&form, heaviest)) = self.groups.iter().max_by_key(|(_, it)| it.bytes)
+            && let Some((oldest, form)) = self.oldest_of_heaviest_table()
         {
-            let (&oldest, _) = heaviest
-                .timers
-                .first_key_value()
-                .expect("no group is empty");
             self.remove_from(form, oldest);
             ids.push(oldest);
         }
@@ -161,13 +202,33 @@ impl FailedTimers {
         ids
     }
 
+    /// Its id and the hash of its form. All the forms of a table count together.
+    fn oldest_of_heaviest_table(&self) -> Option<(Position, u128)> {
+        let mut tables = BTreeMap::<&str, (u64, (Position, u128))>::new();
+        for (&form, group) in &self.groups {
+            let (&first, _) = group.timers.first_key_value().expect("no group is empty");
+            let (bytes, oldest) = tables
+                .entry(&group.form.table)
+                .or_insert((0, (first, form)));
+            *bytes += TIMER_FORM_BYTES + group.bytes;
+            *oldest = (first, form).min(*oldest);
+        }
+        tables.into_values().max().map(|(_, oldest)| oldest)
+    }
+
     /// A restore takes over the old world's count, so that a loss is not forgotten.
     pub(super) fn set_discarded(&mut self, discarded: u64) {
         self.discarded = discarded;
     }
 
-    pub(super) fn remove_from_form(&mut self, form: &HashedForm, id: Position) {
-        self.remove_from(form.hash, id);
+    /// Removes all the timers of a form, and returns the sum of their weights.
+    pub(super) fn remove_group(&mut self, form: &HashedForm) -> u64 {
+        let Some(group) = self.groups.remove(&form.hash) else {
+            return 0;
+        };
+        self.bytes = self.bytes.saturating_sub(form.bytes + group.bytes);
+        self.count = self.count.saturating_sub(group.timers.len() as u64);
+        group.bytes
     }
 
     fn remove_from(&mut self, form: u128, id: Position) {
@@ -232,9 +293,51 @@ fn measure_form(form: &TimerForm) -> (u128, u64) {
 
 /// A timer's hash and weight.
 fn measure(timer: &FailedTimer) -> (u128, u64) {
-    let encoded = wire::encode(timer);
-    (
-        xxh3_128(&encoded),
-        FAILED_TIMER_BYTES + encoded.len() as u64,
-    )
+    measure_in(&mut Vec::new(), timer)
+}
+
+fn measure_in(scratch: &mut Vec<u8>, timer: &FailedTimer) -> (u128, u64) {
+    scratch.clear();
+    wire::write(scratch, timer);
+    (xxh3_128(scratch), FAILED_TIMER_BYTES + scratch.len() as u64)
+}
+
+/// A timer's weight alone, which takes no encoding.
+pub(super) fn weigh(timer: &FailedTimer) -> u64 {
+    FAILED_TIMER_BYTES + wire::Size::of(timer).bytes as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{FailureKind, Field, Timestamp, Type};
+
+    use super::*;
+
+    #[test]
+    fn a_table_gets_no_larger_share_by_having_timers_of_several_forms() {
+        let mut kept = FailedTimers::default();
+        let mut fail = |table: &str, column: &str, ids: std::ops::Range<u64>| {
+            let form = HashedForm::new(Arc::new(TimerForm {
+                table: table.into(),
+                columns: vec![Field::new(column, Type::Bytes)],
+                obstacle: None,
+            }));
+            let timer = |id| FailedTimer {
+                id: Position(id),
+                time: Timestamp(0),
+                reducer: String::new(),
+                kind: FailureKind::Error,
+                message: String::new(),
+                row: vec![0; 100_000].into(),
+            };
+            Vec::from_iter(ids.flat_map(|id| kept.keep(&form, timer(id))))
+        };
+        fail("craft", "order", 0..70);
+        fail("blink", "before", 100..160);
+
+        let discarded = fail("blink", "after", 200..400);
+
+        assert_eq!(discarded[0], Position(100));
+        assert!(discarded.is_sorted());
+    }
 }

@@ -13,6 +13,7 @@ use reprise_types::limits::MAX_ROW_BYTES;
 use reprise_types::upgrade::{self, Descent, Plan};
 use reprise_types::{Bytes, TableId};
 
+use super::kept::{TimerBatch, weigh};
 use super::{FailedTimers, HashedForm, form_of, is_timers};
 use crate::game::upgrade::has_stale_cursor;
 use crate::limits::{FOLLOW_US, MAX_CONVERTED_TIMER_BYTES};
@@ -31,6 +32,8 @@ struct Converter<'a, 'f> {
     /// How much more work the functions may do, in nominal microseconds.
     left_us: u64,
     converted: FailedTimers,
+    /// The timers that have their new rows. They join the others last, once every old group has left.
+    batches: Vec<(HashedForm, TimerBatch)>,
 }
 
 impl FailedTimers {
@@ -47,9 +50,13 @@ impl FailedTimers {
             functions,
             left_us: FOLLOW_US,
             converted: self.clone(),
+            batches: Vec::new(),
         };
         for (form, timers) in self.groups().filter(|(form, _)| form.obstacle.is_none()) {
             converter.convert_group(form, timers)?;
+        }
+        for (form, batch) in converter.batches {
+            converter.converted.insert_all(&form, batch);
         }
         Ok(converter.converted)
     }
@@ -78,25 +85,38 @@ impl Converter<'_, '_> {
 
         let heir = heir.map(|(new, descent)| (form_of(new), descent));
         let (old, mut stranded) = (HashedForm::new(form.clone()), BTreeMap::new());
+        // Room is held for the timers that are still to come, since they stay even if they cannot be converted.
+        let mut held_bytes = self.converted.remove_group(&old);
+        held_bytes += self
+            .batches
+            .iter()
+            .map(|(form, it)| form.bytes() + it.bytes())
+            .sum::<u64>();
+        let mut batch = TimerBatch::default();
         for timer in timers {
-            self.converted.remove_from_form(&old, timer.id);
+            held_bytes = held_bytes.saturating_sub(weigh(timer));
             let converted = match &heir {
-                Some((new, descent)) => self.convert(timer, descent, new)?.map(|it| (new, it)),
+                Some((new, descent)) => self.convert(timer, descent, new)?.and_then(|timer| {
+                    let used = self.converted.bytes() + held_bytes + new.bytes() + batch.bytes();
+                    let room_bytes = MAX_CONVERTED_TIMER_BYTES.saturating_sub(used);
+                    batch
+                        .push(timer, room_bytes)
+                        .then_some(())
+                        .ok_or(TOO_COSTLY)
+                }),
                 None => Err(NO_TABLE),
             };
-            match converted {
-                Ok((new, timer)) => self.converted.insert(new, Arc::new(timer)),
-                Err(obstacle) => {
-                    let form = stranded.entry(obstacle).or_insert_with(|| {
-                        HashedForm::new(Arc::new(TimerForm {
-                            obstacle: Some(obstacle.to_owned()),
-                            ..TimerForm::clone(form)
-                        }))
-                    });
-                    self.converted.insert(form, timer.clone());
-                }
+            if let Err(obstacle) = converted {
+                let form = stranded.entry(obstacle).or_insert_with(|| {
+                    HashedForm::new(Arc::new(TimerForm {
+                        obstacle: Some(obstacle.to_owned()),
+                        ..TimerForm::clone(form)
+                    }))
+                });
+                self.converted.insert(form, timer.clone());
             }
         }
+        self.batches.extend(heir.map(|(new, _)| (new, batch)));
         Ok(())
     }
 
@@ -126,7 +146,7 @@ impl Converter<'_, '_> {
                 Err(fault) => return Err(fault),
             },
             None => {
-                let mut row = Vec::new();
+                let mut row = Vec::with_capacity(timer.row.len());
                 upgrade::reshape(&mut row, &descent.columns, &old.columns, &timer.row);
                 (Bytes::from(row), 0)
             }
@@ -135,12 +155,13 @@ impl Converter<'_, '_> {
 
         let timer = FailedTimer {
             row,
-            ..timer.clone()
+            reducer: timer.reducer.clone(),
+            message: timer.message.clone(),
+            ..*timer
         };
-        let bytes = self.converted.bytes() + new.weight_with(&timer);
         Ok(if !new.form().fits(&timer) {
             Err(FUNCTION_FAILED)
-        } else if timer.row.len() > MAX_ROW_BYTES || bytes > MAX_CONVERTED_TIMER_BYTES {
+        } else if timer.row.len() > MAX_ROW_BYTES {
             Err(TOO_COSTLY)
         } else {
             Ok(timer)
