@@ -24,6 +24,8 @@ So the table that takes the most room loses its oldest, and a chatty table canno
 replicated state, named in the module's log, reported by the node and shown by the listing, and has a critical alert. The module's log line is a warning and not an error, because a staged publish
 stops at any error, and a game that fails timers by habit could then never be rolled out.
 
+The share was at first by form and not by table, so a table with two forms got two shares, and could push out a smaller table's timers. Now its forms count together.
+
 My first version pushed timers out until the rest were within the bound. An upgrade that widens rows can leave them at twice that, so the next failure would have discarded
 tens of thousands at once. Now a failure pushes out only as much as it brings.
 
@@ -49,5 +51,8 @@ A call that succeeds does nothing new. The rest is from the development build, o
 
 The last is one stall at the switch, and over the 50 ms that an upgrade otherwise keeps to. It takes a full collection, whose alarm has been ringing. Converting in slices
 would need the collection to follow the frontier, as tables do. A persistent map would remove the 6.4 ms.
+
+A review took the old group out whole, encoded each timer once, and built the new tree in one go. Five such upgrades in a row, timed whole on a machine with a load of two to three
+times its cores, went from a median of 133 ms (118 to 190) to 61 ms (53 to 107). Reusing the encoding buffer gained nothing that showed above the noise. No release build was timed.
 
 The header's checksum is taken on the world's thread at each freeze. The failed timers are left out of it, and have their own, as sessions do. Otherwise every freeze would pay the 18 ms.

@@ -29,7 +29,11 @@ Three honest cases broke my first version of that:
   world's columns and one more that is unknown to both tables is for a later version. It is only listed, provided that nothing is dropped or retyped and each new column has
   an explicit default.
 
-There is no flag to override a refusal. A function that takes the world's exact columns always settles it, and the message gives that struct.
+At first there was no flag to override a refusal, since a function that takes the world's exact columns always settles it. A review found five honest publishes
+that were still refused: two rollbacks and three skipped versions. No finer rule can let them in. Rolling `id gold gems` back to a release whose function folds `silver`
+into `gold` has the very shape of misspelling a field. A rollback is also made in haste, from a built file, and removing a `was` as the message advised would lose data in the
+fleet's other worlds. So `--allow-unused NAME` waives one declaration, and allows no loss. It travels in the publish's list of consents, so the log's format is unchanged.
+A flag that waived them all would end up in scripts, as `--destroy` did.
 
 A function that changes no column is listed and does not stop the publish: nothing is lost, and such a function was documented as doing nothing. A `default` never
 stops one either. If it did, adding a forgotten default for the rest of a fleet would be refused by the canary that already has the column.
@@ -44,9 +48,11 @@ in its old struct, ignores it with `..`, and so loses it. Every old column has t
 | Any column that is passed | Deleting a column by accident, in a release that migrates another, loses it with no flag |
 | Run the function on changed rows, and see whether the result changes | A guess, from values that the function may reject |
 | An attribute that lists what is consumed | The right function would still be refused until it is annotated |
-| **The macro notes the names in the function's source** | A function that hands its whole argument to a helper still needs `--destroy` |
+| The macro notes the names in the function's source | `Metals { tin: 0 }`, `old.bank.tin`, an unused binding or `ensure!(old.tin < 100)` each let `tin` be lost with no flag |
+| **The macro follows the old row's fields into the result, from the last statement back** | A function that hands its whole argument to a helper still needs `--destroy` |
 
-It errs on the safe side, as do modules that were built with an earlier SDK: they need the flag as before.
+It errs on the safe side, as do modules that were built with an earlier SDK: they need the flag as before. It cannot see that a value which goes into the result
+is only partly kept, as in `old.items.len()`. That is the function's own meaning, and the plan still lists the column.
 
 ## A snapshot in the middle
 

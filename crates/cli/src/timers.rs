@@ -129,8 +129,7 @@ impl Selection {
                 format!("failed-timers/{verb}"),
                 json!({"ids": ids}).to_string(),
             );
-            let answer =
-                target.send(request.once_for(format!("{:032x}", rand::random::<u128>())))?;
+            let answer = target.send_once(request)?;
             done += answer["value"]["done"].as_u64().unwrap_or(0);
             refused.extend_from_slice(list(&answer["value"]["refused"]));
         }

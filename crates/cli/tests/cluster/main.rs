@@ -32,6 +32,7 @@ mod histories;
 mod identities;
 mod imports;
 mod in_doubt;
+mod inputs;
 mod lives;
 mod losses;
 mod monitoring;

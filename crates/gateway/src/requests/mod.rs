@@ -7,6 +7,7 @@ mod answers;
 mod by_name;
 mod cut_off;
 mod deletion;
+mod edits;
 mod failed_timers;
 mod fleet;
 mod inquiry;

@@ -7,7 +7,7 @@ use reprise_query::Catalog;
 use reprise_sandbox::{LoadError, METERING_VERSION, Module};
 use reprise_types::input::Action;
 use reprise_types::limits::MAX_MODULE_BYTES;
-use reprise_types::upgrade::{Plan, Stage, Standing, review};
+use reprise_types::upgrade::{Plan, Stage, Standing, is_waiver, review};
 use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Type, WorldId};
 use serde_json::json;
 
@@ -75,13 +75,21 @@ impl Gateway {
         if publication.until == Until::Planned {
             return pending.show_plan(live, &publication.destroy, revision, self.nonce_of(world));
         }
-        let publish = action_of(publication);
+        let mut publish = action_of(publication);
+        // Another publish may come first, and leave this one more to destroy than its plan has now.
+        if let Action::Publish { destroy, .. } = &mut publish
+            && self.may_mean_a_namesake(pending)
+        {
+            destroy.retain(|it| is_waiver(it));
+        }
         // The world will check this too, but only once every copy has compiled the module.
         let consent = pending
             .plan(live, &publication.destroy)
             .and_then(|(plan, _)| {
                 let consent = plan.check_consent(&publication.destroy, revision);
-                consent.map_err(|problem| ErrorCode::BadModule.because(problem))
+                consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
+                (plan.check_consent(&[], revision))
+                    .or_else(|_| self.require_nonce(pending, "destroy its data"))
             });
         if let Err(error) = consent {
             let (packing, returns) = pending.look_for_receipt(world, error)?;

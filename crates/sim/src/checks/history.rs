@@ -321,7 +321,7 @@ impl History {
     }
 
     fn note_refusal_of_restore(&mut self, input: &Input, output: &Output) {
-        let is_step = matches!(input, Input::Keyed(it) if matches!(it.action, Action::Restore(_)));
+        let is_step = matches!(input.keyed(), Some(it) if matches!(it.action, Action::Restore(_)));
         let is_refusal =
             |it: &Notice| matches!(it.body, NoticeBody::Answered(Answer::NeverRuns(_)));
         if is_step && output.notices.iter().any(is_refusal) {
@@ -335,8 +335,9 @@ impl History {
         };
         let (name, position, input) = (&self.name, self.replay.position(), &batch.inputs[0]);
         let mut told: Vec<_> = output.notices.iter().map(without_wording).collect();
-        let is_about_timers =
-            matches!(input, Input::Keyed(it) if matches!(it.action, Action::FailedTimers(_)));
+        let is_about_timers = input
+            .keyed()
+            .is_some_and(|it| matches!(it.action, Action::FailedTimers(_)));
         if is_about_timers {
             told.iter_mut().for_each(|(_, it)| drop_reasons(it));
         }
@@ -352,7 +353,8 @@ impl History {
         model.game.inspect(&model.state)?;
         self.admissions.ask(model);
 
-        let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
+        let is_repeat = step.runs.is_empty()
+            && matches!(input, Input::Call(_) | Input::Keyed(_) | Input::Dated(..));
         require!(
             if is_repeat { RunOnce } else { SerialOrder },
             (position, &told) == (model.position, &step.told),
@@ -365,6 +367,11 @@ impl History {
         if is_about_timers || output.published || step.runs.iter().any(|it| it.result.is_err()) {
             model.check_failed_timers(self.replay.failed_timers())?;
         }
+        require!(
+            RunOnce,
+            model.reused_key().is_none(),
+            "{name} takes a key with a date for new, though it has been used: {input:?}"
+        );
 
         let sent = output.events.iter().map(|event| &event.row[..]);
         let events = step.runs.iter().flat_map(|run| &run.events);

@@ -2,6 +2,7 @@
 //! transaction at a time.
 
 mod admission;
+mod edits;
 mod failed_timers;
 mod former;
 mod import;

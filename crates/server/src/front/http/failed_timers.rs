@@ -6,7 +6,8 @@ use reprise_types::{Error, ErrorCode, Position};
 use serde::Deserialize;
 
 use super::HttpRequest;
-use super::routes::{body, header, parameter, unknown_path};
+use super::options::parameter;
+use super::routes::{body, idempotency_key, unknown_path};
 
 /// Far more than the longest list of ids takes.
 const MAX_ORDER_BYTES: usize = 64 << 10;
@@ -31,7 +32,7 @@ pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<Re
     };
     Ok(RequestKind::DisposeOfTimers {
         order: order(disposal, &body(http, MAX_ORDER_BYTES).await?)?,
-        key: header(http, "Idempotency-Key")?.map(str::to_owned),
+        key: idempotency_key(http)?,
     })
 }
 

@@ -17,6 +17,7 @@ use crate::{Field, Reducer, Schema, Table, Trigger, Type};
 
 /// How many of the differences between a function's argument and a table are put into words.
 const DIFFERENCES_SHOWN: usize = 8;
+const WAIVER_PREFIX: &str = "unused:";
 
 /// A module's schema, with the rest of what it says about upgrades.
 #[derive(Clone, Copy)]
@@ -30,7 +31,12 @@ pub struct Version<'a> {
 /// The entry in a publish's list of consents that lets a migration function or a former name go unused. No
 /// table or column can have such a name.
 pub fn waiver(name: &str) -> String {
-    format!("unused:{name}")
+    format!("{WAIVER_PREFIX}{name}")
+}
+
+/// Whether a consent is a [`waiver`], and so allows nothing to be destroyed.
+pub fn is_waiver(consent: &str) -> bool {
+    consent.starts_with(WAIVER_PREFIX)
 }
 
 /// Returns a sentence for each declaration of `next` that does nothing to a world that has `live`. It
