@@ -112,6 +112,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.world }} has no room for more failed timers, and is discarding the oldest" }
 
+      - alert: NoRestoreDetection
+        expr: reprise_restore_detection == 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} would not notice being restored with its memory" }
+
       - alert: NearConnectionLimit
         expr: reprise_connections / reprise_connections_limit > 0.8
         for: 5m

@@ -2,10 +2,17 @@
 
 use reprise_actor::{Effect, RequestKind, Ticket};
 use reprise_types::json::from_unreadable_result;
-use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId};
+use reprise_types::{Answer, Error, ErrorCode, Outcome, Type, WorldId};
 
 use super::{PendingRequest, Requester, Wait};
 use crate::{Gateway, describe};
+
+/// A refusal of one copy of a request, while another copy may still run.
+fn in_doubt(mut error: Error) -> Error {
+    let message = format!("{}; retry with the same idempotency key", error.message);
+    (error.code, error.message) = (ErrorCode::Unknown, message);
+    error
+}
 
 impl Gateway {
     /// An answer from a receipt comes with the type of its result, or with `Some(None)` if the world no longer
@@ -74,13 +81,11 @@ impl Gateway {
         }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
-            (Err(mut error), _)
+            (Err(error), _)
                 if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
                     && *is_repeated =>
             {
-                let message = format!("{}; retry with the same idempotency key", error.message);
-                (error.code, error.message) = (ErrorCode::Unknown, message);
-                self.fail(pending.requester, error);
+                self.fail(pending.requester, in_doubt(error));
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, pending),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {

@@ -324,6 +324,9 @@ impl Gateway {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::Founded(it), _) => {
+                self.respond(pending.requester, it.map(|()| serde_json::json!({})))
+            }
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(pending.requester, answer);
