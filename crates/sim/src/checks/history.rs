@@ -335,9 +335,7 @@ impl History {
         };
         let (name, position, input) = (&self.name, self.replay.position(), &batch.inputs[0]);
         let mut told: Vec<_> = output.notices.iter().map(without_wording).collect();
-        let is_about_timers = input
-            .keyed()
-            .is_some_and(|it| matches!(it.action, Action::FailedTimers(_)));
+        let is_about_timers = is_about_timers(input);
         if is_about_timers {
             told.iter_mut().for_each(|(_, it)| drop_reasons(it));
         }
@@ -463,6 +461,12 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
         NoticeBody::Detached(_) => Told::Detached,
     };
     (notice.to, told)
+}
+
+fn is_about_timers(input: &Input) -> bool {
+    input
+        .keyed()
+        .is_some_and(|it| matches!(it.action, Action::FailedTimers(_)))
 }
 
 /// Takes the wording out of the answer to an order about failed timers.

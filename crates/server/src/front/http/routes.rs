@@ -181,13 +181,10 @@ async fn of_world(
                 Err(_) if !is_owner => Vec::new(),
                 module => module?,
             };
-            let mut destroy = list(http, "destroy")?.unwrap_or_default();
-            let unused = list::<String>(http, "allow_unused")?.unwrap_or_default();
-            destroy.extend(unused.iter().map(|it| reprise_types::upgrade::waiver(it)));
             RequestKind::Publish(Publication {
                 module: module.into(),
                 ceiling_us: parameter(http, "ceiling_us")?,
-                destroy,
+                destroy: consents(http)?,
                 key: idempotency_key(http)?,
                 until: until(http)?,
             })
@@ -279,6 +276,14 @@ pub(super) fn unknown_path(http: &HttpRequest) -> Error {
     ErrorCode::UnknownPath.because(format!(
         "there is no `{method} {path}`; see docs/reference/http.md"
     ))
+}
+
+/// What a publish may destroy, and which of its declarations it may leave unused.
+fn consents(http: &HttpRequest) -> Result<Vec<String>, Error> {
+    let mut consents = list(http, "destroy")?.unwrap_or_default();
+    let unused = list::<String>(http, "allow_unused")?.unwrap_or_default();
+    consents.extend(unused.iter().map(|it| reprise_types::upgrade::waiver(it)));
+    Ok(consents)
 }
 
 pub(super) fn idempotency_key(http: &HttpRequest) -> Result<Option<String>, Error> {
