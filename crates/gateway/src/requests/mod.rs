@@ -54,7 +54,7 @@ const UNSERVED_TIMEOUT_DIVISOR: u32 = 5;
 pub(super) struct PendingRequest {
     requester: Requester,
     caller: Identity,
-    /// What the caller has yet to be allowed.
+    /// What the caller needs, until the directory has vouched for their token if it is an issued one.
     unchecked: Option<(Bearer, Need)>,
     /// Whether it has been allowed by a token that may yet be revoked.
     is_revocable: bool,
@@ -400,7 +400,7 @@ impl Gateway {
                     .pending_requests
                     .remove(&ticket)
                     .expect("it was just prodded");
-                self.fail_or_show_less(pending, error);
+                self.fail(pending.requester, error);
             }
         }
         !self.pending_requests.is_empty()

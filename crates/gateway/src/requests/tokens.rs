@@ -2,7 +2,7 @@
 //! revoke them.
 
 use rand::Rng;
-use reprise_actor::{RequestKind, Ticket, TokenRequest};
+use reprise_actor::{Ticket, TokenRequest};
 use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
 use reprise_types::input::Action;
@@ -22,33 +22,28 @@ impl Gateway {
         };
         let verdict = bearer.check(*need, &pending.name, self.directory.tables());
 
+        if !bearer.is_revocable() {
+            // A player is checked at every step, since a world that this node has yet to hear of may be
+            // closed. One that is closed may have been opened.
+            let is_shut_out = || bearer.is_shut_out_of(&pending.name, self.directory.tables());
+            return match verdict {
+                Err(_) if pending.synced.is_none() && is_shut_out() => Ok(false),
+                Ok(()) if probe::planted("check-a-player-once") => {
+                    pending.unchecked = None;
+                    Ok(true)
+                }
+                verdict => verdict.map(|()| true),
+            };
+        }
+
         let trusts_directory = verdict.is_ok() && probe::planted("trust-stale-grant");
-        if bearer.is_revocable() && pending.synced.is_none() && !trusts_directory {
+        if pending.synced.is_none() && !trusts_directory {
             return Ok(false);
         }
-        (pending.is_revocable, pending.unchecked) = (bearer.is_revocable(), None);
+        (pending.is_revocable, pending.unchecked) = (true, None);
         verdict?;
-        if pending.is_revocable {
-            self.leases.keep_renewing(self.now);
-        }
+        self.leases.keep_renewing(self.now);
         self.check_still_allowed(pending).map(|()| true)
-    }
-
-    /// For a request that has waited long enough. A status is wanted most when the directory does not
-    /// answer, so a token that is good as far as this node has heard gets the one that a player would.
-    pub(super) fn fail_or_show_less(&mut self, mut pending: PendingRequest, error: Error) {
-        let seems_good = (pending.unchecked.take()).is_some_and(|(bearer, need)| {
-            bearer
-                .check(need, &pending.name, self.directory.tables())
-                .is_ok()
-        });
-        if !(seems_good && matches!(pending.kind, RequestKind::Status)) {
-            return self.fail(pending.requester, error);
-        }
-        pending.caller = Identity::guest(0);
-        // The directory may yet answer under the old one.
-        let ticket = self.issue_ticket(0);
-        self.proceed(ticket, pending);
     }
 
     /// A request can take a minute. It takes no step, and is shown nothing, on an old check of its token.

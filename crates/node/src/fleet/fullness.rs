@@ -3,6 +3,9 @@
 //! Each node says in its pings how much room it has left. Copies must fail the same calls, so the primary
 //! logs a *cap*, and lifts it when there is room again. The largest worlds are capped first. An upgrade can
 //! grow a small world faster than that, so each of its steps says how much room there is.
+//!
+//! No cap can refuse a write that only makes a row visible, though that adds to the indexes of visible rows. So
+//! a node reserves memory for those indexes as if no row were hidden.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,8 +19,9 @@ use reprise_types::{Features, Identity, Moment, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
-    MEMORY_PER_WAITING_IMPORT_BYTE, WORLD_BYTES_PER_FREE_BYTE,
+    CAP_AHEAD_FREE_BYTES, CAP_AHEAD_INTERVAL, COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE,
+    FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 use crate::replicator::Replicator;
 use crate::replicator::context::Context;
@@ -42,6 +46,18 @@ pub(crate) struct Memory {
 #[derive(Default)]
 pub(crate) struct Capper {
     look_at: Moment,
+    /// While the world is capped, the most that has been reserved for its indexes of visible rows.
+    highest_reserve: Option<u64>,
+    ahead: Option<CapAhead>,
+}
+
+/// A cap that a world with indexes of visible rows is given before it needs one.
+#[derive(Clone, Copy)]
+struct CapAhead {
+    bytes: u64,
+    /// When it was worked out, and how large the world was then.
+    made_at: Moment,
+    world_bytes: u64,
 }
 
 impl Replicator {
@@ -113,7 +129,14 @@ impl Capper {
         if context.now() >= self.look_at {
             self.look_at = context.now() + context.tuning().peer_retry;
             let free = free_but_for_drafts(progress, context);
-            cap = free.map_or(cap, |free| cap_for(progress.bytes, free, cap));
+            let (bytes, reserve) = (progress.bytes, progress.partial_index_reserve.unwrap_or(0));
+            if let Some(free) = free {
+                let free_if_reserving = progress.partial_index_reserve.map(|_| free);
+                let ahead = self.cap_ahead(bytes, free_if_reserving, context.now());
+                cap = self
+                    .make_way_for(reserve, cap_for(bytes, reserve, free, cap))
+                    .or(ahead);
+            }
         }
         if planted("keep-a-cap") {
             cap = cap.or(progress.cap_bytes);
@@ -123,6 +146,36 @@ impl Capper {
             context.wake_after(context.tuning().input_retry);
         }
         (cap != progress.cap_bytes).then_some(Input::Cap(cap))
+    }
+
+    /// A cap follows the writes that call for it by a moment, and rows that get in meanwhile can be made visible
+    /// at any later time. So when little is left, such a world is capped ahead of need. It may grow by half of
+    /// what is left, and the other half is for the reserve, which grows no faster than the world does.
+    fn cap_ahead(&mut self, bytes: u64, free_bytes: Option<u64>, now: Moment) -> Option<u64> {
+        let earlier = self.ahead.take();
+        let free_bytes = free_bytes.filter(|&it| it < CAP_AHEAD_FREE_BYTES)?;
+        let kept = earlier.filter(|it| now < it.made_at + CAP_AHEAD_INTERVAL);
+        let ahead = kept.unwrap_or_else(|| {
+            // What the nodes say is a little old, so it is added to a size that is older still.
+            let counted = earlier.map_or(bytes, |it| it.world_bytes.min(bytes));
+            // Whole steps keep the small changes of other worlds out of this one's log.
+            let steps = (counted + free_bytes / 2).div_ceil(LEAST_CAP_BYTES);
+            CapAhead {
+                bytes: steps.max(1) * LEAST_CAP_BYTES,
+                made_at: now,
+                world_bytes: bytes,
+            }
+        });
+        Some(self.ahead.insert(ahead).bytes)
+    }
+
+    /// A capped world may still trade some rows for others that need more of the reserve, which the cap does
+    /// not count. So the cap falls by as much as the reserve grows.
+    fn make_way_for(&mut self, reserve: u64, cap: Option<u64>) -> Option<u64> {
+        let before = self.highest_reserve.take().unwrap_or(reserve);
+        let lowered = cap?.saturating_sub(reserve.saturating_sub(before));
+        self.highest_reserve = Some(before.max(reserve));
+        Some(lowered.max(LEAST_CAP_BYTES))
     }
 }
 
@@ -137,7 +190,7 @@ pub(crate) fn room_for_upgrade(progress: &Progress, context: &Context<'_>) -> Op
 fn free_but_for_drafts(progress: &Progress, context: &Context<'_>) -> Option<u64> {
     least_of_voters(context, |it| match it.free_bytes {
         0 => 0,
-        free => free.saturating_add(progress.draft_bytes + progress.draft_partial_index_bytes),
+        free => free.saturating_add(progress.draft_bytes + progress.draft_partial_index_reserve),
     })
 }
 
@@ -156,9 +209,9 @@ pub(crate) fn least_of_voters(context: &Context<'_>, bytes: impl Fn(Memory) -> u
 }
 
 /// A cap never rises, since timers may go beyond it. It follows a world down, since others take what is freed.
-fn cap_for(bytes: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
+fn cap_for(bytes: u64, reserve: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
     let is_near = |cap: &u64| bytes >= cap - cap / WORLD_BYTES_PER_FREE_BYTE;
-    (bytes / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
+    ((bytes + reserve) / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
         .then(|| cap.filter(is_near).unwrap_or(bytes).max(LEAST_CAP_BYTES))
 }
 
@@ -170,14 +223,46 @@ mod tests {
 
     #[test]
     fn a_large_world_is_capped_before_a_small_one_and_no_longer_than_it_must_be() {
-        assert_eq!(cap_for(20 * GB, 4 * GB, None), None);
-        assert_eq!(cap_for(20 * GB, GB, None), Some(20 * GB));
-        assert_eq!(cap_for(GB, GB, None), None);
-        assert_eq!(cap_for(0, 0, None), Some(LEAST_CAP_BYTES));
+        assert_eq!(cap_for(20 * GB, 0, 4 * GB, None), None);
+        assert_eq!(cap_for(20 * GB, 0, GB, None), Some(20 * GB));
+        assert_eq!(cap_for(GB, 0, GB, None), None);
+        assert_eq!(cap_for(0, 0, 0, None), Some(LEAST_CAP_BYTES));
 
         let cap = Some(20 * GB);
-        assert_eq!(cap_for(21 * GB, 0, cap), cap);
-        assert_eq!(cap_for(10 * GB, 0, cap), Some(10 * GB));
-        assert_eq!(cap_for(20 * GB, 4 * GB, cap), None);
+        assert_eq!(cap_for(21 * GB, 0, 0, cap), cap);
+        assert_eq!(cap_for(10 * GB, 0, 0, cap), Some(10 * GB));
+        assert_eq!(cap_for(20 * GB, 0, 4 * GB, cap), None);
+    }
+
+    #[test]
+    fn a_cap_ahead_of_need_leaves_half_for_the_reserve_and_never_counts_free_memory_twice() {
+        const MB: u64 = 1 << 20;
+        let mut capper = Capper::default();
+        let mut ahead = |bytes, free, after| {
+            capper.cap_ahead(bytes, free, Moment(0) + CAP_AHEAD_INTERVAL / 2 * after)
+        };
+
+        assert_eq!(ahead(0, None, 0), None);
+        assert_eq!(ahead(0, Some(GB), 0), None);
+        assert_eq!(ahead(0, Some(100 * MB), 0), Some(50 * MB));
+        // The nodes have yet to say that these rows have come.
+        assert_eq!(ahead(20 * MB, Some(100 * MB), 1), Some(50 * MB));
+        assert_eq!(ahead(40 * MB, Some(100 * MB), 2), Some(50 * MB));
+        // They turn out to have needed no reserve.
+        assert_eq!(ahead(40 * MB, Some(60 * MB), 4), Some(70 * MB));
+        assert_eq!(ahead(40 * MB, Some(GB), 5), None);
+    }
+
+    #[test]
+    fn the_reserve_for_visible_rows_brings_a_cap_sooner_and_lowers_it_as_it_grows() {
+        assert_eq!(cap_for(10 * GB, 8 * GB, GB, None), Some(10 * GB));
+
+        let mut capper = Capper::default();
+        assert_eq!(capper.make_way_for(2 * GB, Some(9 * GB)), Some(9 * GB));
+        assert_eq!(capper.make_way_for(3 * GB, Some(9 * GB)), Some(8 * GB));
+        assert_eq!(capper.make_way_for(GB, Some(8 * GB)), Some(8 * GB));
+        assert_eq!(capper.make_way_for(3 * GB, Some(8 * GB)), Some(8 * GB));
+        assert_eq!(capper.make_way_for(3 * GB, None), None);
+        assert_eq!(capper.make_way_for(5 * GB, Some(9 * GB)), Some(9 * GB));
     }
 }
