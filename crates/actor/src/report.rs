@@ -78,6 +78,10 @@ pub enum Report {
     Disputed { world: WorldId },
     /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
     Throttled { world: WorldId, offence: String },
+    /// A timer's reducer has failed, and the world keeps the timer's row.
+    TimerFailed { world: WorldId, reducer: String },
+    /// A world has had no room for all its failed timers, and has lost so many in its life.
+    TimersDiscarded { world: WorldId, discarded: u64 },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
     Overloaded { world: WorldId, is_refusing: bool },
     /// The fleet controller wants a world to have these voters.
@@ -178,9 +182,11 @@ impl Report {
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::CorruptInput { .. }
+            | Self::TimersDiscarded { .. }
             | Self::FirstDifference { .. } => Severity::Error,
             Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
             Self::Throttled { .. }
+            | Self::TimerFailed { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
             } => Severity::Warning,
@@ -213,6 +219,10 @@ const DECLARED_LOST: &str =
 const RETIRED: &str = "this node has been retired; to join again, it needs an empty data folder";
 const CORRUPT_INPUT: &str =
     "an input was dropped, since memory has corrupted it here or on the node that sent it";
+const TIMER_FAILED: &str = "has failed on a timer, whose row is kept; see `reprise timers list`";
+const TIMERS_LOST: &str = "failed timers have been discarded for lack of room; mend the module, and retry or drop the rest";
+const SET_ASIDE: &str =
+    "a loss has been accepted, and what this node held is set aside in the files";
 const DISPUTED: &str = "stopped: its copies have different hashes, and no two agree";
 
 fn two_histories(out: &mut fmt::Formatter<'_>, voters: &[String]) -> fmt::Result {
@@ -309,6 +319,8 @@ impl fmt::Display for Report {
                 write!(out, "stopped: {shortfall}")
             }
             Self::Disputed { .. } => out.write_str(DISPUTED),
+            Self::TimerFailed { reducer, .. } => write!(out, "`{reducer}` {TIMER_FAILED}"),
+            Self::TimersDiscarded { discarded, .. } => write!(out, "{discarded} {TIMERS_LOST}"),
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }
@@ -320,10 +332,7 @@ impl fmt::Display for Report {
                 write!(out, "moving to {}", voters.join(", "))
             }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
-            Self::SetAside { prefix, .. } => write!(
-                out,
-                "a loss has been accepted, and what this node held is set aside in the files {prefix}*"
-            ),
+            Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
             Self::Drained => write!(out, "every world has been handed over"),
         }

@@ -5,7 +5,7 @@ use reprise_types::{ErrorCode, Escaped};
 use serde_json::{Map, Value};
 
 use crate::api::{Refusal, Request, Target, path_step};
-use crate::output::{Output, list};
+use crate::output::{Output, list, plain};
 
 /// The types whose values are strings in JSON, even if they have only digits.
 const TEXTUAL_TYPES: [&str; 3] = ["string", "bytes", "identity"];
@@ -51,6 +51,10 @@ impl Call {
             None => refusal,
         })?;
         output.show(&answer, || match (&answer["position"], &answer["value"]) {
+            (position, _) if answer["omitted"].is_string() => format!(
+                "committed at position {position}, but its value is omitted: {}",
+                plain(&answer["omitted"])
+            ),
             (position, Value::Null) => format!("committed at position {position}"),
             (position, value) => format!("committed at position {position}: {}", Escaped(value)),
         })

@@ -7,8 +7,8 @@ use reprise_query::Catalog;
 use reprise_sandbox::{LoadError, METERING_VERSION, Module};
 use reprise_types::input::Action;
 use reprise_types::limits::MAX_MODULE_BYTES;
-use reprise_types::upgrade::{Plan, Stage, Standing};
-use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Schema, Type, WorldId};
+use reprise_types::upgrade::{Plan, Stage, Standing, is_waiver, review};
+use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Type, WorldId};
 use serde_json::json;
 
 use super::steps::Stepped;
@@ -68,24 +68,31 @@ impl Gateway {
         pending: &PendingRequest,
         publication: &Publication,
     ) -> Stepped {
-        let catalog = self.routes.get(world).catalog.as_ref();
-        let live = catalog.map(|catalog| catalog.schema().clone());
+        let route = self.routes.get(world);
+        let (live, revision) = (
+            route.catalog.clone(),
+            route.status.as_ref().and_then(|it| it.revision),
+        );
+        let (live, revision) = (live.as_deref(), revision.unwrap_or_default());
         if publication.until == Until::Planned {
-            return pending.show_plan(live, self.nonce_of(world));
+            return pending.show_plan(live, &publication.destroy, revision, self.nonce_of(world));
         }
         let mut publish = action_of(publication);
         // Another publish may come first, and leave this one more to destroy than its plan has now.
         if let Action::Publish { destroy, .. } = &mut publish
             && self.may_mean_a_namesake(pending)
         {
-            destroy.clear();
+            destroy.retain(|it| is_waiver(it));
         }
         // The world will check this too, but only once every copy has compiled the module.
-        let consent = pending.plan(live).and_then(|plan| {
-            let consent = plan.check_consent(&publication.destroy);
-            consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
-            (plan.check_consent(&[])).or_else(|_| self.require_nonce(pending, "destroy its data"))
-        });
+        let consent = pending
+            .plan(live, &publication.destroy)
+            .and_then(|(plan, _)| {
+                let consent = plan.check_consent(&publication.destroy, revision);
+                consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
+                (plan.check_consent(&[], revision))
+                    .or_else(|_| self.require_nonce(pending, "destroy its data"))
+            });
         if let Err(error) = consent {
             let (packing, returns) = pending.look_for_receipt(world, error)?;
             let digest = Some(reprise_world::hash_of_action(&publish));
@@ -159,21 +166,48 @@ impl Gateway {
 }
 
 impl PendingRequest {
-    fn plan(&self, live: Option<Arc<Schema>>) -> Result<Plan, Error> {
+    /// The plan, and a sentence for each of the module's declarations that it has no use for.
+    fn plan(
+        &self,
+        live: Option<&Catalog>,
+        consents: &[String],
+    ) -> Result<(Plan, Vec<String>), Error> {
         let module = self.compiled.as_ref().expect("a publish is compiled first");
-        let plan = Plan::new(
-            live.unwrap_or_default(),
-            module.schema().clone(),
-            module.heritage(),
-        );
-        plan.map_err(|problem| ErrorCode::BadModule.because(problem))
+        let refuse = |problem| ErrorCode::BadModule.because(problem);
+        let reviewed = live
+            .and_then(Catalog::version)
+            .map(|live| review(live, module.version(), consents));
+        let unused = reviewed.transpose().map_err(refuse)?.unwrap_or_default();
+
+        let old = live.map(|it| it.schema().clone()).unwrap_or_default();
+        let plan = Plan::new(old, module.schema().clone(), module.heritage());
+        Ok((plan.map_err(refuse)?, unused))
     }
 
-    pub(super) fn show_plan(&self, live: Option<Arc<Schema>>, nonce: Option<String>) -> Stepped {
-        let is_new = live.is_none();
-        let steps = Some(self.plan(live)?.steps()).filter(|_| !is_new);
+    pub(super) fn show_plan(
+        &self,
+        live: Option<&Catalog>,
+        consents: &[String],
+        revision: Revision,
+        nonce: Option<String>,
+    ) -> Stepped {
+        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live, consents)?);
+        let mut steps = if is_new {
+            Vec::new()
+        } else {
+            plan.steps(revision)
+        };
+        // The module that is already live changes nothing, and its upgrade reducer does not run.
+        let module = self.compiled.as_ref().map(|it| it.hash());
+        if live
+            .and_then(Catalog::version)
+            .map(|it| it.declarations.module)
+            == module
+        {
+            steps.clear();
+        }
         Ok(Step::Respond(
-            json!({"nonce": nonce, "is_new": is_new, "steps": steps.unwrap_or_default()}),
+            json!({"nonce": nonce, "is_new": is_new, "steps": steps, "unused": unused}),
         ))
     }
 }

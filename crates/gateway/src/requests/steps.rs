@@ -12,6 +12,7 @@ use reprise_actor::{
 };
 use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
+use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
@@ -104,7 +105,7 @@ impl Gateway {
             }
             (None, _) if pending.nonce.is_some() => Err(pending.unknown_world()),
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
-                pending.show_plan(None, None)
+                pending.show_plan(None, &[], self.directory.revision(), None)
             }
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
                 let nonce = self.random.random();
@@ -156,17 +157,7 @@ impl Gateway {
                 pending.caller,
                 None,
             ))),
-            RequestKind::Sql {
-                freshness: Freshness::Latest,
-                ..
-            }
-            | RequestKind::Outline { .. }
-            | RequestKind::Schema
-            | RequestKind::Publish(_)
-                if !is_synced =>
-            {
-                Ok(self.sync(world, ticket))
-            }
+            kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
             _ if self.must_admit(world, pending) => Ok(self.admit(world, ticket, pending)),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
@@ -184,6 +175,17 @@ impl Gateway {
                 self.catalog(world, pending)?.schema(),
             ))),
             &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
+            RequestKind::FailedTimers { table, after } => Ok(self.ask(
+                world,
+                ToExecutor::FailedTimers(ticket, table.clone(), *after),
+            )),
+            RequestKind::DisposeOfTimers { order, .. } => {
+                if order.disposal == Disposal::Drop {
+                    self.require_nonce(pending, "drop its failed timers")?;
+                }
+                let action = Action::FailedTimers(order.clone());
+                self.propose(world, ticket, pending, action, TimerOrder::result_type())
+            }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
             RequestKind::Import { .. } => self.import(world, ticket, pending),
@@ -310,6 +312,7 @@ impl Gateway {
             RequestKind::Call { key, .. }
             | RequestKind::Restore { key, .. }
             | RequestKind::Import { key, .. }
+            | RequestKind::DisposeOfTimers { key, .. }
             | RequestKind::Publish(Publication { key, .. })
                 if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
             {
@@ -404,5 +407,18 @@ impl Gateway {
             .catalog
             .clone()
             .ok_or_else(|| unknown_world(&pending.name))
+    }
+}
+
+/// Whether this copy must have caught up with every acknowledged write before it answers.
+fn reads_the_latest(kind: &RequestKind) -> bool {
+    use RequestKind::{FailedTimers, Outline, Publish, Schema, Sql};
+
+    match kind {
+        Sql { freshness, .. } => *freshness == Freshness::Latest,
+        _ => matches!(
+            kind,
+            Outline { .. } | Schema | FailedTimers { .. } | Publish(_)
+        ),
     }
 }

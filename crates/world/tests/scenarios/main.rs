@@ -5,6 +5,7 @@ mod bulk;
 mod calls;
 mod directory;
 mod editing;
+mod failed_timers;
 mod history;
 mod hoarding;
 mod importing;
