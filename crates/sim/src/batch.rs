@@ -100,17 +100,16 @@ impl Simulator {
             None => (Settings::draw(&mut dice), Storm::draw(&mut dice)),
         };
         drawn.0.tuning.drop_absent_after = self.drop_absent_after;
-        // Lower seeds keep the courses for which they were pinned.
-        drawn.0.has_unkeyed_calls = seed >= 1_000_000_000;
         let script = self
             .scenario
             .map_or(Simulation::run as fn(&mut _) -> _, |it| it.script);
         let mut simulation = self.simulation(drawn, dice, is_verbose);
         let (verdict, reached) =
             probe::count_reached(|| catch_panic(is_verbose, || script(&mut simulation)));
+        let has_met_its_aim = |()| self.scenario.map_or(Ok(()), |it| it.check_aim(&reached));
 
         Run {
-            verdict,
+            verdict: verdict.and_then(has_met_its_aim),
             needed_operator: simulation.storm.has_needed_operator,
             trace: simulation.into_trace(),
             reached,

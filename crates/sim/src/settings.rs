@@ -16,13 +16,16 @@ pub(crate) const CLUSTER: ClusterId = ClusterId(0x51);
 pub(crate) const ADMIN_TOKEN: &str = "the simulated admin";
 /// A machine's usual memory, which no run comes near.
 pub(crate) const MEMORY_BYTES: u64 = 1 << 30;
+/// Those of a cluster that three nodes found.
 pub(crate) const FOUNDERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 #[derive(Clone, Debug)]
 pub(crate) struct Settings {
-    /// Any beyond the third join during the run.
+    /// The highest id. Any beyond the third join during the run.
     pub(crate) nodes: u64,
-    /// How many of them, from the first, may be given votes. The rest hold only read copies.
+    /// How many nodes found the cluster. The first three ids are theirs, even if some go unused.
+    pub(crate) founders: u64,
+    /// The highest id that may be given votes. The rest hold only read copies.
     pub(crate) voting_nodes: u64,
     /// How many zones they are dealt into, if any.
     pub(crate) zones: u64,
@@ -58,9 +61,12 @@ impl Settings {
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         let weather = Weather::draw(dice);
         let players = dice.within(1..=6);
-        let voting_nodes = *dice.weighted(&[(3, 12), (4, 3), (5, 3), (6, 1), (7, 1)]);
+        let founders = *dice.weighted(&[(3, 12), (1, 3), (2, 1)]);
+        let voters = *dice.weighted(&[(3, 12), (4, 3), (5, 3), (6, 1), (7, 1)]);
+        let voting_nodes = voters + (3 - founders);
         Self {
             nodes: voting_nodes + dice.weighted(&[(0, 8), (1, 3), (2, 1)]),
+            founders,
             voting_nodes,
             zones: *dice.pick(&[0, 0, 2, 3]),
             longest_pause_ms: *dice.pick(&[300, 1000, 3000]),
@@ -69,7 +75,7 @@ impl Settings {
             gateways: dice.within(1..=3),
             has_marks: !dice.one_in(5),
             has_quotas: true,
-            has_unkeyed_calls: false,
+            has_unkeyed_calls: dice.one_in(3),
             drift_ppm: *dice.pick(&[0, 100, 50_000]),
             hand_over: dice.micros(2..=500),
             longest_job_us: dice.magnitude(500..=50_000),
@@ -90,6 +96,7 @@ impl Settings {
         let played = worlds.div_ceil(100);
         Self {
             nodes,
+            founders: 3,
             voting_nodes: nodes,
             zones: 3,
             longest_pause_ms: 0,
@@ -119,12 +126,16 @@ impl Settings {
 
     /// Whether there are more nodes than seats, so that copies move.
     pub(crate) fn is_fleet(&self) -> bool {
-        self.voting_nodes > FOUNDERS.len() as u64
+        self.node_ids().filter(|it| self.may_vote(*it)).count() > FOUNDERS.len()
     }
 
     /// Time enough for an entry to be sent, flushed and acknowledged.
     pub(crate) fn flush_trip(&self) -> Duration {
         (self.sync + self.weather.delay) * 4
+    }
+
+    pub(crate) fn founders(&self) -> &'static [NodeId] {
+        &FOUNDERS[..self.founders as usize]
     }
 
     pub(crate) fn may_vote(&self, node: NodeId) -> bool {
@@ -133,15 +144,15 @@ impl Settings {
 
     /// The directory may list a node that no machine runs.
     pub(crate) fn has_machine(&self, node: NodeId) -> bool {
-        (1..=self.nodes).contains(&node.0)
+        self.founders().contains(&node) || (4..=self.nodes).contains(&node.0)
     }
 
     pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (1..=self.nodes).map(NodeId)
+        (1..=self.founders).chain(4..=self.nodes).map(NodeId)
     }
 
     pub(crate) fn any_node(&self, dice: &mut Dice) -> NodeId {
-        NodeId(dice.within(1..=self.nodes))
+        *dice.pick(&Vec::from_iter(self.node_ids()))
     }
 
     pub(crate) fn config(&self, node: NodeId) -> Config {
@@ -152,8 +163,8 @@ impl Settings {
             peer: id.to_string(),
         };
         // A node that has joined knows no one, until the directory's voters call it.
-        let founders = if FOUNDERS.contains(&node) {
-            &FOUNDERS[..]
+        let founders = if self.founders().contains(&node) {
+            self.founders()
         } else {
             &[]
         };
@@ -212,12 +223,11 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             false => usual.receipt_lifetime,
         },
         request_timeout: dice.millis(1000..=5000),
-        // These follow from other settings, since one more draw would change what every seed does.
         heartbeat_interval: ping_interval * 10 + delay * 2,
         token_lease: ping_interval * 4 + delay * 4,
         read_patience: ping_interval + delay,
         write_delay: dice.millis(1..=100),
-        // Likewise. They are long, so that a few players make as much of a queue as a thousand would.
+        // These are long, so that a few players make as much of a queue as a thousand would.
         write_gap: ping_interval / 4,
         node_write_gap: ping_interval / 6,
         inline_rows: dice.magnitude(1..=200) as usize,

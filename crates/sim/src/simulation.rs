@@ -22,7 +22,7 @@ use crate::faults::{FaultEvent, Poison, Rot, Storm, Stray, Twin};
 use crate::fleet::Fleet;
 use crate::network::Network;
 use crate::scale::Meter;
-use crate::settings::{FOUNDERS, Settings};
+use crate::settings::Settings;
 use crate::trace::Trace;
 use crate::workloads::Workload;
 
@@ -101,7 +101,8 @@ impl Simulation {
                 workload.deal(&mut dice),
             )
         };
-        let mut checker = Checker::new(&runtime, (1..=settings.worlds).map(game).collect());
+        let games = (1..=settings.worlds).map(game).collect();
+        let mut checker = Checker::new(&runtime, settings.founders(), games);
         checker.ledger.may_drop_absent = settings.tuning.drop_absent_after.is_some();
         let modules = (checker.histories[1..].iter()).flat_map(|it| it.model().game.modules());
         modules.for_each(|module| settings.make_room_for(module.len()));
@@ -110,7 +111,7 @@ impl Simulation {
         let backups = Backups::draw(storm.ends, dice.fork());
         (backups.iter()).for_each(|it| trace.detail(Moment(0), || it.describe()));
         let names: Vec<&str> = checker.histories[1..].iter().map(|it| &*it.name).collect();
-        let (nodes, players) = (settings.nodes, settings.players);
+        let (nodes, players) = (settings.node_ids().count(), settings.players);
         let text = format!("{nodes} nodes, {players} players, and {}", names.join(", "));
         trace.note(Moment(0), &[], text);
 
@@ -118,7 +119,7 @@ impl Simulation {
             let disk = Disk::new(Image::default(), dice.fork());
             Machine::new(disk, Clock::new(settings.drift_ppm, &mut dice))
         };
-        let machines = settings.node_ids().map(machine).collect();
+        let machines = (1..=settings.nodes).map(machine).collect();
         let player = |_| Player::new(dice.within(1..=settings.worlds), dice.one_in(8));
         let players = (0..players).map(player).collect();
         let callers = (1..=settings.worlds).flat_map(|realm| {
@@ -225,9 +226,11 @@ impl Simulation {
         for (time, event) in self.storm.first_events(&mut self.dice) {
             self.agenda.at(time, Event::Fault(event));
         }
-        if self.machines.len() > FOUNDERS.len() {
+        if self.settings.node_ids().count() > self.settings.founders().len() {
+            // Some founders stay alone for the whole storm.
+            let latest_ms = if self.is_growing() { 10_000 } else { 1000 };
             self.agenda
-                .after(self.dice.millis(100..=1000), Event::Operate);
+                .after(self.dice.millis(100..=latest_ms), Event::Operate);
         }
         if self.dice.one_in(4) {
             self.begin_roll_out();

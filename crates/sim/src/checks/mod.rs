@@ -40,7 +40,6 @@ pub(crate) use self::promise::require;
 pub use self::promise::{Checked, Promise, Violation};
 pub(crate) use self::unkeyed::UnkeyedCalls;
 pub(crate) use self::views::ViewCheck;
-use crate::settings::FOUNDERS;
 use crate::workloads::Game;
 
 /// One of a run's worlds. The directory is 0. The cluster may number the others differently.
@@ -57,12 +56,16 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub(crate) fn new(runtime: &Arc<Runtime>, games: Vec<(String, Box<dyn Game>)>) -> Self {
+    pub(crate) fn new(
+        runtime: &Arc<Runtime>,
+        founders: &[NodeId],
+        games: Vec<(String, Box<dyn Game>)>,
+    ) -> Self {
         let mut histories = vec![History::of_directory(runtime.clone())];
         let of_game = |(name, game)| History::of_game(name, runtime.clone(), game);
         histories.extend(games.into_iter().map(of_game));
         let mut ledger = Ledger::default();
-        let founding = Configuration::founding(FOUNDERS.map(Life::unknown));
+        let founding = Configuration::founding(founders.iter().copied().map(Life::unknown));
         ledger.found(WorldId::DIRECTORY, founding);
         Self {
             ledger,

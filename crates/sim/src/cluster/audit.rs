@@ -85,10 +85,14 @@ impl Simulation {
         Ok(())
     }
 
-    /// Once a voter has been declared lost, a copy's own word may have to stand for a majority's.
+    /// Once a voter has been declared lost, a copy's own word may have to stand for a majority's. A lone
+    /// voter's always does.
     fn may_be_proven(&self, world: WorldId, history: &History, index: LogIndex) -> bool {
+        let ledger = &self.checker.ledger;
         history.claimed.contains(&history.position_after(index))
-            && (history.is_attested(index) || self.checker.ledger.has_lost_a_voter(world))
+            && (history.is_attested(index)
+                || ledger.has_lost_a_voter(world)
+                || ledger.was_lone_at(world, index))
     }
 
     /// Whatever a disk calls proven has the right hashes, and a majority's word for them.

@@ -88,7 +88,8 @@ impl Simulation {
             let mut stale = self.checker.ledger.stale_founders(world);
             self.has_stake(node, world) && (others().any(is_harmed) || stale.any(|it| it != node))
         };
-        self.storm.holed.is_empty()
+        !self.is_growing()
+            && self.storm.holed.is_empty()
             && !self.is_beside_a_gap(node)
             && !self.checker.worlds().any(|(world, _)| is_shared(world))
     }

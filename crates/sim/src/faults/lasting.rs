@@ -117,6 +117,7 @@ impl Simulation {
     fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
         let is_dead = matches!(fault, Fault::Stop(_) | Fault::DiskStall | Fault::DiskFull);
         match fault {
+            _ if self.is_growing() => false,
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
             // It may have the only copy of an entry.

@@ -157,7 +157,7 @@ impl Simulation {
 
     pub(super) fn back_up_now_and_then(&mut self) {
         let is_wanted = self.storm.mix.iter().any(|(it, _)| *it == Fault::RollBack);
-        if is_wanted && self.dice.one_in(2) {
+        if is_wanted && !self.is_growing() && self.dice.one_in(2) {
             let node = self.settings.any_node(&mut self.dice);
             let machine = self.machine(node);
             machine.backups.push(machine.disk.back_up());

@@ -8,6 +8,7 @@ mod binaries;
 mod clocks;
 mod flips;
 mod fullness;
+mod growth;
 mod harm;
 mod kinds;
 mod lasting;
@@ -116,6 +117,8 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
+    /// Whether a cluster with fewer than three founders has come to have three voters for every world.
+    has_grown: bool,
     /// Whether a node that may vote has had too little memory.
     has_filled_a_voter: bool,
     /// Inputs as they were once a bit had flipped in them.
@@ -149,6 +152,7 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
+            has_grown: false,
             has_filled_a_voter: false,
             flipped_inputs: Vec::new(),
             spoils_publishes: None,
@@ -211,6 +215,7 @@ impl Simulation {
     }
 
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
+        self.review_growth();
         match event {
             FaultEvent::Calm => {
                 self.end_flipped_processes();
@@ -289,7 +294,7 @@ impl Simulation {
     fn inflict(&mut self, fault: Fault, node: NodeId, until: Moment) {
         let outcome = match fault {
             _ if !self.settings.has_machine(node) => None,
-            _ if fault.is_loss() && !self.storm.holed.is_empty() => None,
+            _ if fault.is_loss() && (self.is_growing() || !self.storm.holed.is_empty()) => None,
             Fault::Stop(ending) => self.take_down(node, ending, until),
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
             Fault::Absence => self.take_down(node, Ending::Crash, until),

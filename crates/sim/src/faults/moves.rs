@@ -32,7 +32,7 @@ impl Simulation {
     pub(crate) fn harass_move(&mut self, primary: NodeId, world: WorldId, next: &Configuration) {
         let mut members: Vec<_> = next.nodes().collect();
         members.retain(|node| self.settings.has_machine(*node));
-        if self.dice.one_in(3) {
+        if !self.is_growing() && self.dice.one_in(3) {
             let node = *self.dice.pick(&members);
             let machine = self.machine(node);
             machine.backups.push(machine.disk.back_up());
@@ -168,7 +168,8 @@ impl Simulation {
 
     /// Whether no copy of any world is harmed.
     pub(super) fn is_sound(&self) -> bool {
-        self.checker.ledger.harmed().is_empty()
+        !self.is_growing()
+            && self.checker.ledger.harmed().is_empty()
             && self.storm.holed.is_empty()
             && self.has_sound_memory()
     }

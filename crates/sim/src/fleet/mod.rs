@@ -12,7 +12,6 @@ use reprise_world::directory;
 
 pub(crate) use self::operator::OPERATOR;
 use crate::checks::{Checked, Promise, Realm, require};
-use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
 #[derive(Default)]
@@ -30,7 +29,7 @@ impl Simulation {
     }
 
     pub(crate) fn has_joined(&self, node: NodeId) -> bool {
-        FOUNDERS.contains(&node)
+        self.settings.founders().contains(&node)
             || directory::node(self.directory(), node).is_some()
             || directory::is_retired(self.directory(), node)
     }

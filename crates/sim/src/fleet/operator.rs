@@ -95,9 +95,12 @@ impl Simulation {
     fn choose_order(&mut self) -> Option<(FleetRequest, String)> {
         let game = self.dice.within(1..=self.settings.worlds);
         let game = self.checker.histories[game].name.clone();
-        (!self.is_calm()).then_some(())?;
-
         let join = self.next_join();
+        // Clients have every machine's address, so a small cluster must get its voters in the end.
+        if self.is_calm() {
+            return Some((join.filter(|_| self.is_growing())?, game));
+        }
+
         let have_all_joined = join.is_none();
         if let Some(join) = join.filter(|_| !self.dice.one_in(4)) {
             return Some((join, game));
@@ -106,6 +109,7 @@ impl Simulation {
             true => (FOR_FLEET, 1),
             false => (FOR_THREE, self.settings.voting_nodes + 1),
         };
+        (first <= self.settings.nodes).then_some(())?;
         let node = self.dice.within(first..=self.settings.nodes).to_string();
         let quiet = format!("quiet-{}", self.dice.within(1..=QUIET_WORLDS));
         Some(match *self.dice.weighted(whims) {

@@ -4,7 +4,7 @@ use reprise_disk::{Entry, HardState};
 use reprise_types::{Epoch, NodeId, WorldId};
 
 use super::Ledger;
-use super::quorum::{describe, describe_seats, is_forced, is_quorum};
+use super::quorum::{describe, describe_seats, is_forced, is_lone, is_quorum};
 use crate::checks::Promise::{OnePrimary, Survival};
 use crate::checks::{Checked, require};
 
@@ -76,10 +76,15 @@ impl Ledger {
     fn has_the_votes(&mut self, node: NodeId, world: WorldId, epoch: Epoch) -> Checked {
         self.copy_mut(node, world);
         let (life, group) = (self.life(node, world), self.group(world)?);
-        let backers = group.backers(epoch, life);
+        let mut backers = group.backers(epoch, life);
 
         let log = &self.copies[&(node, world)].written;
         let latest: Vec<_> = group.configurations_in(log).take(2).collect();
+        // A lone voter leads as soon as it has voted. Its vote is before its entries in the log.
+        let has_voted = log.hard_state.epoch == epoch && log.hard_state.vote == Some(life.id());
+        if has_voted && latest.iter().any(|it| is_lone(it)) && !backers.contains(&life) {
+            backers.push(life);
+        }
         let mut committed = latest.iter().filter(|it| group.is_committed(it.at));
         // Which seats were forced shows only when they are logged, and they are checked then.
         let has_enough = match is_forced(epoch) {

@@ -6,7 +6,7 @@ use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Epoch, LogIndex, NodeId};
 
 use super::log::Log;
-use super::quorum::{WriteOffs, describe, describe_seats, is_forced, is_quorum};
+use super::quorum::{WriteOffs, describe, describe_seats, is_forced, is_lone, is_quorum};
 use crate::checks::Promise::{DurableFirst, Survival};
 use crate::checks::{Checked, require};
 
@@ -148,7 +148,11 @@ impl Group {
         let holders = self.holders_of(entry);
         let mut later = self.holders.range((entry.index, entry.epoch)..);
         later.any(|(&(_, epoch), later_holders)| {
-            let is_enough = |configuration, lives: &[Life]| {
+            let is_enough = |configuration: &Configuration, lives: &[Life]| {
+                // A lone voter's disk is all that there is, whichever of its lives has synced it.
+                if is_lone(configuration) && !self.is_forcing(epoch) {
+                    return is_quorum(configuration, lives, &self.write_offs);
+                }
                 self.primaries.get(&epoch).is_some_and(|(_, primary)| {
                     lives.contains(primary)
                         && lives.iter().any(|it| it.node != primary.node)

@@ -1,4 +1,4 @@
-//! Worlds, copies and seats coming and going. Only a lost machine may leave a world with two.
+//! Worlds, copies and seats coming and going. Only a lost machine may leave a world with fewer seats than it had.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
 use super::Ledger;
 use super::group::Group;
-use super::quorum::{describe, describe_seats, is_forced};
+use super::quorum::{describe, describe_seats, is_forced, is_lone};
 use crate::checks::Promise::{CatchUpFirst, OnePrimary, Survival, ThreeCopies};
 use crate::checks::{Checked, require};
 
@@ -72,6 +72,14 @@ impl Ledger {
         all.flat_map(Configuration::nodes).collect()
     }
 
+    /// Whether a world had only one voter when it committed an entry.
+    pub(crate) fn was_lone_at(&self, world: WorldId, index: LogIndex) -> bool {
+        let mut latest_first = self.groups[&world].configurations.iter().rev();
+        latest_first
+            .find(|it| it.at.index <= index)
+            .is_some_and(is_lone)
+    }
+
     /// The voters that are not on their way out.
     pub(crate) fn lasting_voters(&self, world: WorldId) -> Vec<NodeId> {
         let mut voters = self.voters(world);
@@ -127,9 +135,14 @@ impl Ledger {
         if self.copies[&(node, world)].written.entry(it.at.index) == Some(it.at) {
             self.commit_through(node, world, it.at.index)?;
         }
+        // A copy that knows of no seat yet may note how the world came by its second.
+        let is_empty = Configuration {
+            growth: None,
+            ..*it
+        } == Configuration::default();
         require!(
             OnePrimary,
-            self.group(world)?.configurations.contains(it) || *it == Configuration::default(),
+            self.group(world)?.configurations.contains(it) || is_empty,
             "node {node} obeys {} in world {world}, which is not committed",
             describe_seats(it)
         );
@@ -184,8 +197,9 @@ impl Ledger {
         );
         let mut leavers = (before.voters.lives()).filter(|it| next.voters.of(it.node).is_none());
         let has_enough = match BTreeSet::from_iter(next.voters.nodes()).len() {
+            1 => before.voters.len() == 1,
             2 => {
-                before.voters.len() == 2
+                before.voters.len() <= 2
                     || self.may_drop_absent
                     || leavers.all(|it| self.lost.covers(it))
             }

@@ -4,7 +4,7 @@ use reprise_types::membership::{Configuration, Life};
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 
 use super::Ledger;
-use super::quorum::{WriteOffs, is_quorum};
+use super::quorum::{WriteOffs, is_lone, is_quorum};
 
 impl Ledger {
     /// Whether a voter's disk knows that its present life is seated, with no change under way. Any
@@ -129,7 +129,7 @@ impl Ledger {
         let mut possible = committed.chain(group.open().filter(is_held));
         let has_two =
             |it: &Configuration| lives.iter().filter(|life| it.names(life.node)).count() >= 2;
-        possible.all(|it| has_two(it) && is_quorum(it, &lives, lost))
+        possible.all(|it| (has_two(it) || is_lone(it)) && is_quorum(it, &lives, lost))
     }
 
     fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, DiskId)> {

@@ -28,7 +28,13 @@ pub(super) fn is_quorum(configuration: &Configuration, lives: &[Life], lost: &Wr
     (halves.iter().filter(|it| !it.is_empty())).all(|seats| carries(seats, lives, lost))
 }
 
+/// Whether only one node has a seat, as in a cluster that it has founded alone.
+pub(super) fn is_lone(configuration: &Configuration) -> bool {
+    BTreeSet::from_iter(configuration.nodes()).len() == 1
+}
+
 /// Two seated lives, of two or three; or else someone for every name, with at most one disk that is gone.
+/// A lone seat has no other disk to make up for its own.
 fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
     let (mut seated, mut same_disk, mut accounted_for) = (0, 0, 0);
     for seat in seats.lives() {
@@ -41,7 +47,7 @@ fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
         accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
         same_disk += usize::from(present.any(has_its_log));
     }
-    let is_whole = same_disk + 1 >= seats.len();
+    let is_whole = same_disk > 0 && same_disk + 1 >= seats.len();
     seated >= 2 || accounted_for == seats.len() && is_whole
 }
 

@@ -53,20 +53,30 @@ impl Simulation {
     /// Starts the founders, and has every other node join.
     pub(super) fn gather(&mut self) -> Checked {
         self.start_newcomers()?;
-        while let Some(join) = self.next_join() {
-            require!(
-                Promise::Upkeep,
-                self.now().0 < 100_000_000,
-                "a node cannot join"
-            );
-            self.give_order(join, String::new());
-            self.run_for(ms(100))?;
-            self.start_newcomers()?;
-        }
+        while self.admit_a_node()? {}
         self.until("the nodes to be seen", |it| {
             let is_seen = |row: directory::NodeRow| row.sighting.is_up || it.life(row.id).is_none();
             directory::nodes(it.directory()).all(is_seen)
         })
+    }
+
+    /// Has the next node join and start. Returns whether there was one.
+    pub(super) fn admit_a_node(&mut self) -> Checked<bool> {
+        let Some(node) = self.settings.node_ids().find(|it| !self.has_joined(*it)) else {
+            return Ok(false);
+        };
+        let deadline = self.now() + PATIENCE;
+        while let Some(join) = self.next_join().filter(|_| !self.has_joined(node)) {
+            require!(
+                Promise::Upkeep,
+                self.now() < deadline,
+                "node {node} cannot join"
+            );
+            self.give_order(join, String::new());
+            self.run_for(ms(100))?;
+        }
+        self.start_newcomers()?;
+        Ok(true)
     }
 
     /// Until every voter that is up knows its own life to be seated, and no move is under way.
