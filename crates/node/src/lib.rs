@@ -9,10 +9,14 @@
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
 
-mod alarms;
+mod backup;
+mod commit;
+mod copy;
+mod fleet;
 mod limits;
+mod peers;
 mod replicator;
-mod scheduler;
+mod state;
 
 use std::sync::Arc;
 
@@ -20,24 +24,23 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::metrics::Metrics;
 use reprise_actor::{Process, Refusals};
-use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
 use reprise_types::BootId;
+use reprise_wal::{Folder, Recovered};
 
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Checker, Config, ConnectionId,
-    ENDED, Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Holding, Issuer, Job,
-    Keys, Member, Need, Now, OtherSecrets, Party, Publication, Reach, RecoveryRequest,
-    ReplicatorEvent, Report, Request, RequestKind, Role, Room, Seal, Severity, Shortfall, SignIn,
-    Signer, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
-    WaitingWrites, metrics, survey,
+    Actor, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect, ExecutorEvent,
+    FleetRequest, GatewayEvent, GatewayId, Job, Member, MemoryPool, Now, PoolPermit, Principal,
+    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
+    Severity, Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
+    ViewEvent, WaitingWrites, metrics, survey,
 };
+pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
 pub use reprise_query::Outline;
 pub use reprise_views::{ViewActor, ViewActors};
-pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {
@@ -52,7 +55,7 @@ pub struct Node {
     /// How loaded each gateway is, for choosing which gets a new socket.
     pub waiting_writes: Arc<WaitingWrites>,
     /// For all that waits to be sent to clients, by the shell too.
-    pub unsent: Room,
+    pub unsent: MemoryPool,
 }
 
 impl Node {
@@ -63,7 +66,7 @@ impl Node {
         recovered: Recovered,
         runtime: Arc<Runtime>,
         folder: Arc<dyn Folder>,
-        breadcrumbs: Arc<dyn Breadcrumbs>,
+        crash_record: Arc<dyn CrashRecord>,
         seed: [u8; 32],
         now: Now,
     ) -> Self {
@@ -71,7 +74,7 @@ impl Node {
         let boot = BootId(random.random_range(1..=u64::MAX));
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
-            unsent: Room::for_unsent(config.machine.memory_bytes),
+            unsent: MemoryPool::for_unsent(config.machine.memory_bytes),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
             crowding: Default::default(),
@@ -87,7 +90,7 @@ impl Node {
             metrics: Arc::default(),
             runtime,
             folder,
-            breadcrumbs,
+            crash_record,
         });
 
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));

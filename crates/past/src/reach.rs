@@ -4,9 +4,9 @@ use std::io::ErrorKind;
 
 use anyhow::Result;
 use reprise_archive::{Archive, ArchiveError, Coverage, SegmentName};
-use reprise_disk::Entry;
 use reprise_types::input::{Action, Input, Restoration};
 use reprise_types::{LogIndex, Timestamp};
+use reprise_wal::Entry;
 
 use crate::limits::RECENT_SEGMENTS;
 use crate::recording::batch_of;
@@ -85,9 +85,9 @@ pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
 impl Past {
     /// Whether the world has ever had a module. It runs none of that module's calls, since the last may be poison.
     pub fn has_opened(&self) -> Result<bool> {
-        let mut playhead = self.play(&self.origin_before(Point::End)?, Point::End)?;
-        while !playhead.world.is_published() && playhead.step(Point::End)?.is_some() {}
-        Ok(playhead.world.is_published())
+        let mut cursor = self.play(&self.origin_before(Point::End)?, Point::End)?;
+        while !cursor.world.is_published() && cursor.step(Point::End)?.is_some() {}
+        Ok(cursor.world.is_published())
     }
 }
 

@@ -4,11 +4,13 @@
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
 pub mod abi;
+pub mod budget;
 pub mod cursor;
 mod data;
 mod decoder;
 mod error;
 mod escape;
+mod features;
 mod guarded;
 mod ids;
 pub mod input;
@@ -38,6 +40,7 @@ pub use data::{Blob, Data, KeyPart};
 pub use decoder::BatchDecoder;
 pub use error::{Error, ErrorCode};
 pub use escape::Escaped;
+pub use features::Features;
 pub use guarded::Guarded;
 pub use ids::*;
 pub use nonce::WorldNonce;

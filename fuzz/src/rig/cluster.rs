@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_disk::{Record, Recovered};
+use reprise_auth::Authenticator;
 use reprise_node::*;
-use reprise_types::membership::Life;
+use reprise_types::membership::VoterId;
 use reprise_types::whereabouts::Place;
 use reprise_types::{
     ClusterId, DiskId, Error, FoundingId, Moment, NodeId, RequestId, Revision, WorldId,
 };
+use reprise_wal::{Record, Recovered};
 use serde_json::Value as Json;
 
 use super::folder::Memory;
@@ -217,20 +218,22 @@ impl Process {
                 memory_bytes: 1 << 30,
                 revision: Revision::NEWEST,
             },
-            secret: [1; 32],
-            also_accepted: None,
+            auth: Authenticator {
+                secret: [1; 32],
+                also_accepted: None,
+                admin_token: ADMIN_TOKEN.into(),
+                sign_in: Default::default(),
+            },
             contacts: Vec::new(),
-            admin_token: ADMIN_TOKEN.into(),
-            sign_in: Default::default(),
             gateways: 1,
             view_actors: 1,
             archiving: None,
             tuning,
         };
-        let life = Life {
+        let life = VoterId {
             node,
             disk: DiskId(node.0),
-            // Not the node's id, which would give it the id in Raft of `Life::unknown`.
+            // Not the node's id, which would give it the id in Raft of `VoterId::unknown`.
             nonce: node.0 << 32,
             incarnation: 0,
         };

@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_node::{
     FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
 };
 use reprise_types::{Error, ErrorCode, Moment, NodeId, Position, RequestId};
-use reprise_world::directory;
 use serde_json::Value as Json;
 
 use crate::checks::{Checked, Promise, require};
@@ -194,7 +194,7 @@ impl Simulation {
         let token = &self.administrator.tokens[place];
         let process = self.machines[node.0 as usize - 1].process.iter();
         process.flat_map(|it| it.gateways()).all(|gateway| {
-            let listing = gateway.listing();
+            let listing = gateway.directory();
             Some(listing.position()) >= token.revoked_by
                 && directory::grantee(listing.tables(), &token.name).is_none()
         })

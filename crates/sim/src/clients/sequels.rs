@@ -26,10 +26,7 @@ impl Simulation {
         let (histories, latest) = (&self.checker.histories, self.checker.sequels(realm).last()?);
         let is_serving = match histories.iter().rposition(|it| it.name == latest.name)? {
             successor if successor > realm => self.owes_service(successor),
-            _ => !reprise_world::directory::is_deleted(
-                self.directory(),
-                self.checker.world(realm).ok()?,
-            ),
+            _ => !reprise_directory::is_deleted(self.directory(), self.checker.world(realm).ok()?),
         };
         (is_serving && latest.is_open()).then_some(latest)
     }
@@ -78,12 +75,12 @@ impl Simulation {
             .and_then(|it| it.sequel.as_ref())
             .map_or(Position(0), |it| it.inherits);
         let mut calls = caller.answered_calls.iter().rev();
-        let Some((errand, first)) = calls.find(|(_, answer)| position(answer) <= Some(inherits))
+        let Some((goal, first)) = calls.find(|(_, answer)| position(answer) <= Some(inherits))
         else {
             return false;
         };
         let (kind, first) = (
-            errand.request(&self.checker.histories[caller.realm]),
+            goal.request(&self.checker.histories[caller.realm]),
             first.clone(),
         );
         let node = self.settings.any_node(&mut self.dice);

@@ -1,10 +1,10 @@
 //! Faults that only a fleet can have: in the middle of a move, a machine lost for good, and the end of
 //! the directory.
 
+use reprise_directory as directory;
 use reprise_node::FleetRequest;
 use reprise_types::membership::Configuration;
 use reprise_types::{NodeId, WorldId, probe};
-use reprise_world::directory;
 
 use super::lasting::NEVER;
 use super::{Blow, Fault};
@@ -78,7 +78,7 @@ impl Simulation {
         );
     }
 
-    /// The move is held up for long enough that the steward orders another in its place.
+    /// The move is held up for long enough that the fleet controller orders another in its place.
     fn countermand(&mut self, joiner: NodeId, primary: NodeId, world: WorldId) {
         probe::reached("sim: a joiner is drained in the middle of its move");
         self.give_order(FleetRequest::Drain(joiner.to_string(), true), String::new());

@@ -7,7 +7,9 @@
 use reprise_sandbox::Finished;
 use reprise_store::Migration;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Answer, Bytes, Failure, FailureKind, Outcome, ReducerId, Revision, Trigger};
+use reprise_types::{
+    Answer, Bytes, Failure, FailureKind, Features, Outcome, ReducerId, Revision, Trigger,
+};
 
 use super::Game;
 use crate::clock::Clock;
@@ -15,7 +17,7 @@ use crate::limits::{FREE_INDEX_BYTES, QUOTA_LEEWAY_DIVISOR};
 
 /// How much of its quota a world has used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Room {
+pub struct QuotaUsage {
     /// The size of all its rows, packed, and from revision 5 that of its indexes.
     pub used_bytes: u64,
     /// It has none until it has been given a default.
@@ -25,8 +27,8 @@ pub struct Room {
 }
 
 impl Game {
-    pub(crate) fn room(&self, revision: Revision) -> Room {
-        Room {
+    pub(crate) fn room(&self, revision: Revision) -> QuotaUsage {
+        QuotaUsage {
             used_bytes: self.used_bytes(revision),
             quota_bytes: self.limits.quota_bytes(),
             is_paused: self.is_paused(),
@@ -172,7 +174,7 @@ impl Game {
 
 /// How much of the quota indexes of this size use.
 fn counted(index_bytes: u64, revision: Revision) -> u64 {
-    match revision >= Revision::CORRECTIONS && !planted("indexes-are-free") {
+    match Features::at(revision).quota_counts_indexes && !planted("indexes-are-free") {
         true => index_bytes.saturating_sub(FREE_INDEX_BYTES),
         false => 0,
     }

@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
-use reprise_types::{Answer, Error, ErrorCode, Identity, Revision, probe, wire};
+use reprise_types::{Answer, Error, ErrorCode, Features, Identity, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::sent;
@@ -60,7 +60,7 @@ impl World {
 
     /// With no room for a receipt nothing can be promised: a repeat may yet find room.
     pub(super) fn lack_of_room(&self, caller: Identity) -> Option<Error> {
-        if self.revision() < Revision::SHARED_RECEIPTS {
+        if !Features::at(self.revision()).receipt_shares {
             let problem = "the world has no room for more receipts; retry with the same key";
             return (self.keys.is_full() && !caller.is_owner())
                 .then(|| ErrorCode::Unknown.because(problem));
@@ -69,7 +69,7 @@ impl World {
     }
 
     fn room_for(&self, caller: Identity) -> RoomFor {
-        let limits = (self.room().quota_bytes, self.receipt_loan_bytes());
+        let limits = (self.room().quota_bytes, self.receipt_limit_bytes());
         self.keys.ledger().room_for(caller, limits, self.revision())
     }
 
@@ -80,7 +80,7 @@ impl World {
         keyed: &Keyed,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if self.receipt_loan_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
+        if self.receipt_limit_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
             return self.act(keyed, out);
         }
         self.game.result_room = Some(SMALL_RESULT_BYTES);

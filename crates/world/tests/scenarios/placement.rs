@@ -1,14 +1,15 @@
-//! Where the directory and the steward's plans put worlds, in a fleet whose moves take no time.
+//! Where the directory and the fleet controller's plans put worlds, in a fleet whose moves take no time.
 
 use std::collections::BTreeSet;
 
+use reprise_directory::{
+    self as directory, Duty, Headway, Machine, Observed, Placement, Plan, Sighting, Survey, Weight,
+    calls,
+};
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
-use reprise_types::membership::{Configuration, Life};
+use reprise_types::membership::{Configuration, VoterId};
 use reprise_types::{Identity, NodeId, Revision, WorldId};
-use reprise_world::directory::{
-    self, Duty, Headway, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
-};
 
 use crate::directory::{founded, founded_by, join_after};
 use crate::revisions::revise;
@@ -71,7 +72,7 @@ impl Fleet {
             memory_bytes: MEMORY_BYTES,
             revision: Revision::NEWEST,
         };
-        let (is_up, life) = (true, Life::unknown(NodeId(node)).into());
+        let (is_up, life) = (true, VoterId::unknown(NodeId(node)).into());
         self.call(calls::sight(
             NodeId(node),
             Sighting {
@@ -131,7 +132,7 @@ impl Fleet {
             ..
         }: &Placement,
     ) {
-        let mut next = Configuration::founding(goal.iter().copied().map(Life::unknown));
+        let mut next = Configuration::founding(goal.iter().copied().map(VoterId::unknown));
         (next.at.index.0, next.order) = (seating.index + 2, *order);
         self.call(calls::seat(*world, &next));
     }
@@ -179,7 +180,7 @@ impl Fleet {
     }
 }
 
-/// `--nocapture` prints the counts in `journal/placement.md`.
+/// `--nocapture` prints the counts in `journal/decisions/placement.md`.
 #[test]
 fn a_fleet_of_any_size_is_even_and_gives_each_node_a_few_dozen_partners_at_most() {
     for (nodes, worlds) in [(12, 400), (100, 4000)] {
@@ -218,7 +219,7 @@ fn a_new_world_goes_to_a_draining_node_rather_than_to_one_that_is_down() {
     assert_eq!(fleet.voters(1), [4, 1, 2].map(NodeId));
 }
 
-/// Node 1 has founded it, and node 4 has joined. The steward has given no order yet.
+/// Node 1 has founded it, and node 4 has joined. The fleet controller has given no order yet.
 fn growing_fleet() -> Fleet {
     let mut fleet = Fleet {
         stage: founded_by(1),
@@ -249,7 +250,7 @@ fn a_new_world_has_a_seat_for_each_node_that_has_joined_and_none_of_those_can_be
 #[test]
 fn from_revision_5_no_drain_leaves_a_growing_fleet_fewer_than_three_nodes() {
     let mut fleet = growing_fleet();
-    fleet.stage.apply([revise(&[Revision::CORRECTIONS.0; 4])]);
+    fleet.stage.apply([revise(&[5; 4])]);
 
     for (newcomer, may_go) in [(5, false), (6, true)] {
         for node in [1, 4].map(NodeId) {

@@ -1,0 +1,229 @@
+//! The rules for worlds, and for where they vote.
+
+use std::collections::BTreeSet;
+
+use reprise_store::{Store, Tables};
+use reprise_types::membership::MAX_SEATS;
+use reprise_types::probe::planted;
+use reprise_types::{Data, NodeId, WorldId};
+
+use super::{Refusal, Ruled, check_name, copies};
+use crate::limits::MAX_SHARED_POSITION;
+use crate::placer::Placer;
+use crate::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
+use crate::{
+    Burden, CRAMMED, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
+    copy_key, key, tokens,
+};
+
+/// The most voters that any world is meant to have. That is the directory's number, unless the cluster is growing.
+pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
+    let mut seats = crate::placements(tables).map(|placement| placement.goal.len());
+    let most = match seats.next() {
+        Some(MAX_SEATS) => Some(MAX_SEATS),
+        own => own.max(seats.max()),
+    };
+    most.ok_or_else(|| Refusal("the cluster is still being founded".into()))
+}
+
+/// Refuses the voters of a new world if one of them is crammed.
+pub(super) fn with_room(placer: &Placer, voters: Vec<NodeId>) -> Ruled<Vec<NodeId>> {
+    match (voters.iter().map(|it| &placer.nodes[it])).find(|it| it.is_crammed()) {
+        Some(site) => Err(Refusal(format!("node `{}` {CRAMMED}", site.row.name))),
+        None => Ok(voters),
+    }
+}
+
+pub(super) fn create(
+    store: &mut Store,
+    (name, nonce, token): (String, u64, Option<u64>),
+    bytes: u64,
+    choose: impl FnOnce(&Placer, usize) -> Ruled<Vec<NodeId>>,
+) -> Ruled<WorldId> {
+    check_name("world", &name)?;
+    let tables = store.tables();
+    if let Some(world) = crate::find(tables, &name) {
+        return Ok(world.id);
+    }
+    if let Some(token) = token {
+        tokens::check_room_for_world(tables, token)?;
+    }
+    let voters = choose(&Placer::of(tables), seats(tables)?)?;
+    let rows = voters.iter().filter_map(|&it| crate::node(tables, it));
+    let founders = rows.map(|row| row.sighting.life).collect();
+
+    let id = WorldId(tables.counter(WORLDS) + 1);
+    let row = WorldRow {
+        id,
+        name,
+        nonce,
+        founders,
+    };
+    store.insert(WORLDS, &row.to_packed())?;
+    place(store, id, voters)?;
+    if bytes > 0 {
+        let work_us_per_s = 0;
+        weigh(
+            store,
+            (
+                id,
+                Weight {
+                    bytes,
+                    work_us_per_s,
+                },
+            ),
+        )?;
+    }
+
+    let nodes = crate::nodes(store.tables());
+    let readers = nodes.filter(|node| node.duty == Duty::ReadsEveryWorld && !node.is_draining);
+    for reader in readers.collect::<Vec<_>>() {
+        copies::add(store, (id, reader.id))?;
+    }
+    Ok(id)
+}
+
+pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> Ruled {
+    let placement = Placement {
+        world,
+        seating: Seating {
+            voters: voters.clone(),
+            ..Seating::default()
+        },
+        goal: voters,
+        ..Placement::default()
+    };
+    put(store, &placement)
+}
+
+pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Ruled {
+    if let Some(row) = crate::world(store.tables(), world) {
+        let names = match last <= MAX_SHARED_POSITION {
+            true => crate::shared_row(&row.name),
+            false => crate::own_row(&row.name),
+        };
+        let before = crate::position_in(store.tables(), names);
+        let predecessor = Predecessor {
+            names,
+            position: last.max(before.unwrap_or_default()),
+        };
+        store.upsert(PREDECESSORS, &predecessor.to_packed())?;
+    }
+    delete(store, world)
+}
+
+pub(super) fn delete_unmoved(
+    store: &mut Store,
+    (world, last, order): (WorldId, u64, u64),
+) -> Ruled {
+    match crate::placement(store.tables(), world) {
+        Some(placement) if placement.order == order => delete_at(store, (world, last)),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
+    if !store.delete(WORLDS, &key(&world.0)) {
+        return Ok(());
+    }
+    store.insert(DELETIONS, &Deletion { world }.to_packed())?;
+    take(store, world)?;
+    for copy in crate::copies_of(store.tables(), world) {
+        store.delete(COPIES, &copy_key(world, copy.node));
+    }
+    Ok(())
+}
+
+/// The fleet controller plans on a view that may be old, so an order that no longer fits is passed over.
+pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<NodeId>)) -> Ruled {
+    let tables = store.tables();
+    let Some(old) = crate::placement(tables, world) else {
+        return Ok(());
+    };
+    // A new seat must not take the node that one which is draining needs in its place.
+    let may_stay = |node: &NodeId| old.goal.contains(node) && goal.len() == old.goal.len();
+    let is_open = |&node: &&NodeId| {
+        let row = crate::node(tables, *node).filter(|it| it.duty == Duty::Votes);
+        row.is_some_and(|row| !row.is_draining || may_stay(node))
+    };
+    let open: BTreeSet<_> = goal.iter().filter(is_open).collect();
+    let fits = (old.goal.len()..=MAX_SEATS).contains(&goal.len());
+    if order == old.order + 1 && open.len() == goal.len() && fits {
+        put(store, &Placement { order, goal, ..old })?;
+    }
+    Ok(())
+}
+
+pub(super) fn seat(store: &mut Store, (world, seating): (WorldId, Seating)) -> Ruled {
+    match crate::placement(store.tables(), world) {
+        Some(old) if seating.at() > old.seating.at() => put(store, &Placement { seating, ..old }),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn weigh(store: &mut Store, (world, weight): (WorldId, Weight)) -> Ruled {
+    match crate::placement(store.tables(), world) {
+        Some(old) => put(store, &Placement { weight, ..old }),
+        None => Ok(()),
+    }
+}
+
+/// Stores a placement, and makes the burdens and the copies match it.
+fn put(store: &mut Store, placement: &Placement) -> Ruled {
+    let world = placement.world;
+    take(store, world)?;
+    store.insert(PLACEMENTS, &placement.to_packed())?;
+    account(store, placement, Burden::take_on)?;
+    if world == WorldId::DIRECTORY {
+        return Ok(());
+    }
+
+    let voters = &placement.seating.voters;
+    for &node in placement.goal.iter().chain(voters) {
+        let mut copy = crate::copy(store.tables(), world, node).unwrap_or(CopyRow {
+            world,
+            node,
+            ..CopyRow::default()
+        });
+        copy.is_ready |= voters.contains(&node);
+        store.upsert(COPIES, &copy.to_packed())?;
+    }
+    release_copies(store, world);
+    Ok(())
+}
+
+fn take(store: &mut Store, world: WorldId) -> Ruled {
+    if let Some(old) = crate::placement(store.tables(), world) {
+        store.delete(PLACEMENTS, &key(&world.0));
+        account(store, &old, Burden::put_down)?;
+    }
+    Ok(())
+}
+
+fn account(store: &mut Store, placement: &Placement, change: fn(&mut Burden, &Placement)) -> Ruled {
+    for &node in &placement.goal {
+        let mut burden = crate::burden(store.tables(), node);
+        change(&mut burden, placement);
+        store.upsert(BURDENS, &burden.to_packed())?;
+    }
+    Ok(())
+}
+
+/// Removes the copies that have no purpose. Until a world has carried out its last order it may be
+/// carrying out an earlier one, and so any node that could vote keeps its copy.
+pub(super) fn release_copies(store: &mut Store, world: WorldId) {
+    let tables = store.tables();
+    let Some(placement) = crate::placement(tables, world) else {
+        return;
+    };
+    let is_settled = placement.is_settled() || planted("release-before-settled");
+    let is_needed = |copy: &CopyRow| {
+        let can_vote = || crate::node(tables, copy.node).is_some_and(|it| it.duty == Duty::Votes);
+        copy.is_read_copy || placement.involves(copy.node) || !is_settled && can_vote()
+    };
+    let mut idle = crate::copies_of(tables, world);
+    idle.retain(|copy| !is_needed(copy));
+    for copy in idle {
+        store.delete(COPIES, &copy_key(world, copy.node));
+    }
+}

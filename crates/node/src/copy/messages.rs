@@ -1,0 +1,148 @@
+//! Which part of a copy each peer's message is for.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use reprise_actor::{Report, ToGateway};
+use reprise_replication::Need;
+use reprise_types::probe::reached;
+use reprise_types::{Moment, NodeId, WorldId};
+
+use super::WorldCopy;
+use crate::peers::InFlightKey;
+use crate::peers::message::{Message, SnapshotMessage};
+use crate::replicator::context::Context;
+use crate::state::Sources;
+
+impl WorldCopy {
+    pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
+        match message {
+            Message::Abandon { is_order } => self.on_abandon(from, is_order, context),
+            Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
+                context.send(
+                    from,
+                    Message::Snapshot(SnapshotMessage::Withdrawn { index }),
+                );
+            }
+            _ if self.has_abandoned() => {}
+            Message::Replication(message) => self.on_replication(from, message, context),
+            Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
+            Message::NoCopy { has_left: false } => self.group.forget(from),
+            Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
+            Message::ShutOut => {}
+            Message::Forward { inputs, checks } if self.group.is_primary() => {
+                self.intake.add(inputs, checks);
+            }
+            Message::Trace(question) if self.group.is_primary() => {
+                self.intake.in_flight.on_question(from, question)
+            }
+            Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, context),
+            Message::Traced(trace) => self.intake.in_flight.on_answer(trace),
+            Message::Volunteer { order, serves } => {
+                self.moves.on_offer(from, order, serves, context)
+            }
+            Message::End { is_order } => {
+                (self.finisher).on_asked(from, is_order, &mut self.group, context)
+            }
+            Message::EndIfIdle(position) => {
+                let progress = self.delivery.progress();
+                (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
+            }
+            Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::Nominate => self.nominate(),
+            Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
+            Message::Slow => self.spread.on_slow_peer(from, context),
+            Message::Invite(invitation) => {
+                let left = Arc::new(AtomicUsize::new(invitation.players));
+                let news = || ToGateway::Invited(from, invitation, left.clone());
+                (context.host.process).tell_gateways(context.world, context.effects, news);
+            }
+            Message::Snapshot(SnapshotMessage::Offer { history, .. })
+                if !self.group.may_borrow_from(history) => {}
+            Message::Snapshot(message) => {
+                let sources = Sources::of(&self.group, self.last_primary);
+                self.state_manager
+                    .on_message(from, message, sources, context);
+            }
+            Message::FetchEntries { base }
+                if context.is_crossing(from, InFlightKey::FetchedEntries(base)) => {}
+            Message::FetchEntries { base } => {
+                let earlier = self
+                    .group
+                    .log()
+                    .ending_at(base, context.tuning().message_bytes);
+                if let Some((after, entries)) = earlier {
+                    let message = Message::FetchedEntries { after, entries };
+                    context.send_keyed(from, InFlightKey::FetchedEntries(base), message);
+                }
+            }
+            Message::FetchedEntries { after, entries } => {
+                if self.state_manager.is_fetching_entries()
+                    && let Some(write) = self.group.prepend(after, entries, context)
+                {
+                    self.state_manager
+                        .on_fetched_entries(Some(from), after, write, context);
+                }
+            }
+        }
+    }
+
+    fn on_replication(
+        &mut self,
+        from: NodeId,
+        message: reprise_replication::Message,
+        context: &mut Context<'_>,
+    ) {
+        if message.leads().is_some() {
+            self.last_primary = Some(from);
+        } else if self.removed_copies.shuts_out(from, &self.group, context) {
+            return;
+        }
+        let had_rival = self.group.has_rival();
+        match self.group.on_message(message, context) {
+            Some(Need::Snapshot(first)) => {
+                self.fence.on_behind(first);
+                self.state_manager
+                    .on_behind(first, &mut self.delivery, context);
+            }
+            Some(Need::FreshStart) => {
+                reached("node: a copy has missed the acceptance of a loss");
+                self.lifecycle.give_up(context.now());
+            }
+            Some(Need::Company) => {
+                self.is_outgrown = true;
+                self.lifecycle.give_up(context.now());
+            }
+            Some(Need::Choice) if had_rival => {}
+            Some(Need::Choice) => {
+                let (world, peer) = (
+                    context.world,
+                    context.host.directory.name(from, context.config()),
+                );
+                context.report(Report::RivalCopy { world, peer });
+                // A confined reader has a say in its own worlds' logs, and none in the directory's.
+                context.host.has_rival |= world == WorldId::DIRECTORY;
+            }
+            None => {}
+        }
+    }
+
+    /// See [`Group::screen`](reprise_replication::Group::screen).
+    pub(crate) fn screen(
+        &self,
+        from: NodeId,
+        message: reprise_replication::Message,
+    ) -> Option<reprise_replication::Message> {
+        self.group.screen(from, message)
+    }
+
+    /// The peer's process is a new one, or is gone.
+    pub(crate) fn forget_peer(&mut self, peer: NodeId) {
+        self.group.forget(peer);
+    }
+
+    /// Returns whether the copy needs a turn.
+    pub(crate) fn on_messages_lost(&mut self, peer: NodeId, now: Moment) -> bool {
+        self.group.on_messages_lost(peer, now)
+    }
+}

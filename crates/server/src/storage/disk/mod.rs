@@ -1,0 +1,24 @@
+//! The real disk, and the thread that writes the log to it.
+
+mod crash_record;
+mod folder;
+mod founding;
+mod generation;
+mod mark;
+mod pinned;
+mod scrubber;
+mod shredder;
+mod writer;
+
+pub use crash_record::reach_path;
+pub(crate) use crash_record::{CrumbFiles, read_aborts};
+pub(crate) use folder::DataFolder;
+pub use folder::holder;
+pub use founding::{Found, FoundingNotes, note_path};
+pub(crate) use generation::Generation;
+pub use generation::RestoreSigns;
+pub(crate) use mark::MarkFile;
+pub use mark::{default_mark_folder, mark_path};
+pub(crate) use pinned::PinnedFiles;
+pub(crate) use scrubber::Scrubber;
+pub(crate) use writer::{Write, write_log};
