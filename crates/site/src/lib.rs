@@ -1,61 +1,147 @@
 //! Serves a game's page on loopback, and tells it where its world is.
 
-use std::fs;
-use std::net::Ipv4Addr;
-use std::path::{Path, PathBuf};
-use std::thread;
+use std::convert::Infallible;
+use std::future::ready;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Result, anyhow};
+use http_body_util::Full;
+use hyper::body::{Bytes, Incoming};
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
 use serde_json::json;
-use tiny_http::{Header, Response, Server};
+use tokio::net::TcpListener;
+use tokio::runtime::{self, Runtime};
 
 /// Holds the options for `World.connect`. In production it is a file like any other.
 const WORLD_PATH: &str = "world.json";
+/// How long to wait after a connection could not be accepted, as when no file can be opened.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// A port that is held for a page.
-pub struct Site(Server);
+pub struct Site {
+    listener: TcpListener,
+    address: SocketAddr,
+    runtime: Runtime,
+}
 
 impl Site {
     /// With 0, it takes any free port.
     pub fn listen(port: u16) -> Result<Self> {
-        let server = Server::http((Ipv4Addr::LOCALHOST, port));
         let taken =
             |error| anyhow!("cannot serve on port {port}: {error}; choose another with --port");
-        Ok(Self(server.map_err(taken)?))
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map_err(taken)?;
+        listener.set_nonblocking(true)?;
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let _entered = runtime.enter();
+        Ok(Self {
+            address: listener.local_addr()?,
+            listener: TcpListener::from_std(listener)?,
+            runtime,
+        })
     }
 
     /// Serves `folder` until the process ends, and returns its URL.
     pub fn serve(self, folder: PathBuf, nodes: &[String], world: &str) -> String {
-        let url = format!("http://{}", self.0.server_addr());
         let world = json!({"nodes": nodes, "world": world}).to_string();
-        thread::spawn(move || {
-            for request in self.0.incoming_requests() {
-                let response = answer(request.url(), &folder, &world);
-                _ = request.respond(response.with_header(header("Cache-Control", "no-store")));
-            }
+        let page = Arc::new(Page { folder, world });
+        thread::spawn(move || self.runtime.block_on(accept(self.listener, page)));
+        format!("http://{}", self.address)
+    }
+}
+
+async fn accept(listener: TcpListener, page: Arc<Page>) {
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let page = page.clone();
+        let service = service_fn(move |request: Request<Incoming>| {
+            ready(Ok::<_, Infallible>(page.answer(request.uri().path())))
         });
-        url
+        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
     }
 }
 
-fn answer(url: &str, folder: &Path, world: &str) -> Response<std::io::Cursor<Vec<u8>>> {
-    let path = url.split('?').next().unwrap_or_default().trim_matches('/');
-    let mut file = folder.join(path);
-    if file.is_dir() {
-        file.push("index.html");
-    }
-    let body = match path {
-        WORLD_PATH => Some(world.into()),
-        _ if path.split('/').any(|step| step.starts_with('.')) => None,
-        _ => fs::read(&file).ok(),
-    };
-    let kind = mime_guess::from_path(&file).first_or_octet_stream();
-    match body {
-        Some(body) => Response::from_data(body).with_header(header("Content-Type", kind.as_ref())),
-        None => Response::from_string("there is no such file").with_status_code(404),
+struct Page {
+    folder: PathBuf,
+    /// The text of [`WORLD_PATH`].
+    world: String,
+}
+
+impl Page {
+    fn answer(&self, path: &str) -> Response<Full<Bytes>> {
+        let path = path.trim_matches('/');
+        let mut file = self.folder.join(path);
+        if file.is_dir() {
+            file.push("index.html");
+        }
+        let body = match path {
+            WORLD_PATH => Some(self.world.clone().into()),
+            _ if path.split('/').any(|step| step.starts_with('.')) => None,
+            _ => fs::read(&file).ok(),
+        };
+
+        let kind = mime_guess::from_path(&file).first_or_octet_stream();
+        let (status, kind, body) = match body {
+            Some(body) => (StatusCode::OK, kind.as_ref(), body),
+            None => (
+                StatusCode::NOT_FOUND,
+                "text/plain",
+                "there is no such file".into(),
+            ),
+        };
+        Response::builder()
+            .status(status)
+            .header(CONTENT_TYPE, kind)
+            .header(CACHE_CONTROL, "no-store")
+            .body(body.into())
+            .expect("a media type is a valid header")
     }
 }
 
-fn header(name: &str, value: &str) -> Header {
-    Header::from_bytes(name, value).expect("both are ASCII")
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+
+    use super::*;
+
+    fn get(url: &str, path: &str) -> String {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response
+    }
+
+    #[test]
+    fn it_serves_the_page_and_its_world_and_nothing_hidden_or_outside() {
+        let home = tempfile::tempdir().unwrap();
+        let web = home.path().join("web");
+        fs::create_dir(&web).unwrap();
+        for file in ["web/index.html", "web/.env", "outside"] {
+            fs::write(home.path().join(file), file).unwrap();
+        }
+        let url = (Site::listen(0).unwrap()).serve(web, &["http://a".into()], "meadow");
+        let _silent = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+
+        let page = get(&url, "/?tab=2");
+        assert!(page.contains("content-type: text/html") && page.contains("no-store"));
+        assert!(page.ends_with("web/index.html"));
+        assert!(get(&url, "/world.json").ends_with(r#"{"nodes":["http://a"],"world":"meadow"}"#));
+        for path in ["/.env", "/../outside", "/missing.js"] {
+            assert!(get(&url, path).starts_with("HTTP/1.1 404"), "{path}");
+        }
+    }
 }
