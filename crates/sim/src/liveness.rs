@@ -84,7 +84,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Beyond anything that two of a world's voters have read in their calendars.
+    /// Beyond anything that two of a world's voters have read in their calendars, or one while it was alone.
     fn latest_time(&self, world: WorldId) -> Timestamp {
         let voters = self.checker.ledger.past_voters(world).into_iter();
         let machines = voters.filter_map(|node| self.machines.get(node.0 as usize - 1));
@@ -92,7 +92,9 @@ impl Simulation {
             .map(|it| it.clock.beyond_any_reading(self.now()))
             .collect();
         bounds.sort_unstable();
-        bounds[bounds.len().saturating_sub(2)]
+        let shown_by_two = bounds[bounds.len().saturating_sub(2)];
+        let shown_alone = (self.lone_clock(world)).map(|it| it.beyond_any_reading(self.now()));
+        shown_by_two.max(shown_alone.unwrap_or_default())
     }
 
     fn unhealed(&self) -> Option<String> {

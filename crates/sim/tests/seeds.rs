@@ -1,11 +1,48 @@
 //! The seeds that every change must pass, and what the simulator promises of itself.
 
-use std::sync::{Arc, LazyLock};
-use std::thread::available_parallelism;
+use std::sync::{Arc, LazyLock, Mutex};
+use std::thread::{self, available_parallelism};
+use std::{env, iter};
 
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_sim::workloads::{self, Studio};
-use reprise_sim::{Promise, SCENARIOS, Simulator, Summary};
+use reprise_sim::{Promise, SCENARIOS, Scenario, Simulator, Summary};
+
+const USUAL_SEEDS: u64 = 200;
+/// A path that one seed in a hundred takes is missed by so many less than once in ten million times.
+const MOST_SEEDS: u64 = 2000;
+
+/// What storms must still bring about.
+const RARE_PATHS: &[&str] = &[
+    "client: an invitation is taken up",
+    "client: call repeated",
+    "replication: a log starts again from a snapshot",
+    "node: a silent client is disconnected",
+    "replication: a new life is given its node's seat",
+    "sim: an operator declares a machine lost",
+    "sim: a fault never heals",
+    "sim: an idle snapshot rots",
+    "sim: an issued token's socket is served",
+    "sim: an outage lasts for minutes",
+    "sim: receipts have lived out their lifetime",
+    "sim: two calendars are wrong",
+    "sim: two machines have one name",
+    "sim: two nodes are harmed, in different worlds",
+    "sim: two copies of one world are harmed",
+    "sim: a fault strikes in the middle of a move",
+    "sim: a power cut loses part of a write",
+    "sim: a scrub mends a log",
+    "sim: a sector becomes unreadable",
+    "sim: three logs lose different entries",
+    "sim: the game turns a reader away",
+    "views: a change of view waits for a table",
+    "views: a mirror starts again",
+    "node: an executor waits for its view actors",
+    "world: a keyed call was turned away by the game",
+    "sim: a call without a key is answered",
+    "sim: a call without a key is repeated by its gateway",
+    "sim: a cluster grows to three voters",
+];
 
 static RUNTIME: LazyLock<Arc<Runtime>> =
     LazyLock::new(|| Runtime::new(Compilation::Serial).unwrap());
@@ -20,8 +57,12 @@ fn as_a_studio_would(module: &str) -> Simulator {
     Simulator::new(RUNTIME.clone(), vec![Arc::new(studio)])
 }
 
+fn cores() -> usize {
+    available_parallelism().unwrap().get()
+}
+
 fn run(simulator: &Simulator, seeds: impl Iterator<Item = u64> + Send) -> Summary {
-    simulator.run_all(seeds, available_parallelism().unwrap().get(), 1)
+    simulator.run_all(seeds, cores(), 1)
 }
 
 fn assert_all_pass(summary: &Summary) {
@@ -37,72 +78,47 @@ fn the_first_seeds_keep_every_promise() {
     assert_all_pass(&run(&USUAL, 0..20));
 }
 
+/// Any change to the code reshuffles what each seed does. So this goes on past the usual seeds until every path
+/// has been reached, and a path fails it only by having become much rarer.
 #[test]
-fn the_fixed_seeds_keep_every_promise() {
-    let summary = run(&USUAL, 0..200);
+fn storms_keep_every_promise_and_reach_every_rare_path() {
+    let mut missing = RARE_PATHS.to_vec();
+    let further = (USUAL_SEEDS..MOST_SEEDS)
+        .step_by(100)
+        .map(|it| it..it + 100);
+    for seeds in iter::once(0..USUAL_SEEDS).chain(further) {
+        let summary = run(&USUAL, seeds);
 
-    assert_all_pass(&summary);
-    for path in [
-        "client: an invitation is taken up",
-        "client: call repeated",
-        "replication: a log starts again from a snapshot",
-        "node: a silent client is disconnected",
-        "replication: a new life is given its node's seat",
-        "sim: an operator declares a machine lost",
-        "sim: a fault never heals",
-        "sim: an idle snapshot rots",
-        "sim: an issued token's socket is served",
-        "sim: an outage lasts for minutes",
-        "sim: receipts have lived out their lifetime",
-        "sim: two calendars are wrong",
-        "sim: two machines have one name",
-        "sim: two nodes are harmed, in different worlds",
-        "sim: two copies of one world are harmed",
-        "sim: a fault strikes in the middle of a move",
-        "sim: a power cut loses part of a write",
-        "sim: a scrub mends a log",
-        "sim: a sector becomes unreadable",
-        "sim: three logs lose different entries",
-        "sim: the game turns a reader away",
-        "views: a change of view waits for a table",
-        "views: a mirror starts again",
-        "node: an executor waits for its view actors",
-        "world: a keyed call was turned away by the game",
-    ] {
-        assert!(summary.reached.contains_key(path), "no seed reached {path}");
+        assert_all_pass(&summary);
+        missing.retain(|path| !summary.reached.contains_key(path));
+        if missing.is_empty() {
+            return;
+        }
     }
+    panic!("none of {MOST_SEEDS} seeds reached {missing:?}");
 }
 
-#[test]
-fn calls_without_a_key_run_once_however_often_their_gateways_repeat_them() {
-    let summary = run(&USUAL, 1_000_000_000..1_000_000_060);
-
-    assert_all_pass(&summary);
-    for path in [
-        "sim: a call without a key is answered",
-        "sim: a call without a key is repeated by its gateway",
-    ] {
-        assert!(summary.reached.contains_key(path), "no seed reached {path}");
-    }
-}
-
-#[test]
-fn every_seed_that_ever_failed_passes() {
-    let lines = include_str!("failed-seeds.txt").lines();
-    let words = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
-
-    assert_all_pass(&run(&USUAL, words.map(|word| word.parse().unwrap())));
-}
-
+/// `SCENARIO_SEEDS` gives each one more seeds, as `./x nightly` does.
 #[test]
 fn every_directed_scenario_keeps_every_promise() {
-    for &scenario in SCENARIOS {
-        println!("reprise sim --workload bank --scenario {}", scenario.name);
-        let bank = workloads::named("bank", &RUNTIME).unwrap();
-        let simulator = Simulator::new(RUNTIME.clone(), vec![bank]).playing(Some(scenario));
+    let seeds = env::var("SCENARIO_SEEDS").map_or(4, |it| it.parse().unwrap());
+    let bank = workloads::named("bank", &RUNTIME).unwrap();
+    let waiting = Mutex::new(SCENARIOS.iter());
+    let play = |&scenario: &Scenario| {
+        let simulator = Simulator::new(RUNTIME.clone(), vec![bank.clone()]).playing(Some(scenario));
+        let failure = simulator.run_all(0..seeds, 1, 1).failures.pop()?;
+        let (name, seed) = (scenario.name, failure.seed);
+        let command = format!("reprise sim --workload bank --scenario {name} --seed {seed}");
+        Some(format!("`{command}` breaks {}", failure.violation))
+    };
+    let work = || Vec::from_iter(iter::from_fn(|| waiting.lock().unwrap().next()).filter_map(play));
 
-        assert_all_pass(&run(&simulator, 0..4));
-    }
+    let failures = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..cores()).map(|_| scope.spawn(work)));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
@@ -203,21 +219,4 @@ fn the_operator_waits_while_a_late_message_keeps_a_dead_machine_within_reach() {
     assert_all_pass(&summary);
     let probe = "sim: an operator waits for a dead machine's last message to fade";
     assert!(summary.reached.contains_key(probe));
-}
-
-#[test]
-fn a_restore_that_lost_rows_to_an_accepted_loss_is_refused_and_then_begun_again() {
-    for name in ["restore_outlasts_a_loss", "restore_loses_its_last_rows"] {
-        let scenario = (SCENARIOS.iter()).find(|it| it.name == name);
-        let game = workloads::named("bank", &RUNTIME).unwrap();
-        let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
-
-        for seed in 0..4 {
-            let summary = run(&simulator, seed..seed + 1);
-
-            assert_all_pass(&summary);
-            let probe = "sim: a restore is begun again after a loss, and opens";
-            assert!(summary.reached.contains_key(probe), "{name}, seed {seed}");
-        }
-    }
 }

@@ -43,6 +43,7 @@ pub use self::scenarios::{SCENARIOS, Scenario};
 pub(crate) use self::snapshot_rot::Rot;
 pub(crate) use self::twins::Twin;
 use crate::checks::Checked;
+use crate::clock::Clock;
 use crate::cluster::Ending;
 use crate::dice::Dice;
 use crate::simulation::{Event, Simulation};
@@ -117,8 +118,8 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
-    /// Whether a cluster with fewer than three founders has come to have three voters for every world.
-    has_grown: bool,
+    /// Once a cluster with fewer than three founders has three voters for every world: the first one's clock then.
+    clock_when_grown: Option<Clock>,
     /// Whether a node that may vote has had too little memory.
     has_filled_a_voter: bool,
     /// Inputs as they were once a bit had flipped in them.
@@ -152,7 +153,7 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
-            has_grown: false,
+            clock_when_grown: None,
             has_filled_a_voter: false,
             flipped_inputs: Vec::new(),
             spoils_publishes: None,

@@ -45,7 +45,7 @@ impl Simulation {
         let newcomer = newcomers.next().map(|it| it.node);
         match (newcomer, self.dice.within(0..6)) {
             (Some(joiner), 0) if joiner != primary => self.orphan_step(primary, joiner, &members),
-            (Some(joiner), 1) if next.outgoing.of(joiner).is_none() => {
+            (Some(joiner), 1) if self.settings.is_fleet() && next.outgoing.of(joiner).is_none() => {
                 self.countermand(joiner, primary, world)
             }
             _ => self.strike_members(&members),

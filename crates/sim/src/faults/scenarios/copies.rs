@@ -130,4 +130,10 @@ impl Simulation {
         let order = || FleetRequest::AddCopy(node.to_string());
         self.insist(order, &name, |it| it.is_placed(node, world))
     }
+
+    pub(super) fn remove_read_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+        let name = self.checker.history(world)?.name.clone();
+        let order = || FleetRequest::RemoveCopy(node.to_string());
+        self.insist(order, &name, |it| !it.is_involved(node, world))
+    }
 }
