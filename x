@@ -3,6 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 target=${CARGO_TARGET_DIR:-target}
+tools=$(realpath -m "$target/tools")
 
 usage() {
     cat <<'END'
@@ -10,7 +11,9 @@ Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
   check [BASE]  In about a minute, check what has changed since main, or since BASE
-  test          Check formatting and lints, and run every test
+  test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
+  nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, slow, model,
+                known-bugs, fuzz, advisories
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
@@ -23,7 +26,10 @@ Usage: ./x COMMAND
 END
 }
 
-have() { command -v "$1" >/dev/null; }
+have() {
+    local program
+    for program; do command -v "$program" >/dev/null || return; done
+}
 
 fail() {
     echo "x: $*" >&2
@@ -72,7 +78,7 @@ debian_has_recent_rust() {
 
 # The WebAssembly target is not here: the first build of a module sees to it (crates/builder).
 prepare() {
-    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH"
+    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH:/usr/sbin:$tools/usr/bin"
     have cc || install_packages build-essential
     rust_is_recent || install_rust
 }
@@ -87,22 +93,19 @@ prepare_lints() {
 }
 
 prepare_npm() {
-    have node && have npm || install_packages nodejs npm
+    have node npm || install_packages nodejs npm
     [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }
 
 # What the TypeScript and C# clients, and the pages, are checked and tested with.
 prepare_clients() {
     prepare_npm
-    have mcs && have monodis && have cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
+    have mcs monodis cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
     have chromium || install_packages chromium fonts-dejavu-core
 }
 
 # Installing Debian's package would start a Prometheus server, so only the one tool is taken from it.
 prepare_promtool() {
-    local tools
-    tools=$(realpath -m "$target/tools")
-    PATH="$PATH:$tools/usr/bin"
     have promtool && return
     have apt-get || fail "install Prometheus's promtool, and try again"
     as_root apt-get update -qq
@@ -111,13 +114,20 @@ prepare_promtool() {
     dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -xC "$tools" ./usr/bin/promtool
 }
 
+prepare_python() {
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
+    [ -x "$1/bin/pip" ] || python3 -m venv "$1"
+    "$1/bin/pip" install --quiet --disable-pip-version-check "${@:2}"
+}
+
 # The S3 server that backups are tested against.
 prepare_s3() {
-    local home=$target/s3
-    [ -x "$home/bin/flask" ] && return
-    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
-    python3 -m venv "$home"
-    "$home/bin/pip" install --quiet 'moto[s3]>=5.1,<6' flask flask-cors
+    [ -x "$target/s3/bin/flask" ] || prepare_python "$target/s3" 'moto[s3]>=5.1,<6' flask flask-cors
+}
+
+prepare_script_lints() {
+    have shellcheck || install_packages shellcheck
+    [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
 }
 
 # What the scripts of the open bugs run, beside the clients' tools and promtool.
@@ -125,12 +135,16 @@ prepare_known_bugs() {
     have python3 || install_packages python3
     have psql || install_packages postgresql-client
     have wat2wasm || install_packages wabt
-    PATH="$PATH:/usr/sbin"
-    have ip && have nft || install_packages iproute2 nftables
+    have ip nft || install_packages iproute2 nftables
 }
 
 prepare_nextest() {
     cargo nextest --version &>/dev/null || cargo install --locked cargo-nextest
+}
+
+# It runs for a second or two, so it is not worth optimising.
+prepare_deny() {
+    have cargo-deny || cargo install --quiet --locked --debug cargo-deny@0.19.0
 }
 
 # The files that differ from where this branch left BASE, whether or not they are committed.
@@ -149,11 +163,12 @@ packages_of_files() {
         | unique[]'
 }
 
-# The test programs that start no real node. Choosing packages instead would change the features of
-# third-party crates, and build those again.
+# The test programs of these packages that start no real node. Choosing packages instead would change the
+# features of third-party crates, and build those again.
 quick_targets() {
-    cargo metadata --no-deps --format-version 1 |
-        jq --raw-output '[.packages[].targets[] | select(.kind == ["test"]).name] - ["cluster"] | unique[] | "--test=" + .'
+    cargo metadata --no-deps --format-version 1 | jq --raw-output --args '
+        [.packages[] | select(.name | IN($ARGS.positional[])).targets[] | select(.kind == ["test"]).name]
+        - ["cluster"] | unique[] | "--test=" + .' "$@"
 }
 
 # What `check` runs whatever has changed: twenty seeds, the recorded old data, which is the only test
@@ -166,19 +181,20 @@ always_checked='test(=the_first_seeds_keep_every_promise) | package(reprise-cli)
 never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_promise) | binary_id(reprise-model::bounded)'
 
 check() {
-    local files packages
+    local files package packages
     have jq || install_packages jq
     prepare_lints
     prepare_nextest
     files=$(changed_files "${1:-main}")
     packages=$(packages_of_files <<<"$files")
-    echo "Changed: $(xargs <<<"${packages:-no package}")"
+    readarray -t packages < <(printf '%s' "$packages")
+    echo "Changed: ${packages[*]:-no package}"
 
     checked_tests=$always_checked
-    for package in $packages; do
+    for package in "${packages[@]}"; do
         checked_tests+=" | package(=$package)"
     done
-    mapfile -t checked_targets < <(quick_targets)
+    readarray -t checked_targets < <(quick_targets "${packages[@]}" reprise-{cli,replication,sim,world})
     checked_targets+=(--locked --workspace --lib --bins)
 
     cargo fmt --all --check
@@ -194,26 +210,27 @@ run_checked_tests() {
     cargo nextest run --cargo-quiet "${checked_targets[@]}" --filterset "($checked_tests) - ($never_checked)"
 }
 
+# The tests come last and alone, so that they have the cores and the last word.
 test_all() {
     prepare_lints
+    prepare_fuzz_targets
+    echo "Building and linting, which takes some minutes the first time."
+    side_by_side build_tests prepare_test_tools prepare_cargo_tools check_fuzz_targets
+    side_by_side build_modules check_rust check_other_sources check_dependencies
+    REPRISE_MODULES=$test_modules cargo nextest run --cargo-quiet --locked --workspace --profile test "$@"
+}
+
+prepare_test_tools() {
     prepare_promtool
     prepare_clients
     prepare_s3
-    prepare_fuzz_targets
     prepare_known_bugs
-    tests/known-bugs/run --check
+    prepare_script_lints
+}
 
-    echo "Linting and building, which takes some minutes the first time."
-    side_by_side check_format check_lints check_fuzz_targets check_fuzz_seeds build_tests build_planted
-    cargo test --locked --workspace --no-fail-fast "$@"
-    same_trace
-    planted
-    "$target/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
-    "$target/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
-    "$target/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
-    "$target/debug/reprise-chaos" --seconds 45 --seed 1 --rate 300 --machines --only machines
-    "$target/debug/reprise-chaos" --seconds 15 --seed 1 --lives --only "late requests"
-    tests/known-bugs/run --minutes 8
+prepare_cargo_tools() {
+    prepare_nextest
+    prepare_deny
 }
 
 # No one build keeps every core busy. A pipeline fails if any part does, and Ctrl-C ends them all.
@@ -221,9 +238,31 @@ side_by_side() {
     [ $# = 0 ] || "$1" >&2 | side_by_side "${@:2}"
 }
 
-check_format() {
-    npm run --silent check
+check_rust() {
     cargo fmt --all --check
+    cargo test --quiet --locked --workspace --doc --no-fail-fast | { grep -vE '^$|^running 0|ok. 0 passed' || true; }
+    check_lints
+}
+
+check_other_sources() {
+    npm run --silent check
+    git ls-files -z --cached --others --exclude-standard x .ci/run '*.sh' | xargs -0 shellcheck
+    "$tools/ruff/bin/ruff" check --quiet --no-cache
+    tests/known-bugs/run --check
+}
+
+check_dependencies() {
+    cargo deny --locked check --hide-inclusion-graph licenses bans sources
+    check_advisories
+}
+
+check_advisories() {
+    prepare_deny
+    if timeout 60 cargo deny fetch db &>/dev/null; then
+        cargo deny --locked check advisories
+    else
+        echo "x: advisories were NOT checked, because their database could not be fetched" >&2
+    fi
 }
 
 check_lints() {
@@ -232,6 +271,17 @@ check_lints() {
 
 build_tests() {
     cargo build --locked --workspace --all-targets
+}
+
+# Every test has a process of its own, and would otherwise wait for its turn to ask Cargo for its module.
+test_modules=$(realpath -m "$target/test-modules")
+
+build_modules() {
+    local folder
+    rm -rf "$test_modules"
+    for folder in examples/*/ tests/modules/*/; do
+        "$target/debug/reprise" build "$folder" --out "$test_modules/$(basename "$folder").wasm" >/dev/null
+    done
 }
 
 build_planted() {
@@ -249,12 +299,6 @@ check_fuzz_targets() {
     cargo clippy --quiet --manifest-path fuzz/Cargo.toml --all-targets --target-dir "$target/fuzz-lints" -- -D warnings
 }
 
-# The first step of `fuzz`, which notices when a target has fallen behind a format. Unoptimised, it builds quickly.
-check_fuzz_seeds() {
-    cargo run --quiet --manifest-path fuzz/Cargo.toml --example seeds --target-dir "$target/fuzz-seeds" \
-        --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0'
-}
-
 # The same seeds must leave the same trace in another process, built another way.
 same_trace() {
     local seeds=(sim --seeds 0..40) plain optimised
@@ -262,6 +306,57 @@ same_trace() {
     optimised=$(planted "${seeds[@]}")
     [ "${plain##* }" = "${optimised##* }" ] || fail "the simulator's traces differ: $plain $optimised"
 }
+
+# One part's failure does not keep the others from running.
+nightly() {
+    local part parts=("$@") failed=()
+    [ $# != 0 ] || parts=(advisories model slow seeds planted chaos known-bugs fuzz)
+    for part in "${parts[@]}"; do
+        declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
+    done
+    for part in "${parts[@]}"; do
+        echo "== nightly: $part"
+        # A subshell that is tested by `if` or `||` would go on after a failed command.
+        set +e
+        (set -e; "nightly_${part//-/_}")
+        # shellcheck disable=SC2181
+        [ $? = 0 ] || failed+=("$part")
+        set -e
+    done
+    [ ${#failed[@]} = 0 ] || fail "these parts of nightly failed: ${failed[*]}"
+    echo "These parts of nightly passed: ${parts[*]}"
+}
+
+# Each run has seeds that no earlier one had. A failure prints the command that repeats it.
+nightly_seeds() {
+    local first=$(($(date +%s) * 1000))
+    prepare_nextest
+    build_tests
+    same_trace
+    SCENARIO_SEEDS=${SCENARIO_SEEDS:-40} cargo nextest run --locked --workspace --test seeds every_directed_scenario
+    planted sim --seeds "$first..$((first + ${NIGHTLY_SEEDS:-20000}))"
+}
+
+nightly_chaos() {
+    local kind status=0
+    prepare_known_bugs
+    build --bin reprise-chaos
+    for kind in "" --fleet --operator --machines --lives; do
+        "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
+    done
+    return $status
+}
+
+nightly_slow() {
+    prepare_nextest
+    cargo nextest run --locked --workspace --profile slow
+}
+
+nightly_advisories() { check_advisories; }
+nightly_fuzz() { fuzz all "${NIGHTLY_FUZZ_SECONDS:-60}"; }
+nightly_known_bugs() { known_bugs; }
+nightly_model() { model; }
+nightly_planted() { planted; }
 
 planted() {
     build_planted
@@ -307,22 +402,19 @@ mutants() {
 
 prepare_fuzzing() {
     prepare_fuzz_targets
-    if ! cargo +nightly --version &>/dev/null; then
-        have rustup || fail "fuzzing needs a nightly Rust: see https://rustup.rs"
-        rustup toolchain install nightly --profile minimal
-    fi
     have cargo-fuzz || cargo install --locked cargo-fuzz
 }
 
 # Any sanitizer lets libFuzzer see allocations, and this one slows nothing down. Its search for leaks
 # is turned off by the variable, since libFuzzer's own flag for that turns off the limit too.
+# RUSTC_BOOTSTRAP lets the compiler that builds the product use a sanitizer, so no second one is needed.
 fuzz() {
     local targets=${1:-all} seconds=${2:-60} name
     prepare_fuzzing
     cargo run --manifest-path fuzz/Cargo.toml --example seeds
     [ "$targets" = all ] && targets=$(cargo fuzz list)
     for name in $targets; do
-        LSAN_OPTIONS=detect_leaks=0 cargo +nightly fuzz run --sanitizer leak --codegen-units 16 "$name" -- \
+        RUSTC_BOOTSTRAP=1 LSAN_OPTIONS=detect_leaks=0 cargo fuzz run --sanitizer leak --codegen-units 16 "$name" -- \
             -max_total_time="$seconds" -max_len=20000 -len_control=20 -timeout=30 \
             -malloc_limit_mb=64 -print_final_stats=1
     done
@@ -334,6 +426,7 @@ case $command in
     build) prepare; build "$@" ;;
     check) prepare; check "$@" ;;
     test) prepare; test_all "$@" ;;
+    nightly) prepare; nightly "$@" ;;
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
     sim-modules) prepare; sim_modules ;;

@@ -67,7 +67,8 @@ pub fn bundled_module(name: &str) -> Result<Vec<u8>> {
 
     if let Some(folder) = std::env::var_os("REPRISE_MODULES") {
         let file = Path::new(&folder).join(name).with_extension("wasm");
-        return std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()));
+        let missing = || format!("there is no module `{name}` at {}", file.display());
+        return std::fs::read(&file).with_context(missing);
     }
 
     let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);

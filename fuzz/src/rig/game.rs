@@ -40,7 +40,7 @@ pub(crate) static SCHEMA: LazyLock<Arc<Schema>> = LazyLock::new(|| {
     module.schema().clone()
 });
 
-/// Where the module is kept, since the nightly compiler may be unable to build it.
+/// Where the module is kept, so that no target has to build it.
 pub fn module_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus/mischief.wasm")
 }
