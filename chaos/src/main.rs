@@ -1,5 +1,5 @@
 //! The fault test: real nodes fail under load, and what their clients were told is checked against
-//! every promise. `docs/internals/fault-test.md` lists the promises and the faults.
+//! every promise. `docs/internals/testing.md` lists the promises and the faults.
 
 mod check;
 mod clients;

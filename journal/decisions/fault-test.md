@@ -2,7 +2,7 @@
 
 The simulator runs the core, but not the sockets, threads and files around it, and it was written by
 people who knew the code. This test runs the real binary, and its checker was written from the promises
-and the public protocol. [docs/internals/fault-test.md](../../docs/internals/fault-test.md) lists what it checks.
+and the public protocol. [Its description at efa92482](../runs/fault-test-at-efa92482.md) lists what it checks.
 
 All figures are from a busy 32-core machine, whose load average was between 55 and 145.
 

@@ -9,11 +9,11 @@ use crate::record::Time;
 const EXAMPLES: usize = 4;
 
 macro_rules! checks {
-    ($($check:ident = $name:literal,)*) => {
-        /// `docs/internals/fault-test.md` says what each one means.
+    ($($(#[$meaning:meta])* $check:ident = $name:literal,)*) => {
+        /// Something that must hold in the record.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub(crate) enum Check {
-            $($check,)*
+            $($(#[$meaning])* $check,)*
         }
 
         const CHECKS: &[(Check, &str)] = &[$((Check::$check, $name),)*];
@@ -21,33 +21,61 @@ macro_rules! checks {
 }
 
 checks! {
+    /// While no primary and replica can both flush, nothing shows the position of a call that was sent meanwhile.
     DurableFirst = "1 durable-before-visible",
+    /// Every committed reply is in the chain, with its position and digest, and the chain never forks.
     NothingLost = "2 nothing-lost",
+    /// Each transaction read what the model says, was sent by a client, and ran as that client.
     Serial = "3 serial",
+    /// Statuses with equal positions have equal hashes of state and receipts.
     CopiesAgree = "4 copies-agree",
+    /// A client's positions never fall, even across connections.
     PositionsRise = "5 positions-rise",
+    /// No two nodes claim one epoch, and nor do two machines of one name.
     OnePrimary = "6 one-primary",
+    /// A failed call has no link in the chain, and leaves no gap in its counter.
     NoTrace = "7 no-trace",
+    /// No call has two links in the chain, or two different answers.
     RunOnce = "8 run-once",
+    /// After every update, each live query's rows are the model's.
     ViewsExact = "9 views-exact",
+    /// At each reply, the caller's view has reached the call's position.
     ViewBeforeReply = "9 view-before-reply",
+    /// Even the local queries of a node that was harmed or rebooted see all that was seen before it started.
     CatchUpFirst = "10 catch-up-first",
+    /// A call that was refused for certain has no link in the chain.
     RefusedNeverRuns = "refused-never-runs",
+    /// The positions of a session's calls rise.
     SessionOrder = "session-order",
+    /// A call runs after every position that anyone had seen when it was sent.
     RealTime = "real-time-order",
+    /// A query or a welcome is at least as recent as anything that was seen before it was asked for.
     FreshReads = "fresh-reads",
+    /// A query's rows are the model's, at the position that it names.
     QueriesExact = "queries-exact",
+    /// Each update that is not a reload has exactly the events since the last, in order.
     EventsOnce = "events-once",
+    /// Every timer fires once, at the time that was set or on its beat.
     Timers = "timers",
+    /// A player arrives before being welcomed, and arrivals and departures alternate until all have left.
     Presence = "presence",
+    /// The assigned time never goes back along the chain.
     TimeAdvances = "time-never-goes-back",
+    /// A restored or forked world has the hash and the rows that the record has for its position.
     Restores = "restores-exact",
+    /// No node accepts a token that has been revoked.
     Revocations = "revoked-stays-revoked",
+    /// A call is read as it was meant, whatever an upgrade has done to its parameters.
     ArgumentsExact = "arguments-exact",
+    /// A float comes out of every query, view and restore with the bits that went in.
     FloatsExact = "floats-exact",
+    /// A guest can neither read what is private or hidden, nor act as an administrator.
     GuestsKeptOut = "guests-kept-out",
+    /// No message is unreadable, patches a missing row, or has an error that no fault explains.
     Protocol = "protocol",
+    /// No process ends by itself or ignores SIGTERM, and no copy stops.
     NoCrash = "no-crash",
+    /// Worlds commit within 10 s under a fault that they can bear, and all is settled within 30 s of its end.
     Liveness = "liveness",
 }
 

@@ -10,7 +10,7 @@
 
 **Test.** The seeds are in `crates/sim/tests/failed-seeds.txt`, and each cause has a test of its own.
 
-**Excuses that were narrowed with it.** [SIMULATOR.md](../../../docs/internals/simulator.md#what-is-excused) has what is left of each.
+**Excuses that were narrowed with it.** [SIMULATOR.md](../../../journal/runs/simulator-at-efa92482.md#what-is-excused) has what is left of each.
 
 - A step of a restore could be refused as "nearly full" if its world had ever had a cap. Now the replay must have refused a step under a cap that the whole state would pass.
 - While a record that forgets a world was not synced, nothing was asked of that world on that disk. Now that holds only if the record has outlived the crash.

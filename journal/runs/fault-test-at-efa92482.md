@@ -1,4 +1,4 @@
-# The fault test
+# The fault test, as the manual described it at efa92482
 
     ./x chaos --seconds 1800 --seed 1
 
@@ -72,7 +72,7 @@ Episodes are dealt from a shuffled deck, which takes about two minutes. `--only 
 - **Others:** failovers on request, a publish, and a storm of faults with no time to recover between them.
 
 After each, everything is mended and every node must answer `/v1/ready`, which is how
-[GUARANTEES.md](../reference/guarantees.md) defines having caught up. So at most one copy ever lacks data. Nodes take
+[GUARANTEES.md](../../docs/reference/guarantees.md) defines having caught up. So at most one copy ever lacks data. Nodes take
 snapshots and trim their logs many times a minute, so a copy that falls behind needs a transfer.
 
 As root, the test moves into a network namespace of its own, where nftables drops a cut link's packets.
@@ -97,7 +97,7 @@ two of a world's voters are paused, and links are not cut: those are left to thr
 
     ./x chaos --machines --seconds 600          # with or without --fleet
 
-This adds episodes to either deck, for what [REPLICATION.md](replication.md) and [RECOVERY.md](../operate/recovery.md) promise.
+This adds episodes to either deck, for what [REPLICATION.md](../../docs/internals/replication.md) and [RECOVERY.md](../../docs/operate/recovery.md) promise.
 `--only machines` deals them alone.
 
 | Episode | What must hold, besides every check above |

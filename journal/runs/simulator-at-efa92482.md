@@ -1,4 +1,4 @@
-# The simulator
+# The simulator, as the manual described it at efa92482
 
 `reprise sim` runs whole clusters on one thread each, with clocks, a network and disks drawn from a
 seed. The code is the code that ships: replication, the log and its recovery, snapshots, the sandbox,
@@ -103,7 +103,7 @@ The quorum rule is stated again in `checks/ledger/quorum.rs`, and judged from th
 |---|---|
 | A restore is refused as "nearly full" | Only if the replay of its log refused a step under a cap, and the whole state is larger than that cap. *Room* checks that the cap had cause |
 | A world that a directory's accepted loss has unlisted is owed nothing | It is one that the replay of the surviving log does not list, so what any node believes counts for nothing. That is the loss which the operator accepted. Its id may still not be used again. Only `directory_loses_entries` comes to this |
-| Players with issued tokens are kept from a node while its directory is corrupt | A token is checked against that directory, and [such a copy may answer wrongly](../reference/guarantees.md#their-limits) until it is caught. It lasts only until the copy has a new state. Guests and owners stay on the node, with every check |
+| Players with issued tokens are kept from a node while its directory is corrupt | A token is checked against that directory, and [such a copy may answer wrongly](../../docs/reference/guarantees.md#their-limits) until it is caught. It lasts only until the copy has a new state. Guests and owners stay on the node, with every check |
 | A disk need not keep its vote in a deleted world | Only once the node has logged that it forgets the world, which it may only if the directory has deleted that. If the record was not synced, the disk must have either all that it had, or a run of deleted ids in its place. Every id in such a run must be a deleted world's, or any world's once the directory has lost entries |
 
 ## Directed scenarios
@@ -212,7 +212,7 @@ of processors. [The journal](../../journal/decisions/simulating-a-fleet.md) has 
 
 Of 17,500 fresh seeds at `0eb7221f`, three left a client waiting (N97, N104), one raised a revision too soon (N106), and 57 in 1,000 needed an operator. None lost a write or gave a wrong answer.
 Of 42,500 on the commits just before, four failed (N97, N101, N103, N105). A longer sweep would probably find other causes.
-The README's [known issues](../../README.md#known-issues) have those that are open, and [the journal](../../journal/runs/simulator-bugs.md#the-rest-of-those-seeds) sorts the failures of earlier sweeps.
+The README's [known issues](../../README.md) have those that are open, and [the journal](../../journal/runs/simulator-bugs.md#the-rest-of-those-seeds) sorts the failures of earlier sweeps.
 
 ## What it does not cover
 
