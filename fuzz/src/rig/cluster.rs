@@ -273,7 +273,7 @@ impl Process {
 #[derive(Default)]
 struct NoPast(Reach);
 
-impl Breadcrumbs for NoPast {
+impl CrashRecord for NoPast {
     fn aborts(&self) -> &[(WorldId, Place)] {
         &[]
     }

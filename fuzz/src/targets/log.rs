@@ -53,7 +53,10 @@ fn open_twice(folder: &Arc<Memory>) {
     let Ok((mut log, mut first)) = open() else {
         return;
     };
-    assert!(first.doubt.is_some(), "nothing vouches for this log");
+    assert!(
+        first.recovery_reason.is_some(),
+        "nothing vouches for this log"
+    );
     for (&world, held) in &mut first.worlds {
         let last = held.base.0.0 + held.entries.len() as u64;
         assert!((held.base.0.0..=last).contains(&held.commit.0));
