@@ -24,9 +24,9 @@ struct Contents {
     rows: Rows,
     /// The highest number that the auto-increment column has held.
     counter: i128,
-    /// The size of the rows, if it has been worked out since they last changed.
+    /// The size of the rows, once it has been asked for. Each write then keeps it up to date.
     bytes: OnceCell<u64>,
-    /// The same for their entries in the indexes.
+    /// The size of their entries in the indexes, if it has been worked out since they last changed.
     index_bytes: OnceCell<u64>,
 }
 
@@ -94,6 +94,7 @@ impl State {
         let place = place.ok_or(Conflict::Duplicate)?;
         self.check_unique(table, &row, None)?;
         let row = Row::from(row);
+        self.count_bytes(table, None, Some(&row));
         self.change(table, &row).rows.insert(place, row.clone());
         Ok(row)
     }
@@ -104,14 +105,19 @@ impl State {
         let place = place.map_err(|_| Conflict::Missing)?;
         self.check_unique(table, &row, Some(place))?;
         let row = Row::from(row);
+        self.count_bytes(table, Some(place), Some(&row));
         self.change(table, &row).rows.replace(place, row.clone());
         Ok(())
     }
 
     /// Removes the row with this primary key, and says whether there was one.
     pub fn delete(&mut self, table: TableId, key: &[Value]) -> bool {
-        let place = self.find(table, key).ok();
-        place.map(|it| self.open(table).rows.remove(it)).is_some()
+        let Ok(place) = self.find(table, key) else {
+            return false;
+        };
+        self.count_bytes(table, Some(place), None);
+        self.open(table).rows.remove(place);
+        true
     }
 
     /// The same rows under another schema. Tables are matched by name.
@@ -212,9 +218,18 @@ impl State {
         }
     }
 
+    /// Notes that the row at a place is about to go, or another to come. Weighing a whole table again
+    /// after each write would make a seed with brisk timers take minutes.
+    fn count_bytes(&mut self, table: TableId, going: Option<Place>, coming: Option<&Row>) {
+        let size = |row: Option<&Row>| row.map_or(0, |it| self.pack(table, it).len() as u64);
+        let (less, more) = (size(going.map(|it| self.rows(table).at(it))), size(coming));
+        if let Some(bytes) = self.open(table).bytes.get_mut() {
+            *bytes = *bytes + more - less;
+        }
+    }
+
     fn open(&mut self, table: TableId) -> &mut Contents {
         let contents = Rc::make_mut(&mut self.tables[usize::from(table.0)]);
-        contents.bytes.take();
         contents.index_bytes.take();
         contents
     }
