@@ -61,14 +61,15 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
 
 /// Builds one of this repository's modules, such as `bank`, at most once in a process.
 ///
-/// On a machine that cannot compile, `REPRISE_MODULES` names a folder of ones built elsewhere.
+/// It is taken from the folder that `REPRISE_MODULES` names, if it has been built into that.
 pub fn bundled_module(name: &str) -> Result<Vec<u8>> {
     static BUILT: Mutex<BTreeMap<String, Vec<u8>>> = Mutex::new(BTreeMap::new());
 
     if let Some(folder) = std::env::var_os("REPRISE_MODULES") {
         let file = Path::new(&folder).join(name).with_extension("wasm");
-        let missing = || format!("there is no module `{name}` at {}", file.display());
-        return std::fs::read(&file).with_context(missing);
+        if file.exists() {
+            return read_module(&file);
+        }
     }
 
     let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);

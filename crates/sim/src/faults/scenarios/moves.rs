@@ -138,6 +138,49 @@ impl Simulation {
         self.finish()
     }
 
+    /// A voter is off while both of its peers are replaced. One of the new voters then dies and the other
+    /// reboots, so the world needs the operator's word, and a voter that has never met either.
+    pub(super) fn old_stand_in_meets_new_voters(&mut self) -> Checked {
+        self.settings.tuning.repair_grace = ms(600_000);
+        let (world, [a, b, away]) = self.play_without_failovers()?;
+        self.switch_off(away);
+        [a, b].into_iter().try_for_each(|node| self.drain(node))?;
+        self.until("both peers to be replaced", |it| {
+            let members = it.checker.ledger.members(world);
+            !members.contains(&a) && !members.contains(&b)
+        })?;
+        self.run_for(ms(1000))?;
+
+        let mut others = self.voters(world).into_iter().filter(|it| *it != away);
+        let (dead, rebooted) = (others.next().zip(others.next())).expect("there are three");
+        self.doom(Fault::Stop(Ending::PowerCut), dead);
+        self.reboot(rebooted, ms(300));
+        self.switch_on(away)?;
+        self.run_for(ms(3000))?;
+        self.declare_lost(dead);
+        self.until_served(world)
+    }
+
+    /// Every voter is wiped just after a leaver has given up its seat. The leaver wins the forced election,
+    /// and must keep its copy until the voters have had its snapshot.
+    pub(super) fn leaver_alone_has_the_log(&mut self) -> Checked {
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        let (world, [.., leaver]) = self.play_without_failovers()?;
+        self.run_for(ms(4000))?;
+        self.drain(leaver)?;
+        self.until("the leaver to lose its seat", |it| {
+            !it.checker
+                .ledger
+                .configuration_on(leaver, world)
+                .names(leaver)
+        })?;
+
+        for voter in self.voters(world) {
+            self.harm_regardless(Fault::Wipe, voter);
+        }
+        self.finish_by_accepting_loss()
+    }
+
     /// Has a game played on three nodes that have no seat in the directory.
     pub(super) fn play_apart_from_the_directory(&mut self) -> Checked<(WorldId, [NodeId; 3])> {
         self.gather()?;
