@@ -310,7 +310,7 @@ same_trace() {
 # One part's failure does not keep the others from running.
 nightly() {
     local part parts=("$@") failed=()
-    [ $# != 0 ] || parts=(advisories model slow seeds planted chaos known-bugs fuzz)
+    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories)
     for part in "${parts[@]}"; do
         declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
     done
@@ -324,7 +324,7 @@ nightly() {
         set -e
     done
     [ ${#failed[@]} = 0 ] || fail "these parts of nightly failed: ${failed[*]}"
-    echo "These parts of nightly passed: ${parts[*]}"
+    echo "No part of nightly failed: ${parts[*]}"
 }
 
 # Each run has seeds that no earlier one had. A failure prints the command that repeats it.

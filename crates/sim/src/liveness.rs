@@ -93,8 +93,8 @@ impl Simulation {
             .collect();
         bounds.sort_unstable();
         let shown_by_two = bounds[bounds.len().saturating_sub(2)];
-        let shown_alone = (self.lone_clock(world)).map(|it| it.beyond_any_reading(self.now()));
-        shown_by_two.max(shown_alone.unwrap_or_default())
+        let shown_alone = (self.lone_clocks(world)).map(|it| it.beyond_any_reading(self.now()));
+        shown_alone.fold(shown_by_two, Timestamp::max)
     }
 
     fn unhealed(&self) -> Option<String> {

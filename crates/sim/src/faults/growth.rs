@@ -4,7 +4,7 @@
 //! to spare, so no disk or memory may lose anything, and no fault may last. An image of a disk from that
 //! time is outside the fault model for good, so none is taken.
 
-use reprise_types::{LogIndex, WorldId, probe};
+use reprise_types::{NodeId, WorldId, probe};
 
 use crate::clock::Clock;
 use crate::simulation::Simulation;
@@ -12,22 +12,25 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// Whether some world has yet to be on three voters for the first time.
     pub(crate) fn is_growing(&self) -> bool {
-        self.settings.founders < 3 && self.storm.clock_when_grown.is_none()
+        self.settings.founders < 3 && self.storm.clocks_when_grown.is_none()
     }
 
     /// Notes the moment from which the cluster must bear every fault.
     pub(crate) fn review_growth(&mut self) {
         if self.is_growing() && self.has_grown() {
             probe::reached("sim: a cluster grows to three voters");
-            self.storm.clock_when_grown = Some(self.machines[0].clock);
+            self.storm.clocks_when_grown = Some(self.machines.iter().map(|it| it.clock).collect());
             (self.trace).note(self.agenda.now(), &[], "the cluster has grown".into());
         }
     }
 
-    /// The one clock that a world went by while it had only one voter, if it began so.
-    pub(crate) fn lone_clock(&self, world: WorldId) -> Option<Clock> {
-        let clock = (self.storm.clock_when_grown).unwrap_or(self.machines[0].clock);
-        (self.checker.ledger.was_lone_at(world, LogIndex(0))).then_some(clock)
+    /// The clocks that a world went by while it had only one voter. That seat may have moved.
+    pub(crate) fn lone_clocks(&self, world: WorldId) -> impl Iterator<Item = Clock> {
+        let clock = |node: NodeId| match &self.storm.clocks_when_grown {
+            Some(clocks) => clocks[node.0 as usize - 1],
+            None => self.machines[node.0 as usize - 1].clock,
+        };
+        self.checker.ledger.lone_voters(world).map(clock)
     }
 
     pub(super) fn has_grown(&self) -> bool {

@@ -118,8 +118,8 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
-    /// Once a cluster with fewer than three founders has three voters for every world: the first one's clock then.
-    clock_when_grown: Option<Clock>,
+    /// Once a cluster with fewer than three founders has three voters for every world: the machines' clocks then.
+    clocks_when_grown: Option<Vec<Clock>>,
     /// Whether a node that may vote has had too little memory.
     has_filled_a_voter: bool,
     /// Inputs as they were once a bit had flipped in them.
@@ -153,7 +153,7 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
-            clock_when_grown: None,
+            clocks_when_grown: None,
             has_filled_a_voter: false,
             flipped_inputs: Vec::new(),
             spoils_publishes: None,

@@ -72,6 +72,12 @@ impl Ledger {
         all.flat_map(Configuration::nodes).collect()
     }
 
+    /// Every node that has ever been a world's only voter.
+    pub(crate) fn lone_voters(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
+        let all = self.groups[&world].configurations.iter();
+        all.filter(|it| is_lone(it)).flat_map(Configuration::nodes)
+    }
+
     /// Whether a world had only one voter when it committed an entry.
     pub(crate) fn was_lone_at(&self, world: WorldId, index: LogIndex) -> bool {
         let mut latest_first = self.groups[&world].configurations.iter().rev();
