@@ -165,14 +165,14 @@ impl Simulation {
     /// and must keep its copy until the voters have had its snapshot.
     pub(super) fn leaver_alone_has_the_log(&mut self) -> Checked {
         self.settings.tuning.snapshot_log_bytes = 1000;
+        // A copy is dropped this long after it is told to go, which is just after the operator acts.
+        self.settings.tuning.request_timeout = ms(2050);
         let (world, [.., leaver]) = self.play_without_failovers()?;
         self.run_for(ms(4000))?;
         self.drain(leaver)?;
-        self.until("the leaver to lose its seat", |it| {
-            !it.checker
-                .ledger
-                .configuration_on(leaver, world)
-                .names(leaver)
+        self.until("the leaver to be told to drop its copy", |it| {
+            it.copy(leaver, WorldId::DIRECTORY)
+                .is_some_and(|it| directory::copy(it.tables(), world, leaver).is_none())
         })?;
 
         for voter in self.voters(world) {
