@@ -126,7 +126,7 @@ fn oversized_and_malformed_frames() {
             it.send_unframed(&[0x82, 1, 5])
         });
         check(Malformed, "send binary", &|it| it.send("hello"));
-        check(Malformed, "PROTOCOL.md", &|it| it.send(vec![0xee; 20]));
+        check(Malformed, "protocol.md", &|it| it.send(vec![0xee; 20]));
         check(Malformed, "cut short", &|it| {
             it.send(vec![1, 1, 0, 200, 200, 100])
         });
