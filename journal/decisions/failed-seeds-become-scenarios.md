@@ -76,7 +76,9 @@ The checks had assumed three voters throughout. Each of these was found by a fai
 | Time beyond two calendars, in 1% of seeds | A lone voter has only its own. **So one wrong clock can put a world ahead for good while it has one voter** | Bounded by the clock of each node that was its only voter, as that was at the growth. Under revisions that do not grow worlds, the one seat can move to a joiner |
 | A client with a revoked token went on asking | It knew the addresses of machines that had never joined, and waits for a second node's word or ten minutes, as documented | The operator finishes the joins in the calm |
 | A refused drain | The simulator drained a joiner in a cluster with no node to spare | Only in a fleet |
-| **A second founding** (1 seed in 1,500) | The founder of a grown cluster lost its log and its file of voters, was cut off, and founded again. It is K22. A real node is stopped by its note of the founding, which the simulator does not have | Left failing. It cannot happen once founding takes an operator's order |
+| **A second founding** (2 seeds in 2,700) | The founder of a grown cluster lost its log and its file of voters, was cut off, and founded again. It is K22. A real node is stopped by its note of the founding, which the simulator does not have | Left failing. It cannot happen once founding takes an operator's order |
+
+After all that, storms or scenarios still caught 89 of the 91 planted bugs within 600 seeds. The hunts for the other two ran on a trial merge with founding by order, and caught them within 400.
 
 ## A seed that ran for over ten minutes
 
