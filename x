@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds, tests and shows Reprise, first installing whatever this machine lacks.
 set -euo pipefail
+shopt -s inherit_errexit
 cd "$(dirname "$0")"
 target=${CARGO_TARGET_DIR:-target}
 tools=$(realpath -m "$target/tools")
@@ -138,8 +139,9 @@ prepare_known_bugs() {
     have ip nft || install_packages iproute2 nftables
 }
 
+# Its newest release may need a newer Rust than Reprise does.
 prepare_nextest() {
-    cargo nextest --version &>/dev/null || cargo install --locked cargo-nextest
+    cargo nextest show-config version &>/dev/null || cargo install --locked cargo-nextest@0.9.143
 }
 
 # It runs for a second or two, so it is not worth optimising.
@@ -182,7 +184,7 @@ never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_
 
 check() {
     local files package packages
-    have jq || install_packages jq
+    have git jq || install_packages git jq
     prepare_lints
     prepare_nextest
     files=$(changed_files "${1:-main}")
@@ -221,6 +223,7 @@ test_all() {
 }
 
 prepare_test_tools() {
+    have curl git ps || install_packages curl git procps
     prepare_promtool
     prepare_clients
     prepare_s3
@@ -246,23 +249,13 @@ check_rust() {
 
 check_other_sources() {
     npm run --silent check
-    git ls-files -z --cached --others --exclude-standard x .ci/run '*.sh' | xargs -0 shellcheck
+    find . \( -name target -o -name node_modules -o -name '.?*' \) -prune -o -name '*.sh' -print0 | xargs -0 shellcheck x .ci/run
     "$tools/ruff/bin/ruff" check --quiet --no-cache
     tests/known-bugs/run --check
 }
 
 check_dependencies() {
     cargo deny --locked check --hide-inclusion-graph licenses bans sources
-    check_advisories
-}
-
-check_advisories() {
-    prepare_deny
-    if timeout 60 cargo deny fetch db &>/dev/null; then
-        cargo deny --locked check advisories
-    else
-        echo "x: advisories were NOT checked, because their database could not be fetched" >&2
-    fi
 }
 
 check_lints() {
@@ -352,7 +345,12 @@ nightly_slow() {
     cargo nextest run --locked --workspace --profile slow
 }
 
-nightly_advisories() { check_advisories; }
+# This fetches the RustSec database from GitHub, and fails if it cannot.
+nightly_advisories() {
+    prepare_deny
+    cargo deny --locked check advisories
+}
+
 nightly_fuzz() { fuzz all "${NIGHTLY_FUZZ_SECONDS:-60}"; }
 nightly_known_bugs() { known_bugs; }
 nightly_model() { model; }

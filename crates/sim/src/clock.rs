@@ -47,6 +47,15 @@ impl Clock {
         self.worst_error_us = self.worst_error_us.max(micros);
     }
 
+    /// This clock, had it been only as wrong as an earlier state of it.
+    pub(crate) fn with_errors_of(self, earlier: &Self) -> Self {
+        Self {
+            calendar_error_us: earlier.calendar_error_us,
+            worst_error_us: earlier.worst_error_us,
+            ..self
+        }
+    }
+
     pub(crate) fn leap(&mut self, span: Duration) {
         self.calendar_start = self.calendar_start + span;
     }

@@ -12,12 +12,17 @@ impl Simulation {
     pub(super) fn jump_clock(&mut self, node: NodeId) -> Option<Blow> {
         let size = self.dice.magnitude(10_000..=100_000_000_000).cast_signed();
         let error_us = *self.dice.pick(&[-size, size, 0]);
-        self.machine(node).clock.set_calendar_error(error_us);
+        self.set_calendar_wrong(node, error_us);
         let text = format!(
             "the calendar of node {node} is now off by {} ms",
             error_us / 1000
         );
         Blow::sudden([node], text)
+    }
+
+    fn set_calendar_wrong(&mut self, node: NodeId, error_us: i64) {
+        self.note_former_lone_clock(node);
+        self.machine(node).clock.set_calendar_error(error_us);
     }
 
     /// Every calendar is wrong at once, and stays so.
@@ -39,7 +44,7 @@ impl Simulation {
             .cast_signed();
         let error_us = *self.dice.pick(&[-size, size, size]);
         for node in [node, other] {
-            self.machine(node).clock.set_calendar_error(error_us);
+            self.set_calendar_wrong(node, error_us);
             let mend = FaultEvent::Planned(Fault::ClockIsSet, node, until);
             self.agenda.at(until, Event::Fault(mend));
         }

@@ -12,23 +12,46 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// Whether some world has yet to be on three voters for the first time.
     pub(crate) fn is_growing(&self) -> bool {
-        self.settings.founders < 3 && self.storm.clocks_when_grown.is_none()
+        self.settings.founders < 3 && !self.storm.has_grown
     }
 
     /// Notes the moment from which the cluster must bear every fault.
     pub(crate) fn review_growth(&mut self) {
         if self.is_growing() && self.has_grown() {
             probe::reached("sim: a cluster grows to three voters");
-            self.storm.clocks_when_grown = Some(self.machines.iter().map(|it| it.clock).collect());
+            self.storm.has_grown = true;
             (self.trace).note(self.agenda.now(), &[], "the cluster has grown".into());
+        }
+    }
+
+    /// Call this before a calendar is set wrong. The error may reach a world whose only voter the node is,
+    /// and none that has had a second voter since.
+    pub(super) fn note_former_lone_clock(&mut self, node: NodeId) {
+        let (ledger, clock) = (
+            &self.checker.ledger,
+            self.machines[node.0 as usize - 1].clock,
+        );
+        for (world, _) in self.checker.worlds() {
+            if ledger.lone_voters(world).all(|it| it != node) {
+                continue;
+            }
+            if ledger.is_lone_voter(node, world) {
+                self.storm.former_lone_clocks.remove(&(world, node));
+            } else {
+                self.storm
+                    .former_lone_clocks
+                    .entry((world, node))
+                    .or_insert(clock);
+            }
         }
     }
 
     /// The clocks that a world went by while it had only one voter. That seat may have moved.
     pub(crate) fn lone_clocks(&self, world: WorldId) -> impl Iterator<Item = Clock> {
-        let clock = |node: NodeId| match &self.storm.clocks_when_grown {
-            Some(clocks) => clocks[node.0 as usize - 1],
-            None => self.machines[node.0 as usize - 1].clock,
+        let clock = move |node: NodeId| {
+            let former = self.storm.former_lone_clocks.get(&(world, node));
+            let present = self.machines[node.0 as usize - 1].clock;
+            former.map_or(present, |it| present.with_errors_of(it))
         };
         self.checker.ledger.lone_voters(world).map(clock)
     }

@@ -26,7 +26,7 @@ mod scenarios;
 mod snapshot_rot;
 mod twins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_types::input::Input;
@@ -118,8 +118,10 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
-    /// Once a cluster with fewer than three founders has three voters for every world: the machines' clocks then.
-    clocks_when_grown: Option<Vec<Clock>>,
+    /// Whether a cluster with fewer than three founders has come to have three voters for every world.
+    has_grown: bool,
+    /// The clock of a node that was a world's only voter, without the errors that it has had since.
+    former_lone_clocks: BTreeMap<(WorldId, NodeId), Clock>,
     /// Whether a node that may vote has had too little memory.
     has_filled_a_voter: bool,
     /// Inputs as they were once a bit had flipped in them.
@@ -153,7 +155,8 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
-            clocks_when_grown: None,
+            has_grown: false,
+            former_lone_clocks: BTreeMap::new(),
             has_filled_a_voter: false,
             flipped_inputs: Vec::new(),
             spoils_publishes: None,

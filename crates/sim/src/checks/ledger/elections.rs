@@ -82,7 +82,7 @@ impl Ledger {
         let latest: Vec<_> = group.configurations_in(log).take(2).collect();
         // A lone voter leads as soon as it has voted. Its vote is before its entries in the log.
         let has_voted = log.hard_state.epoch == epoch && log.hard_state.vote == Some(life.id());
-        if has_voted && latest.iter().any(|it| is_lone(it)) && !backers.contains(&life) {
+        if has_voted && is_lone(group.configuration()) && !backers.contains(&life) {
             backers.push(life);
         }
         let mut committed = latest.iter().filter(|it| group.is_committed(it.at));

@@ -150,7 +150,10 @@ impl Group {
         later.any(|(&(_, epoch), later_holders)| {
             let is_enough = |configuration: &Configuration, lives: &[VoterId]| {
                 // A lone voter's disk is all that there is, whichever of its lives has synced it.
-                if is_lone(configuration) && !self.is_forcing(epoch) {
+                if is_lone(self.configuration())
+                    && is_lone(configuration)
+                    && !self.is_forcing(epoch)
+                {
                     return is_quorum(configuration, lives, &self.write_offs);
                 }
                 self.primaries.get(&epoch).is_some_and(|(_, primary)| {

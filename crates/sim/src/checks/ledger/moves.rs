@@ -78,6 +78,11 @@ impl Ledger {
         all.filter(|it| is_lone(it)).flat_map(Configuration::nodes)
     }
 
+    /// Whether a node has a world's only seat.
+    pub(crate) fn is_lone_voter(&self, node: NodeId, world: WorldId) -> bool {
+        self.voters(world) == [node]
+    }
+
     /// Whether a world had only one voter when it committed an entry.
     pub(crate) fn was_lone_at(&self, world: WorldId, index: LogIndex) -> bool {
         let mut latest_first = self.groups[&world].configurations.iter().rev();
@@ -142,13 +147,16 @@ impl Ledger {
             self.commit_through(node, world, it.at.index)?;
         }
         // A copy that knows of no seat yet may note how the world came by its second.
-        let is_empty = Configuration {
-            growth: None,
-            ..*it
-        } == Configuration::default();
+        let committed = &self.group(world)?.configurations;
+        let is_seatless = |growth| {
+            let seatless = Configuration::default();
+            *it == Configuration { growth, ..seatless }
+        };
         require!(
             OnePrimary,
-            self.group(world)?.configurations.contains(it) || is_empty,
+            committed.contains(it)
+                || is_seatless(None)
+                || committed.iter().any(|known| is_seatless(known.growth)),
             "node {node} obeys {} in world {world}, which is not committed",
             describe_seats(it)
         );
