@@ -98,6 +98,23 @@ fn storms_keep_every_promise_and_reach_every_rare_path() {
     panic!("none of {MOST_SEEDS} seeds reached {missing:?}");
 }
 
+#[test]
+fn a_key_with_a_date_runs_once_however_late_it_is_retried() {
+    let scenario = (SCENARIOS.iter()).find(|it| it.name == "retries_come_late");
+    let game = workloads::named("bank", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![game]).playing(scenario.copied());
+    let summary = run(&simulator, 0..4);
+
+    assert_all_pass(&summary);
+    for path in [
+        "sim: an administrator's receipt is retained",
+        "sim: a retained receipt is dropped",
+        "sim: a retry comes after its receipt has been dropped",
+    ] {
+        assert!(summary.reached.contains_key(path), "no seed reached {path}");
+    }
+}
+
 /// `SCENARIO_SEEDS` gives each one more seeds, as `./x nightly` does.
 #[test]
 fn every_directed_scenario_keeps_every_promise() {
