@@ -16,6 +16,9 @@ pub(super) struct Group {
     pub(super) committed: Vec<Epoch>,
     /// The lives that have ever synced each later entry.
     pub(super) holders: BTreeMap<(LogIndex, Epoch), Vec<VoterId>>,
+    /// The last entry that was synced while there was one voter. Those behind the entry that seats a second
+    /// voter may be committed in the same step as it.
+    synced_alone: LogIndex,
     /// The committed configurations, from the founding one.
     pub(super) configurations: Vec<Configuration>,
     /// Those that have been logged and not committed.
@@ -41,6 +44,7 @@ impl Group {
             name,
             committed: Vec::new(),
             holders: BTreeMap::new(),
+            synced_alone: LogIndex(0),
             configurations: vec![founding],
             proposed: BTreeMap::new(),
             primaries: BTreeMap::new(),
@@ -133,6 +137,9 @@ impl Group {
             describe_seats(self.configuration())
         );
 
+        if is_lone(self.configuration()) {
+            self.synced_alone = self.holders.keys().last().map_or(index, |it| it.0);
+        }
         self.committed.push(epoch);
         (self.configurations).extend(self.proposed.get(&(index, epoch)));
         let next = (LogIndex(index.0 + 1), Epoch(0));
@@ -145,15 +152,13 @@ impl Group {
     /// primary. A primary may be one configuration behind its log, unless it is proposing the next.
     fn is_durable(&self, entry: EntryId) -> bool {
         let is_configuration = self.proposed.contains_key(&(entry.index, entry.epoch));
+        let is_from_alone = is_lone(self.configuration()) || entry.index <= self.synced_alone;
         let holders = self.holders_of(entry);
         let mut later = self.holders.range((entry.index, entry.epoch)..);
         later.any(|(&(_, epoch), later_holders)| {
             let is_enough = |configuration: &Configuration, lives: &[VoterId]| {
                 // A lone voter's disk is all that there is, whichever of its lives has synced it.
-                if is_lone(self.configuration())
-                    && is_lone(configuration)
-                    && !self.is_forcing(epoch)
-                {
+                if is_lone(configuration) && is_from_alone && !self.is_forcing(epoch) {
                     return is_quorum(configuration, lives, &self.write_offs);
                 }
                 self.primaries.get(&epoch).is_some_and(|(_, primary)| {
