@@ -31,7 +31,7 @@ New scenarios. "Without the fix" is how many of 12 seeds failed with the fix tak
 | 34516, 76587 | Nor did one with a stalled disk | `stalled_primary` | The same | 12 |
 | 50 | The primary of a dispute could not reach the third voter | `dispute_beyond_the_primarys_reach` | `is_in_the_way` | 12 |
 | 1143 | An order that raced a deletion was called malformed | `orders_race_a_deletion` | `explain_refusal` does not check again | 12 |
-| 42182, 306229 | A voter that could not hear the heir believed in the old primary | `voter_cannot_hear_the_heir` | The hello of a deposed primary | **0.** The voter still finds out, 160 ms later, by some other means |
+| 42182, 306229 | A voter that could not hear the heir believed in the old primary | `voter_cannot_hear_the_heir` | The hello of a deposed primary | **0**, and 12 when a hello is not heeded. See the second reading below |
 | 3522 | A stand-in with an old configuration greeted none of the new voters | `old_stand_in_meets_new_voters` | Not tried | |
 | 7008616 | A leaver won a forced election and dropped its copy too soon | `leaver_alone_has_the_log` | It does not linger | 12. The first script scored 0, as the leaver had not yet been told to go |
 | 1,000,000,000 on | Calls without a key | `unkeyed_calls_meet_failovers`, and a third of all seeds | | |
@@ -79,6 +79,25 @@ The checks had assumed three voters throughout. Each of these was found by a fai
 | **A second founding** (2 seeds in 2,700) | The founder of a grown cluster lost its log and its file of voters, was cut off, and founded again. It is K22. A real node is stopped by its note of the founding, which the simulator does not have | Left failing. It cannot happen once founding takes an operator's order |
 
 After all that, storms or scenarios still caught 89 of the 91 planted bugs within 600 seeds. The hunts for the other two ran on a trial merge with founding by order, and caught them within 400.
+
+## A second reading
+
+Four of those exceptions reached into worlds that had come to have two voters. Each now ends with the second seat.
+
+| Exception | How far it reached | Now |
+|---|---|---|
+| The voter's own disk is enough | Every entry, for as long as the joint configuration was the latest, since a primary may be one configuration behind | Only entries that were synced when the second seat was committed |
+| Its unsynced vote counts | While either of the last two configurations in its log was lone | Only while the committed one is |
+| One clock bounds the time | Any error of that clock until the whole cluster had grown | Only its errors from while it was that world's one voter |
+| A configuration with no seats | Any growth, in any world | Only a growth that this world has committed |
+
+Our first try allowed the lone disk nothing after the second seat. It failed 2 of 260 storms and 3 of 40 scenario runs, rightly: one flush can commit the seat's entry and the calls behind it.
+
+`voter_cannot_hear_the_heir` passes without its first fix because a voter is told twice. The heir needs the old primary's vote, so that copy has no primary for a while, and says hello for that reason.
+With hellos unheeded the scenario fails 12 of 12, so it does guard the rule. The first fix alone covers a primary that learns of its heir from the heir's own entries, with a learner that hears only it.
+`a_deposed_primary_tells_a_follower_that_cannot_hear_the_heir` now brings that about, and fails without the fix.
+
+A quarter of the seeds are spared losses while they grow, so 200 seeds were fewer full storms than before. `./x test` runs 300.
 
 ## A seed that ran for over ten minutes
 

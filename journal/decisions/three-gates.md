@@ -41,7 +41,7 @@ A machine without `cargo-deny` spends 300 s more of processor time on that, besi
 | Unit tests, scenarios, doc tests, the model's smaller searches | `test`, and `check` for the packages that changed, without the doc tests and the model |
 | Tests on real nodes | `test` |
 | `deleted_worlds_do_not_pile_up_in_memory_whether_or_not_a_node_restarts` | `nightly slow` |
-| Seeds 0 to 200, and 25 rare paths | `test`, with 28 paths. It now goes on to 2,000 seeds before it calls a path missing |
+| Seeds 0 to 200, and 25 rare paths | `test`, with 300 seeds and 28 paths. It now goes on to 2,000 seeds before it calls a path missing |
 | 60 seeds with calls that have no key | A third of all seeds, the same two paths, and a scenario |
 | `failed-seeds.txt` | [Scenarios](failed-seeds-become-scenarios.md) in `test`, and 20,000 fresh seeds in `nightly seeds` |
 | Each scenario under 4 seeds | `test`, and under 40 in `nightly seeds` |
@@ -50,7 +50,7 @@ A machine without `cargo-deny` spends 300 s more of processor time on that, besi
 | The planted bugs | `nightly planted` |
 | Five short fault tests | `test`, with the same arguments, in `chaos/tests/cluster.rs`. Longer ones are in `nightly chaos` |
 | The known bugs' scripts, for eight minutes | `nightly known-bugs`, with no limit |
-| New: `cargo deny`, ShellCheck, Ruff | `test` |
+| New: `cargo deny`, ShellCheck, Ruff | `test`, and the advisories in `nightly` |
 | New: the whole model, fuzzing | `nightly` |
 
 ## `./x check`
@@ -59,6 +59,12 @@ It takes 32 s with nothing to build, and 112 s after a change to `world`, both a
 so it always says `--workspace`, and chooses targets and tests. Four of `replication`'s scenarios search random histories for 25 to 57 s each, and run only when that crate has changed.
 
 A process for each test has a cost. `world`'s scenarios take 58 s of processor time under nextest and 21 s in one process, since each compiles its module again. We kept one runner all the same.
+
+## Can a failure hide?
+
+We put stubs in place of every program that `./x test` and `./x nightly` run, and made each of their 42 commands fail in turn. Each failed the whole, apart from the probes of whether a tool is installed.
+One check could pass without checking: the advisories, when their database was out of reach. `./x test` no longer asks for it, and `./x nightly advisories` fails without it.
+The tests also ran `git` and `kill`, which nothing installed, and nextest was installed at its newest release, whatever Rust that needs.
 
 ## What was not done
 

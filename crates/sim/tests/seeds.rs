@@ -8,7 +8,7 @@ use reprise_sandbox::{Compilation, Runtime};
 use reprise_sim::workloads::{self, Studio};
 use reprise_sim::{Promise, SCENARIOS, Scenario, Simulator, Summary};
 
-const USUAL_SEEDS: u64 = 200;
+const USUAL_SEEDS: u64 = 300;
 /// A path that one seed in a hundred takes is missed by so many less than once in ten million times.
 const MOST_SEEDS: u64 = 2000;
 
