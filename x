@@ -131,6 +131,18 @@ prepare_script_lints() {
     [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
 }
 
+# A real object store, from conda-forge. Rattler is that channel's installer as a Python library.
+prepare_seaweedfs() {
+    [ -x "$target/seaweedfs/bin/weed" ] && return
+    prepare_python "$target/s3" 'py-rattler>=0.20,<1'
+    "$target/s3/bin/python" - "$target/seaweedfs" <<'END'
+import asyncio, sys, rattler
+system = rattler.VirtualPackage.detect()
+packages = asyncio.run(rattler.solve(["conda-forge"], ["seaweedfs>=4,<5"], virtual_packages=system))
+asyncio.run(rattler.install(packages, sys.argv[1], show_progress=False))
+END
+}
+
 # What the scripts of the open bugs run, beside the clients' tools and promtool.
 prepare_known_bugs() {
     have python3 || install_packages python3
@@ -227,6 +239,7 @@ prepare_test_tools() {
     prepare_promtool
     prepare_clients
     prepare_s3
+    prepare_seaweedfs
     prepare_known_bugs
     prepare_script_lints
 }
