@@ -136,10 +136,12 @@ prepare_seaweedfs() {
     [ -x "$target/seaweedfs/bin/weed" ] && return
     prepare_python "$target/s3" 'py-rattler>=0.20,<1'
     "$target/s3/bin/python" - "$target/seaweedfs" <<'END'
-import asyncio, sys, rattler
+import asyncio, os, sys, rattler
 system = rattler.VirtualPackage.detect()
 packages = asyncio.run(rattler.solve(["conda-forge"], ["seaweedfs>=4,<5"], virtual_packages=system))
 asyncio.run(rattler.install(packages, sys.argv[1], show_progress=False))
+# Rattler's threads can abort an interpreter that is shutting down.
+os._exit(0)
 END
 }
 

@@ -65,6 +65,7 @@ A process for each test has a cost. `world`'s scenarios take 58 s of processor t
 We put stubs in place of every program that `./x test` and `./x nightly` run, and made each of their 42 commands fail in turn. Each failed the whole, apart from the probes of whether a tool is installed.
 One check could pass without checking: the advisories, when their database was out of reach. `./x test` no longer asks for it, and `./x nightly advisories` fails without it.
 The tests also ran `git` and `kill`, which nothing installed, and nextest was installed at its newest release, whatever Rust that needs.
+Installing SeaweedFS aborted in 2 of 5 tries, after its work was done, as Python shut down under Rattler's threads. That script now exits without shutting down.
 
 ## What was not done
 
