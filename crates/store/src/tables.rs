@@ -81,6 +81,16 @@ impl Tables {
         trees.map(|tree| tree.weight).sum()
     }
 
+    /// What those copies would take if every row became visible, or `None` if no table has any. A write that makes
+    /// a row visible leaves the world no larger, so nothing can refuse it, and its memory must be reserved beforehand.
+    pub fn partial_index_reserve(&self) -> Option<u64> {
+        let copies = self.tables.iter().flat_map(|table| {
+            let copied = (0..table.partial_trees().len() as u16).map(IndexId);
+            copied.map(|it| table.full_copy_bytes(it))
+        });
+        copies.reduce(|sum, bytes| sum + bytes)
+    }
+
     /// The size of one table's rows, packed.
     pub fn table_bytes(&self, table: TableId) -> u64 {
         self.table(table).totals.bytes

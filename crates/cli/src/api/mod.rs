@@ -165,6 +165,10 @@ impl Refusal {
         self.status == 404
     }
 
+    pub(crate) fn is_forbidden(&self) -> bool {
+        self.status == 403
+    }
+
     pub(crate) fn is_conflict(&self) -> bool {
         self.status == 409
     }
@@ -260,16 +264,6 @@ impl Target {
     /// The same, after creating it if there is none.
     pub(crate) fn created(&self) -> Result<Self, Refusal> {
         self.created_by(Request::put("", ""))
-    }
-
-    /// The same, on nodes that have room for so many bytes of rows.
-    pub(crate) fn created_for(&self, bytes: u64) -> Result<Self, Refusal> {
-        self.created_by(Request::put(format!("?bytes={bytes}"), ""))
-    }
-
-    /// The same, even if no nodes have.
-    pub(crate) fn forced_for(&self, bytes: u64) -> Result<Self, Refusal> {
-        self.created_by(Request::put(format!("?bytes={bytes}&force=true"), ""))
     }
 
     fn created_by(&self, request: Request) -> Result<Self, Refusal> {

@@ -12,6 +12,7 @@
 //! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
 //! an archive that has been emptied pass for one that has just been turned on.
 
+mod access;
 mod alarm;
 mod backlog;
 mod log;
@@ -29,6 +30,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, WorldId};
 use reprise_wal::{Archived, RecordBody};
 
+use self::access::AccessMarker;
 use self::alarm::Alarm;
 pub(crate) use self::backlog::{Backlog, Share};
 use self::log::{LogSender, Mark, News};
@@ -49,6 +51,9 @@ pub(crate) struct Archiver {
     known: Option<Archived>,
     log: LogSender,
     salvage: Salvage,
+    /// Whether the world was closed to players when the directory last listed it.
+    is_closed: bool,
+    marker: AccessMarker,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -88,6 +93,11 @@ impl Archiver {
         }
     }
 
+    /// Takes the directory's word on whether the world is closed to players. Returns whether that is news.
+    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
+        std::mem::replace(&mut self.is_closed, is_closed) != is_closed
+    }
+
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
@@ -95,7 +105,9 @@ impl Archiver {
         let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
         if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
+                let is_closed = self.is_closed;
                 *self = Self::new(self.known);
+                self.is_closed = is_closed;
             }
             return copy.dispensable;
         }
@@ -120,6 +132,7 @@ impl Archiver {
                 settings,
                 copy,
             };
+            self.marker.advance(&brief, self.is_closed, context);
             let mut known = self.known_of(archive.life());
             (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
             if known != self.known_of(archive.life()) {
@@ -208,7 +221,7 @@ impl Archiver {
     fn move_to(&mut self, life: Timeline, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
-        self.salvage = Salvage::default();
+        (self.salvage, self.marker) = Default::default();
     }
 
     /// Once a later era has begun, it may be what has committed this one's last entries.
@@ -284,7 +297,7 @@ impl Archiver {
             .loss()
             .or(self.snapshots.problem())
             .or(self.log.problem());
-        let problem = problem.or(self.salvage.problem());
+        let problem = problem.or(self.salvage.problem()).or(self.marker.problem());
         self.alarm.set(problem.or(lateness), context);
     }
 
@@ -308,7 +321,9 @@ impl Archiver {
         match &self.alarm.reason {
             _ if context.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
-            None if self.log.has_just_found(last) => Ok(()),
+            None if self.log.has_just_found(last) && self.marker.has_recorded(self.is_closed) => {
+                Ok(())
+            }
             None => Err("its archive has yet to catch up".to_owned()),
         }
     }
