@@ -6,6 +6,7 @@ mod answers;
 mod bodies;
 mod console;
 mod export;
+mod failed_timers;
 mod options;
 mod probes;
 mod restoration;
