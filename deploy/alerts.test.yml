@@ -15,6 +15,19 @@ tests:
             exp_annotations: { summary: a had to rebuild its copy of ember }
       - { eval_time: 25m, alertname: CopyRebuilt }
 
+  - name: discarded timers ring for a while, and a copy that replays its log does not ring again
+    interval: 1m
+    input_series:
+      - { series: 'reprise_world_failed_timers_discarded_total{world="ember", instance="a"}', values: 0x20 5x20 0x2 5x20 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: TimersDiscarded }
+      - eval_time: 23m
+        alertname: TimersDiscarded
+        exp_alerts:
+          - exp_labels: { severity: critical, world: ember }
+            exp_annotations: { summary: "ember has no room for more failed timers, and is discarding the oldest" }
+      - { eval_time: 58m, alertname: TimersDiscarded }
+
   - name: a world is down only once its last copy is
     interval: 1m
     input_series:
@@ -83,6 +96,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, world: ember }
             exp_annotations: { summary: Only 2 voters of ember are serving }
+
+  - name: a node that can read no sign of a restore is named
+    interval: 1m
+    input_series:
+      - { series: 'reprise_restore_detection{instance="a"}', values: 1x5 }
+      - { series: 'reprise_restore_detection{instance="b"}', values: 0x5 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: NoRestoreDetection
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b }
+            exp_annotations: { summary: b would not notice being restored with its memory }
 
   - name: a leap of the epoch is one election, and hides no others
     interval: 1m

@@ -78,6 +78,10 @@ pub enum Report {
     Disputed { world: WorldId },
     /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
     Throttled { world: WorldId, offence: String },
+    /// A timer's reducer has failed, and the world keeps the timer's row.
+    TimerFailed { world: WorldId, reducer: String },
+    /// A world has had no room for all its failed timers, and has lost so many in its life.
+    TimersDiscarded { world: WorldId, discarded: u64 },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
     Overloaded { world: WorldId, is_refusing: bool },
     /// The fleet controller wants a world to have these voters.
@@ -97,8 +101,8 @@ pub enum Report {
     Restored,
     /// This node's log belongs to this founding.
     Founding(FoundingId),
-    /// Every founder is empty, and for this reason this one will not found the cluster.
-    NotFounding(String),
+    /// Every founder is empty, and waits for an operator. This one may remember an earlier cluster.
+    Unfounded { remembers: bool },
     /// A peer has this cluster's secrets and the data of another founding, so it gets no link.
     OtherFounding {
         peer: String,
@@ -126,6 +130,8 @@ pub enum ArchiveNews {
     Working,
     /// There was no room to keep the entries up to here until it was known to have them.
     Forsaken(LogIndex),
+    /// The disk is full and has dropped the entries up to here, so a restart would lose any that are unsent.
+    OnlyInMemory(LogIndex),
 }
 
 /// A revision that a node cannot run.
@@ -168,7 +174,7 @@ impl Report {
             | Self::DeclaredLost
             | Self::Outgrown
             | Self::Restored
-            | Self::NotFounding(_)
+            | Self::Unfounded { remembers: true }
             | Self::OtherFounding { .. }
             | Self::TwoHistories { .. }
             | Self::RivalCopy { .. }
@@ -176,13 +182,19 @@ impl Report {
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::CorruptInput { .. }
+            | Self::TimersDiscarded { .. }
             | Self::FirstDifference { .. } => Severity::Error,
             Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
             Self::Throttled { .. }
+            | Self::TimerFailed { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
             } => Severity::Warning,
-            Self::Link { up: false, .. } => Severity::Warning,
+            Self::Archive {
+                news: ArchiveNews::OnlyInMemory(_),
+                ..
+            }
+            | Self::Link { up: false, .. } => Severity::Warning,
             Self::Serving {
                 refusal: Some(_), ..
             } => Severity::Warning,
@@ -207,6 +219,10 @@ const DECLARED_LOST: &str =
 const RETIRED: &str = "this node has been retired; to join again, it needs an empty data folder";
 const CORRUPT_INPUT: &str =
     "an input was dropped, since memory has corrupted it here or on the node that sent it";
+const TIMER_FAILED: &str = "has failed on a timer, whose row is kept; see `reprise timers list`";
+const TIMERS_LOST: &str = "failed timers have been discarded for lack of room; mend the module, and retry or drop the rest";
+const SET_ASIDE: &str =
+    "a loss has been accepted, and what this node held is set aside in the files";
 const DISPUTED: &str = "stopped: its copies have different hashes, and no two agree";
 
 fn two_histories(out: &mut fmt::Formatter<'_>, voters: &[String]) -> fmt::Result {
@@ -237,6 +253,18 @@ fn other_founding(
     )
 }
 
+fn unfounded(remembers: bool) -> &'static str {
+    match remembers {
+        false => {
+            "every founder's data folder is empty. If the cluster is new, run `reprise cluster init`"
+        }
+        true => {
+            "every founder's data folder is empty, but the cluster has been founded before. Bring back its \
+             disks or its other nodes. To found one with no worlds, run `reprise cluster init --replace`"
+        }
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let (_, Some(world)) = self.subject() {
@@ -264,7 +292,7 @@ impl fmt::Display for Report {
             Self::Outgrown => out.write_str(OUTGROWN),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),
-            Self::NotFounding(objection) => out.write_str(objection),
+            Self::Unfounded { remembers } => out.write_str(unfounded(*remembers)),
             Self::OtherFounding { peer, ours, theirs } => other_founding(out, peer, *ours, *theirs),
             Self::Saved {
                 position, bytes, ..
@@ -291,6 +319,8 @@ impl fmt::Display for Report {
                 write!(out, "stopped: {shortfall}")
             }
             Self::Disputed { .. } => out.write_str(DISPUTED),
+            Self::TimerFailed { reducer, .. } => write!(out, "`{reducer}` {TIMER_FAILED}"),
+            Self::TimersDiscarded { discarded, .. } => write!(out, "{discarded} {TIMERS_LOST}"),
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }
@@ -302,10 +332,7 @@ impl fmt::Display for Report {
                 write!(out, "moving to {}", voters.join(", "))
             }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
-            Self::SetAside { prefix, .. } => write!(
-                out,
-                "a loss has been accepted, and what this node held is set aside in the files {prefix}*"
-            ),
+            Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
             Self::Drained => write!(out, "every world has been handed over"),
         }
@@ -317,6 +344,10 @@ impl fmt::Display for ArchiveNews {
         match self {
             Self::Failing(problem) => write!(out, "the archive is failing: {problem}"),
             Self::Working => write!(out, "the archive works again"),
+            Self::OnlyInMemory(last) => write!(
+                out,
+                "the disk is full, so entries up to {last} wait for the archive in memory alone"
+            ),
             Self::Forsaken(last) => {
                 write!(
                     out,

@@ -4,10 +4,11 @@ use std::net::IpAddr;
 
 use reprise_auth::Need;
 use reprise_directory::{Grant, Newcomer};
+use reprise_types::failed_timers::TimerOrder;
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
+use reprise_types::{Bytes, DiskId, Identity, NodeId, Position, WorldId, WorldNonce};
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -58,18 +59,29 @@ pub enum RequestKind {
         step: Restoration,
         key: Option<String>,
     },
-    /// Writes rows into a table. `{"position", "value": null}`.
+    /// Writes rows into a table. `{"position", "value": null, "counts": {"added", "changed", "unchanged", "deleted"}}`.
     Import {
         table: String,
         /// The text of JSON objects, as it arrived.
         rows: Bytes,
-        is_whole: bool,
+        options: ImportOptions,
         /// If it comes in parts: which import, and which step of it.
         staged: Option<(u128, Staging)>,
         key: Option<String>,
     },
     /// `{"position", "lines": [{"position", "time", "level", "reducer", "message"}]}`.
     Logs { after: Position },
+    /// A page of the world's failed timers, from the oldest on: `{"position", "count", "discarded",
+    /// "timers": [{"id", "time", "table", "reducer", "kind", "error", "obstacle", "row"}]}`.
+    FailedTimers {
+        table: Option<String>,
+        after: Position,
+    },
+    /// Puts failed timers back, or drops them. `{"position", "value": {"done", "refused": [{"id", "reason"}]}}`.
+    DisposeOfTimers {
+        order: TimerOrder,
+        key: Option<String>,
+    },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
     Failover,
     /// Gives the world a quota of its own, or takes that away. `{"position"}`.
@@ -101,6 +113,9 @@ pub enum RecoveryRequest {
         id: Option<NodeId>,
         disks: Option<Vec<DiskId>>,
     },
+    /// The founders, which are all empty, are to found the cluster. With `replace` they do so even if one
+    /// remembers an earlier cluster. The answer is `{}`.
+    Init { replace: bool },
     /// This node's [`Inventory`](crate::survey::Inventory).
     Survey,
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
@@ -141,8 +156,8 @@ pub enum FleetRequest {
     DrainById(NodeId, bool),
     /// See `DrainById`.
     RetireById(NodeId),
-    /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
-    /// This and those above ignore the request's world.
+    /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s",
+    /// "closed", "testers"}]}`. This and those above ignore the request's world.
     Worlds,
     /// Creates the world if it is new, and answers with its part of `Worlds`.
     CreateWorld,
@@ -150,6 +165,16 @@ pub enum FleetRequest {
     CreateWorldFor(u64),
     /// The same, even on nodes that are full. It is for a world that takes the place of another.
     ForceWorld(u64),
+    /// As either of those, but a world that it creates is closed to players.
+    CreateClosedWorld {
+        /// The rows that it is about to be given.
+        bytes: u64,
+        /// Whether to go ahead on nodes that are full.
+        is_forced: bool,
+    },
+    /// Closes the world to all players but these testers, or with `None` opens it. It answers with the
+    /// world's part of `Worlds`.
+    SetAccess(Option<Vec<Identity>>),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {
@@ -158,12 +183,25 @@ pub enum FleetRequest {
         /// Only if it ends at this position, and is paused or has no module. It is then never abandoned.
         idle_at: Option<Position>,
     },
-    /// `{"nonce", "departed", "copies": [{"node", "url", "votes", "ready"}]}`.
+    /// `{"nonce", "departed", "closed", "testers", "copies": [{"node", "url", "votes", "ready"}]}`.
     Copies,
     /// Gives a node a read copy, and answers as `Copies` does.
     AddCopy(String),
     /// Takes it away, and answers as `Copies` does.
     RemoveCopy(String),
+}
+
+/// What an import may do to the rows that its table has.
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// Whether the table's other rows are deleted.
+    pub is_whole: bool,
+    /// Whether that may leave it with none.
+    pub may_empty: bool,
+    /// Whether a row is written even if it has changed since it was exported.
+    pub may_overwrite: bool,
+    /// The only columns to write, if not all.
+    pub columns: Option<Vec<String>>,
 }
 
 /// A module for a world.
@@ -173,7 +211,8 @@ pub struct Publication {
     pub module: Bytes,
     /// The largest budget that a reducer may declare, if that is to change.
     pub ceiling_us: Option<u32>,
-    /// Each `table` and `table.column` whose data it may destroy.
+    /// Each `table` and `table.column` whose data it may destroy, and a waiver for each declaration that it may
+    /// leave unused.
     pub destroy: Vec<String>,
     /// Publishes with the same key run once between them, so a late retry cannot undo a later one.
     pub key: Option<String>,
@@ -184,7 +223,7 @@ pub struct Publication {
 /// How far a publish goes before it is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Until {
-    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}]}`.
+    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}], "unused"}`.
     Planned,
     /// As `Live`, unless it is an upgrade: then `{"upgrade"}`, as in the world's status.
     Begun,
@@ -197,7 +236,8 @@ impl RequestKind {
     /// `None` if anyone may ask.
     pub fn need(&self) -> Option<Need> {
         use FleetRequest::{
-            AddCopy, Copies, CreateWorld, CreateWorldFor, DeleteWorld, Nodes, RemoveCopy, Worlds,
+            AddCopy, Copies, CreateClosedWorld, CreateWorld, CreateWorldFor, DeleteWorld, Nodes,
+            RemoveCopy, SetAccess, Worlds,
         };
 
         Some(match self {
@@ -205,13 +245,22 @@ impl RequestKind {
             Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
             Self::Call { .. } => Need::Act,
-            Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,
+            Self::Logs { .. } | Self::FailedTimers { .. } | Self::Fleet(Copies) => Need::Inspect,
             Self::Publish { .. }
             | Self::Restore { .. }
             | Self::Import { .. }
+            | Self::DisposeOfTimers { .. }
             | Self::Failover
             | Self::Fleet(
-                CreateWorld | CreateWorldFor(_) | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_),
+                CreateWorld
+                | CreateWorldFor(_)
+                | CreateClosedWorld {
+                    is_forced: false, ..
+                }
+                | SetAccess(_)
+                | DeleteWorld { .. }
+                | AddCopy(_)
+                | RemoveCopy(_),
             ) => Need::Manage,
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.

@@ -65,6 +65,8 @@ pub enum ToExecutor {
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
     Logs { ticket: Ticket, after: Position },
+    /// Asks for a page of the failed timers: those of one table if it is named, and after a position.
+    FailedTimers(Ticket, Option<String>, Position),
 }
 
 /// A player whom the game's `connect` is to be asked about.
@@ -115,5 +117,7 @@ pub struct CatalogVersion {
 pub enum Purpose {
     /// The view of a connection that has none, as after reconnecting.
     FirstView,
+    /// A change of view that adds no query. It reads nothing, and is how a player in debt watches less.
+    Unsubscribe,
     Other,
 }

@@ -1,8 +1,10 @@
 //! The `reprise` binary: a node, a local cluster of them, and the commands that talk to one.
 
+mod access;
 mod api;
 mod backup;
 mod build;
+mod call;
 mod cluster;
 mod completions;
 mod fleet;
@@ -17,6 +19,9 @@ mod recover;
 mod requests;
 mod sql;
 mod subscribe;
+mod tables;
+mod text;
+mod timers;
 mod tokens;
 mod verify;
 
@@ -63,13 +68,16 @@ enum Command {
     /// Write typed bindings for a module, and the client that they need
     Generate(generate::Generate),
     /// Run a reducer once
-    Call(requests::Call),
+    Call(call::Call),
     /// Run a query, or a shell of them
     Sql(sql::Sql),
     /// Watch live queries until interrupted
     Subscribe(subscribe::Subscribe),
     /// Show what a world's module has logged
     Logs(requests::Logs),
+    /// List the timers whose reducers failed, and put them back or drop them
+    #[command(subcommand)]
+    Timers(timers::Timers),
     /// Show each node's copy of a world
     Status(requests::Status),
     /// Show how large a world is, or set how large it may grow
@@ -95,9 +103,9 @@ enum Command {
     /// Make a new world that is as a live one is
     Fork(backup::Fork),
     /// Print a table's rows as JSON lines
-    Export(backup::Export),
+    Export(tables::Export),
     /// Write JSON lines into a table
-    Import(backup::Import),
+    Import(tables::Import),
     /// Create, list or delete worlds
     #[command(subcommand)]
     World(fleet::Worlds),
@@ -127,6 +135,7 @@ impl Command {
             Self::Sql(sql) => sql.run(output),
             Self::Subscribe(subscribe) => subscribe.run(output),
             Self::Logs(logs) => logs.run(output),
+            Self::Timers(command) => command.run(output),
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),

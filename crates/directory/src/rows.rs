@@ -2,7 +2,8 @@
 
 use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{
-    Data, DiskId, Epoch, Field, LogIndex, Malformed, NodeId, Reader, Revision, Type, WorldId,
+    Data, DiskId, Epoch, Field, Identity, LogIndex, Malformed, NodeId, Reader, Revision, Type,
+    WorldId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,9 +58,9 @@ records! {
         count: u64,
     }
 
-    /// How far the deleted worlds of some names had come. Names share rows, so that there are only so many.
+    /// How far the deleted worlds of some names had come. Once there are many, names share rows.
     Predecessor {
-        /// A few bits of the hash of those names.
+        /// The hash of the name, or a few bits of it if the row is shared.
         names: u64,
         /// The highest position that any of them is known to have reached.
         position: u64,
@@ -143,6 +144,14 @@ records! {
         node: NodeId,
         /// As it last said.
         bytes: u64,
+    }
+
+    /// A world that players' tokens do not open, unless they name it in full.
+    ClosedWorld {
+        /// Which world.
+        world: WorldId,
+        /// The players who may enter all the same, in order.
+        testers: Vec<Identity>,
     }
 
     /// What the fleet controller sees of a node.

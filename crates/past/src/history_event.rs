@@ -87,7 +87,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
 
 /// What the owner has just done, unless it was refused or was only a retry.
 fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static str, Identity)> {
-    let Input::Keyed(keyed) = input else {
+    let Some(keyed) = input.keyed() else {
         return output.published.then_some(("(publish)", Identity::OWNER));
     };
     let has_run = output.notices.iter().any(|notice| {
@@ -95,6 +95,7 @@ fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static 
     });
     let name = match keyed.action {
         _ if has_run && keyed.action.import().is_some() => "(import)",
+        Action::FailedTimers(_) if has_run => "(timers)",
         Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. }) if has_run => {
             "(restore)"
         }

@@ -24,16 +24,16 @@ mod storage;
 
 pub use front::address_limiter::AddressLimits;
 pub use front::http::{HISTORIAN_ARGUMENT, make_page_for_parent};
-pub use front::issuer::{JwtIssuer, KeySource};
+pub use front::issuer::{ExpectedClaims, JwtIssuer, KeySource, WorldsClaim};
+pub use front::scrapers::MetricsTokens;
 pub use keys::{NodeSecrets, ReaderSecrets};
 pub use runtime::compiler::{COMPILER_ARGUMENT, compile_for_parent};
 pub use runtime::last_words::name_input_on_abort;
 pub use runtime::supervisor::{Exit, may_start_again};
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
-pub use storage::bucket::open_bucket;
+pub use storage::bucket::{open_bucket, open_bucket_with};
 pub use storage::disk::{
-    Found, FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path,
-    reach_path,
+    FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path, reach_path,
 };
 pub use storage::verify::{Verification, WorldVerification, read_kept_log, verify};

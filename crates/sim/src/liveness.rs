@@ -10,6 +10,7 @@ use std::time::Duration;
 use reprise_types::{NodeId, Position, Timestamp, WorldId};
 
 use crate::checks::{Checked, Promise, Realm, require};
+use crate::clients::Caller;
 use crate::faults::{Rot, Stray};
 use crate::simulation::Simulation;
 
@@ -36,16 +37,21 @@ impl Simulation {
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
         let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
-        let Some((promise, debt)) = debt.or_else(upkeep).or_else(spread) else {
+        let debt = debt.or_else(upkeep).or_else(spread);
+        // This comes last, so that the operator's time is added to no other debt's bound.
+        let held = || Some((Promise::Progress, self.owed_to_held_publishers()?));
+        let Some((promise, debt)) = debt.or_else(held) else {
             return Ok(!self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {
             true => UPKEEP_BOUND,
             false => RECOVERY_BOUND,
         };
+        // What waits for an operator cannot be owed from before they may step in.
+        let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
         require!(
             promise,
-            self.now() < self.storm.ends + bound,
+            self.now() < (since + RECOVERY_BOUND).max(self.storm.ends + bound),
             "{bound:?} after the storm, {debt}"
         );
         Ok(false)
@@ -84,7 +90,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Beyond anything that two of a world's voters have read in their calendars.
+    /// Beyond anything that two of a world's voters have read in their calendars, or one while it was alone.
     fn latest_time(&self, world: WorldId) -> Timestamp {
         let voters = self.checker.ledger.past_voters(world).into_iter();
         let machines = voters.filter_map(|node| self.machines.get(node.0 as usize - 1));
@@ -92,7 +98,9 @@ impl Simulation {
             .map(|it| it.clock.beyond_any_reading(self.now()))
             .collect();
         bounds.sort_unstable();
-        bounds[bounds.len().saturating_sub(2)]
+        let shown_by_two = bounds[bounds.len().saturating_sub(2)];
+        let shown_alone = (self.lone_clocks(world)).map(|it| it.beyond_any_reading(self.now()));
+        shown_alone.fold(shown_by_two, Timestamp::max)
     }
 
     fn unhealed(&self) -> Option<String> {
@@ -122,7 +130,8 @@ impl Simulation {
 
     fn owed_to_clients(&self) -> Option<String> {
         let players = self.players.iter().map(|it| (it.realm, it.is_owed()));
-        let callers = self.callers.iter().map(|it| (it.realm, it.is_owed()));
+        let owed = |it: &Caller| it.is_owed().filter(|_| !self.is_rightly_held(it));
+        let callers = self.callers.iter().map(|it| (it.realm, owed(it)));
         let players = players.enumerate().map(|it| ("player", it));
         let mut all = players.chain(callers.enumerate().map(|it| ("caller", it)));
         all.find_map(|(kind, (id, (realm, debt)))| {

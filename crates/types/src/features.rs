@@ -68,6 +68,9 @@ features! {
     receipt_loans: 5,
     /// An HTTP call without a key is remembered by one bit, and needs no room for a receipt.
     unkeyed_calls_keep_one_bit: 5,
+    /// An administrator's keyed receipts are retained for a day, and a key whose date shows that its receipt
+    /// may have been dropped is refused.
+    guards_late_retries: 6,
 
     // Sessions.
 
@@ -87,6 +90,8 @@ features! {
     bounded_import_replacement: 5,
     /// A restore may bring only as many sessions as the quota has room for.
     bounded_restored_sessions: 5,
+    /// An import's rows may be edits, which name their columns and say what they may overwrite.
+    imports_edit_rows: 6,
 
     // Timers.
 
@@ -95,6 +100,8 @@ features! {
     /// A timer's transaction knows the row that it consumed. It is credited with that row against the
     /// quota, and its table is paused if it is overdue and sets a timer for no later than itself.
     tracks_firing_timer: 5,
+    /// The row of a timer whose reducer fails is kept, with the error, unless the timer repeats.
+    keeps_failed_timers: 6,
 
     // Upgrades.
 
@@ -113,6 +120,10 @@ features! {
     records_former_reducers: 5,
     /// A world keeps the end of an upgrade that another has followed, for a retry of its publish.
     keeps_followed_upgrades: 5,
+    /// An upgrade fails if a migration function or a former name that looks meant for it would have no effect.
+    reviews_upgrade_declarations: 6,
+    /// A column that a migration function reads may be dropped without consent to destroy it.
+    migrations_consume_columns: 6,
 
     // The directory.
 
@@ -120,10 +131,14 @@ features! {
     directory_notes_departures: 5,
     /// The directory joins the records of deleted worlds whose ids are adjacent.
     directory_joins_deletions: 5,
+    /// The directory gives each deleted name a row of its own while it has room, so no new name is taken for used.
+    directory_tells_names_apart: 6,
     /// The directory records the memory that each node uses beside its worlds.
     directory_notes_overhead: 5,
     /// A node may be drained only if a full set of voters remains, even while the cluster is still growing.
     drain_keeps_all_seats: 5,
+    /// A world may be closed to players.
+    closed_worlds: 6,
 
     // World time and the state audit.
 

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::failed_timers::{FailedTimer, TimerForm, TimerOrder};
 use crate::membership::Configuration;
 use crate::{
     BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position,
@@ -185,12 +186,22 @@ pub enum Input {
     /// The world's nodes can spare the memory for its keyed receipts to weigh this much in all, if they are
     /// small. With 0, they have only their usual room. From revision 5.
     ReceiptLimit(u64),
+    /// A [`Keyed`](Self::Keyed) request whose key says that it was made at this time. From revision 6.
+    Dated(Box<Keyed>, Timestamp),
 }
 
 impl Input {
+    /// The request, if it is one outside any session.
+    pub fn keyed(&self) -> Option<&Keyed> {
+        match self {
+            Self::Keyed(keyed) | Self::Dated(keyed, _) => Some(keyed),
+            _ => None,
+        }
+    }
+
     /// Whether it writes the parts of an import that have been waiting.
     pub fn completes_import(&self) -> bool {
-        matches!(self, Self::Keyed(keyed) if matches!(
+        matches!(self.keyed(), Some(keyed) if matches!(
             keyed.action,
             Action::Sent { packing: Packing::Staged { step: Staging::Apply(_), .. }, .. }
         ))
@@ -318,7 +329,8 @@ pub enum Action {
         metering: u32,
         /// Sets the largest budget that a reducer may declare, in nominal microseconds.
         ceiling_us: Option<u32>,
-        /// Each `table` and `table.column` whose data it may destroy.
+        /// Each `table` and `table.column` whose data it may destroy, and a [waiver](crate::upgrade::waiver) for
+        /// each declaration that it may leave unused.
         destroy: Vec<String>,
     },
     /// Takes a step towards giving a new world the state that another once had.
@@ -335,6 +347,8 @@ pub enum Action {
         /// What the gateway's schema made of it.
         packing: Packing,
     },
+    /// Puts failed timers back, or drops them.
+    FailedTimers(TimerOrder),
 }
 
 /// What a schema makes of a request in JSON.
@@ -465,6 +479,15 @@ pub enum Restoration {
         /// Some of the receipts of keyed requests, as the world stores them.
         receipts: Vec<Bytes>,
     },
+    /// Carries over some of the old world's failed timers. These come after the rows.
+    FailedTimers {
+        /// What their rows are packed for.
+        form: TimerForm,
+        /// The timers.
+        timers: Vec<FailedTimer>,
+        /// How many the old world had to discard.
+        discarded: u64,
+    },
 }
 
 /// Rows from outside the game, such as its static data.
@@ -473,7 +496,8 @@ pub struct Import {
     /// The table's name.
     pub table: String,
     /// What the rows were packed for, in case a publish comes before their turn. Columns that take
-    /// much to describe are given as one, which is named after their hash.
+    /// much to describe are given as one, which is named after their hash. Another such name says
+    /// that the rows are not packed, but are encoded edits.
     pub columns: Vec<Field>,
     /// Each takes the place of any row with its primary key.
     pub rows: Vec<Bytes>,

@@ -52,6 +52,15 @@ pub(crate) const QUOTA_PER_KEYED_RECEIPT_BYTE: u64 = 16;
 pub(crate) const MAX_GUEST_RECEIPT_BYTES: u64 = 256 << 20;
 /// What a keyed receipt weighs beside its row: mostly its entry in the index of expiries.
 pub(crate) const KEYED_RECEIPT_BYTES: u64 = 64;
+/// Retained receipts have a room of their own, which is this many times smaller, and this large even on full nodes.
+pub(crate) const ROOM_PER_RETAINED_BYTE: u64 = 2;
+pub(crate) const LEAST_RETAINED_BYTES: u64 = 4 << 20;
+/// What one weighs beside its row: its entries in the index of expiries, and in its caller's order.
+pub(crate) const RETAINED_RECEIPT_BYTES: u64 = 128;
+/// The horizon that follows a day behind the newest keys moves in steps of this, so that few calls write it.
+pub const HORIZON_STEP: Duration = Duration::from_secs(3600);
+/// How often a world warns that it is dropping an administrator's undated keys early.
+pub(crate) const RETENTION_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// A loan is only for results and messages of up to this size, whose receipts are as a rule no larger than the next.
 pub(crate) const SMALL_RESULT_BYTES: usize = 256;
 pub(crate) const SMALL_RECEIPT_BYTES: usize = 512;
@@ -75,6 +84,20 @@ pub const MAX_TICK_WORK_US: u32 = 1_000;
 pub(crate) const TIMER_BYTES_PER_US: usize = 1_000;
 /// Keyed receipts that one tick drops.
 pub const MAX_TICK_EXPIRED_KEYS: usize = 1024;
+
+/// What a world's failed timers may weigh before the next one pushes others out. Each weighs its row, its
+/// error and a little more.
+pub const MAX_FAILED_TIMER_BYTES: u64 = 16 << 20;
+/// An upgrade pushes none out, and may take them to this weight as it converts their rows.
+pub(crate) const MAX_CONVERTED_TIMER_BYTES: u64 = 2 * MAX_FAILED_TIMER_BYTES;
+/// A restore may bring this much, which is more than any world can have kept.
+pub(crate) const MAX_RESTORED_TIMER_BYTES: u64 = 4 * MAX_FAILED_TIMER_BYTES;
+/// What a failed timer weighs beside its encoding.
+pub(crate) const FAILED_TIMER_BYTES: u64 = 192;
+/// What each table of failed timers weighs beside its columns. Some work visits them all, and this keeps them few.
+pub(crate) const TIMER_FORM_BYTES: u64 = 4 << 10;
+/// How much of a failed timer's error is kept.
+pub const MAX_TIMER_MESSAGE_BYTES: usize = 512;
 
 /// A timer repeats no faster than this, whatever its row says.
 pub const MIN_TIMER_PERIOD: Duration = Duration::from_millis(1);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::{IndexPredicate, Tables};
 use reprise_types::input::Batch;
-use reprise_types::upgrade::Standing;
+use reprise_types::upgrade::{Declarations, Standing};
 use reprise_types::{
     BootId, Digest, Identity, NodeId, Position, Schema, TableId, Timestamp, Trigger, whereabouts,
 };
@@ -35,7 +35,7 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
+    /// Sessions, the receipts of calls and keyed requests, the quota, paused and failed timers, the latest
     /// upgrade, the revision, the era, the marks of service, whether the world is paused, and a
     /// trace of all that its transactions have written, sent and returned.
     pub receipts: Digest,
@@ -154,12 +154,12 @@ impl World {
 
     /// What the copies of indexes for visible rows weigh, with those that an upgrade has made.
     pub fn partial_index_bytes(&self) -> u64 {
-        self.tables().partial_index_bytes() + self.draft_partial_index_bytes()
+        self.tables().partial_index_bytes() + self.game.upgrades.partial_index_bytes()
     }
 
-    /// What those weigh that an upgrade has made.
-    pub fn draft_partial_index_bytes(&self) -> u64 {
-        self.game.upgrades.partial_index_bytes()
+    /// What [`Tables::partial_index_reserve`] is to the copies that an upgrade is making.
+    pub fn draft_partial_index_reserve(&self) -> u64 {
+        self.game.upgrades.partial_index_reserve(self.tables())
     }
 
     /// Whether the world has rules.
@@ -170,6 +170,11 @@ impl World {
     /// Whether no reducer runs until the next publish.
     pub fn is_paused(&self) -> bool {
         self.game.is_paused()
+    }
+
+    /// What its module says about upgrades, if it has a module.
+    pub fn declarations(&self) -> Option<&Arc<Declarations>> {
+        self.game.declarations()
     }
 
     /// How the latest upgrade stands, if there has been one.
@@ -188,6 +193,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.service.hash());
         let receipts = receipts.wrapping_add(self.game.limits.hash());
         let receipts = receipts.wrapping_add(self.game.relapses.hash());
+        let receipts = receipts.wrapping_add(self.game.failed_timers.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.game.trace.hash());
         let receipts = receipts.wrapping_add(self.game.former.hash());
@@ -254,7 +260,7 @@ impl World {
 
     /// What its keyed receipts weigh.
     pub fn receipt_bytes(&self) -> u64 {
-        self.keys.ledger().weight(self.revision())
+        self.keys.ledger().weight(self.revision()) + self.keys.retained_bytes()
     }
 
     /// What its nodes have the memory for those to come to, if they are small.

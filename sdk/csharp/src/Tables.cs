@@ -45,13 +45,15 @@ namespace Reprise
     }
 
     /// <summary>
-    /// The rows of a live query that names columns or totals. Each is its values by column, as in
+    /// The rows of one live query. Each is its values by column, as in
     /// <see cref="Reprise.Rows"/>. They are there while the query is in the view.
     /// </summary>
     public sealed class LiveResult
     {
         internal readonly Mirror<IReadOnlyDictionary<string, object>> Mirror =
             new Mirror<IReadOnlyDictionary<string, object>> { Changed = (before, after) => { } };
+
+        private string rowType;
 
         internal LiveResult(string sql) { Sql = sql; }
 
@@ -64,6 +66,14 @@ namespace Reprise
 
         /// <summary>In no particular order. Totals are one row.</summary>
         public IEnumerable<IReadOnlyDictionary<string, object>> Rows => Mirror.Rows;
+
+        /// <summary>Rows that are shown already are unpacked again only if the type is another.</summary>
+        internal void ReadAs(DataType type)
+        {
+            if (rowType == type.ToString()) return;
+            rowType = type.ToString();
+            Mirror.Read = row => (IReadOnlyDictionary<string, object>)type.Unpack(row);
+        }
 
         internal LiveResult CallingBackThrough(Callbacks callbacks)
         {

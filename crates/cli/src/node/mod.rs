@@ -20,8 +20,8 @@ use anyhow::{Context, Result, ensure};
 use reprise_auth::Authenticator;
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{
-    Exit, Found, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path,
-    may_start_again, note_path,
+    Exit, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path, may_start_again,
+    note_path,
 };
 use reprise_types::NodeId;
 
@@ -82,15 +82,10 @@ struct Node {
     #[arg(long = "member", value_name = "NAME,URL,HOST:PORT")]
     #[arg(required_unless_present = "join", conflicts_with = "join")]
     members: Vec<Listed>,
-    /// Whether founders that are all empty found the cluster: `first` unless this one has a note of a
-    /// founding, `never`, or the id of the founding that is to be given up
-    #[arg(
-        long,
-        value_name = "WHEN",
-        env = "REPRISE_FOUND",
-        default_value = "first"
-    )]
-    found: Found,
+    /// Only `never` is accepted, which nodes' files have and which is what every node does
+    #[arg(long, value_name = "WHEN", env = "REPRISE_FOUND", hide = true)]
+    #[arg(value_parser = parse_found)]
+    found: Option<()>,
     /// Join the cluster that has a node at this URL, and take a share of its worlds. Later starts wait for no one
     #[arg(long, value_name = "URL", requires = "url", requires = "peer")]
     join: Option<String>,
@@ -188,6 +183,13 @@ impl FromStr for Listed {
             _ => Err("write a member as in `a,http://10.0.0.1:7001,10.0.0.1:7101`"),
         }
     }
+}
+
+fn parse_found(when: &str) -> Result<(), &'static str> {
+    (when == "never").then_some(()).ok_or(
+        "a node never founds a cluster by itself. Remove this setting, and if the cluster is new, run \
+         `reprise cluster init` once its founders have started",
+    )
 }
 
 impl Node {
@@ -305,7 +307,7 @@ impl Node {
             name: self.name.clone(),
             founders,
             contacts: Vec::new(),
-            objection_to_founding: None,
+            remembers_founding: false,
             machine: self.machine.describe(),
             auth: Authenticator {
                 secret: secrets.secret,
@@ -346,10 +348,7 @@ impl Node {
     fn founding_notes(&self, marks: Option<&Path>, config: &Config) -> FoundingNotes {
         let folders = marks.into_iter().chain(self.secrets.parent());
         let paths = folders.map(|it| note_path(it, config.cluster, config.node));
-        FoundingNotes {
-            found: self.found,
-            paths: paths.filter(|_| self.join.is_none()).collect(),
-        }
+        FoundingNotes(paths.filter(|_| self.join.is_none()).collect())
     }
 
     fn mark_folder(&self, config: &Config) -> Option<PathBuf> {

@@ -18,12 +18,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Release {
     pub(crate) module: Vec<u8>,
     pub(crate) ceiling_us: Option<u32>,
+    /// The migration functions and former names that may have no effect.
+    pub(crate) allow_unused: Vec<String>,
 }
 
 impl Release {
     pub(super) fn request(&self, parameters: &str) -> Request {
         let ceiling = self.ceiling_us.map(|it| format!("&ceiling_us={it}"));
-        let path = format!("publish?{parameters}{}", ceiling.unwrap_or_default());
+        let mut path = format!("publish?{parameters}{}", ceiling.unwrap_or_default());
+        if !self.allow_unused.is_empty() {
+            path += &format!("&allow_unused={}", self.allow_unused.join(","));
+        }
         Request::post(path, self.module.clone())
     }
 
@@ -31,9 +36,8 @@ impl Release {
     /// destroys, and so will refuse to destroy anything that has been added since.
     pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
         let request = self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
-        let key = format!("{:032x}", rand::random::<u128>());
         let target = plan.target.created()?;
-        let mut answer = target.send(request.once_for(key))?;
+        let mut answer = target.send_once(request)?;
         match answer["position"].as_u64() {
             Some(position) => Ok(position),
             None => Ok(follow(target, answer["upgrade"].take(), bar)?),

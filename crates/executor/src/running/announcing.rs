@@ -28,6 +28,7 @@ impl Running {
         self.process.crash_record.reach(world).note_run(index);
         self.announce_upgrade(effects);
         self.report_guests();
+        self.report_failed_timers(self.waiting_since, effects);
         if let Some(since) = self.waiting_since.take() {
             self.hand_over(since, effects);
             self.report_offenders(since, effects);
@@ -43,15 +44,7 @@ impl Running {
             .iter()
             .map(|it| u64::from(it.work_us))
             .sum::<u64>();
-        self.logs.extend(self.output.logs.drain(..));
-        // A staged publish looks for errors, so no amount of chatter may push out the last.
-        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
-        if let Some(error) = dropped
-            .filter(|it| it.level == LogLevel::Error)
-            .max_by_key(|it| it.position)
-        {
-            self.logs.push_front(error);
-        }
+        self.keep_logs();
         self.output.clear();
         self.output_bytes = 0;
         if self.unfinished.is_some() {
@@ -83,8 +76,8 @@ impl Running {
             bytes: self.world.room().used_bytes,
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
-            partial_index_bytes: self.world.partial_index_bytes(),
-            draft_partial_index_bytes: self.world.draft_partial_index_bytes(),
+            partial_index_reserve: self.world.tables().partial_index_reserve(),
+            draft_partial_index_reserve: self.world.draft_partial_index_reserve(),
             receipt_bytes: self.world.receipt_bytes(),
             receipt_limit_bytes: self.world.receipt_limit_bytes(),
             staged_bytes: self.world.staged_bytes(),
@@ -104,11 +97,16 @@ impl Running {
         }
         if let Some(agreed) = self.checks.take_agreed_directory() {
             let audited = self.directory.clone().filter(|it| agreed.is_at(it));
-            self.agreed_directory = Some(audited.map_or_else(|| self.audit(agreed), Ok)?);
+            let agreed = audited.map_or_else(|| self.audit(agreed), Ok)?;
+            self.agreed_directory = Some(agreed.into_agreed());
         }
         let latest = UnauditedDirectory::of(&self.world);
-        if !self.directory.as_ref().is_some_and(|it| latest.is_at(it)) {
-            let directory = self.audit(latest)?;
+        let unchanged = self.directory.clone().filter(|it| latest.is_at(it));
+        let has_moved = unchanged.is_none();
+        let mut directory = unchanged.map_or_else(|| self.audit(latest), Ok)?;
+        let has_risen =
+            (self.agreed_directory.as_ref()).is_some_and(|it| directory.adopt_revision(it));
+        if has_moved || has_risen {
             self.directory = Some(directory.clone());
             let world = WorldId::DIRECTORY;
             self.process.metrics.on_listed(&directory);
@@ -128,6 +126,18 @@ impl Running {
                 ..self.fault(corruption)
             }
         })
+    }
+
+    fn keep_logs(&mut self) {
+        self.logs.extend(self.output.logs.drain(..));
+        // A staged publish looks for errors, so no amount of chatter may push out the last.
+        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        if let Some(error) = dropped
+            .filter(|it| it.level == LogLevel::Error)
+            .max_by_key(|it| it.position)
+        {
+            self.logs.push_front(error);
+        }
     }
 
     /// It comes before their answers, which end their reservations.

@@ -7,6 +7,8 @@ mod answers;
 mod by_name;
 mod cut_off;
 mod deletion;
+mod edits;
+mod failed_timers;
 mod fleet;
 mod inquiry;
 mod load;
@@ -52,7 +54,7 @@ const UNSERVED_TIMEOUT_DIVISOR: u32 = 5;
 pub(super) struct PendingRequest {
     requester: Requester,
     caller: Identity,
-    /// What the caller has yet to be allowed.
+    /// What the caller needs, until the directory has vouched for their token if it is an issued one.
     unchecked: Option<(Bearer, Need)>,
     /// Whether it has been allowed by a token that may yet be revoked.
     is_revocable: bool,
@@ -318,7 +320,13 @@ impl Gateway {
                     Ok(describe::logs(since, position, &lines)),
                 );
             }
+            (Done::FailedTimers(page), _) => {
+                self.respond(pending.requester, Ok(failed_timers::describe(&page)))
+            }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::Founded(it), _) => {
+                self.respond(pending.requester, it.map(|()| serde_json::json!({})))
+            }
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(pending.requester, answer);
@@ -392,7 +400,7 @@ impl Gateway {
                     .pending_requests
                     .remove(&ticket)
                     .expect("it was just prodded");
-                self.fail_or_show_less(pending, error);
+                self.fail(pending.requester, error);
             }
         }
         !self.pending_requests.is_empty()

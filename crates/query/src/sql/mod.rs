@@ -6,6 +6,7 @@
 
 mod condition;
 mod cursor;
+mod lexer;
 mod select;
 
 use std::cmp::Ordering;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use reprise_types::Error;
 
 use cursor::Cursor;
+pub use lexer::{Lexeme, LexemeKind, lex};
 
 /// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
 pub(crate) type Arguments<'a> = Option<&'a [String]>;
@@ -137,6 +139,15 @@ impl Condition {
         match self {
             Self::And(parts) => parts.iter().flat_map(Self::conjuncts).collect(),
             _ => vec![self],
+        }
+    }
+
+    /// Whether any of its tests names the caller or has a subquery.
+    pub(crate) fn has_personal_test(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_personal_test),
+            Self::Not(inner) => inner.has_personal_test(),
+            test => test.is_personal_test(),
         }
     }
 

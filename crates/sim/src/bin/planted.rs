@@ -18,9 +18,20 @@ const HUNTS_AT_ONCE: usize = 4;
 /// The bugs that storms seldom bring out, and the scenario that each is hunted in instead.
 const DIRECTED: &[(&str, &str)] = &[
     ("archive-ignores-failure", "unreliable_archive"),
+    (
+        "full-disk-skips-the-archive",
+        "full_disks_beside_a_working_archive",
+    ),
+    ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
     ("keep-wrong-listing", "wrong_listing"),
+    (
+        "revise-by-an-unagreed-directory",
+        "wrong_directory_raises_no_revision",
+    ),
+    ("relay-no-pledge", "revision_rises_across_a_cut_link"),
+    ("check-a-player-once", "closed_world_is_news_to_a_node"),
     ("trust-any-entry", "flipped_entry"),
     ("trust-any-input", "flipped_input"),
     ("trust-any-mirror", "flipped_mirror"),
@@ -31,6 +42,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("era-without-a-leap", "players_outlast_a_loss"),
     ("successor-without-a-leap", "restored_under_its_name"),
     ("restore-without-receipts", "restored_under_its_name"),
+    ("keys-without-a-horizon", "retries_come_late"),
     ("grow-past-a-cap", "voter_out_of_memory"),
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use reprise_directory as directory;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
+use reprise_types::failed_timers::OrderResult;
 use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
 use reprise_types::membership::VoterId;
 use reprise_types::{
-    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
+    Answer, Data, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
 use reprise_wal::Entry;
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
@@ -320,7 +321,7 @@ impl History {
     }
 
     fn note_refusal_of_restore(&mut self, input: &Input, output: &Output) {
-        let is_step = matches!(input, Input::Keyed(it) if matches!(it.action, Action::Restore(_)));
+        let is_step = matches!(input.keyed(), Some(it) if matches!(it.action, Action::Restore(_)));
         let is_refusal =
             |it: &Notice| matches!(it.body, NoticeBody::Answered(Answer::NeverRuns(_)));
         if is_step && output.notices.iter().any(is_refusal) {
@@ -333,7 +334,11 @@ impl History {
             return Ok(State::default());
         };
         let (name, position, input) = (&self.name, self.replay.position(), &batch.inputs[0]);
-        let told: Vec<_> = output.notices.iter().map(without_wording).collect();
+        let mut told: Vec<_> = output.notices.iter().map(without_wording).collect();
+        let is_about_timers = is_about_timers(input);
+        if is_about_timers {
+            told.iter_mut().for_each(|(_, it)| drop_reasons(it));
+        }
         let hints = Hints {
             schema: (output.published).then(|| self.replay.tables().schema().clone()),
             timers_fired: output.timers_fired,
@@ -346,7 +351,8 @@ impl History {
         model.game.inspect(&model.state)?;
         self.admissions.ask(model);
 
-        let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
+        let is_repeat = step.runs.is_empty()
+            && matches!(input, Input::Call(_) | Input::Keyed(_) | Input::Dated(..));
         require!(
             if is_repeat { RunOnce } else { SerialOrder },
             (position, &told) == (model.position, &step.told),
@@ -354,6 +360,15 @@ impl History {
              {:?}; the input is {input:?}",
             model.position,
             step.told
+        );
+
+        if is_about_timers || output.published || step.runs.iter().any(|it| it.result.is_err()) {
+            model.check_failed_timers(self.replay.failed_timers())?;
+        }
+        require!(
+            RunOnce,
+            model.reused_key().is_none(),
+            "{name} takes a key with a date for new, though it has been used: {input:?}"
         );
 
         let sent = output.events.iter().map(|event| &event.row[..]);
@@ -383,6 +398,7 @@ impl History {
             input,
             Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
         ) && !output.published
+            && !is_about_timers
         {
             self.failure_leaves_no_trace(&step.runs)?;
         }
@@ -445,4 +461,20 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
         NoticeBody::Detached(_) => Told::Detached,
     };
     (notice.to, told)
+}
+
+fn is_about_timers(input: &Input) -> bool {
+    input
+        .keyed()
+        .is_some_and(|it| matches!(it.action, Action::FailedTimers(_)))
+}
+
+/// Takes the wording out of the answer to an order about failed timers.
+fn drop_reasons(told: &mut Told) {
+    if let Told::Answered(Fate::Ran(_, Ok(value))) = told
+        && let Ok(mut result) = OrderResult::from_packed(value)
+    {
+        result.1.iter_mut().for_each(|(_, reason)| reason.clear());
+        *value = result.to_packed().into();
+    }
 }

@@ -1,14 +1,14 @@
 //! An owner who issues tokens and revokes them in the middle of the storm, and their holders, who
 //! go on trying them at every node, and try to create more worlds than they were granted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_directory as directory;
 use reprise_node::{
     FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
 };
-use reprise_types::{Error, ErrorCode, Moment, NodeId, Position, RequestId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, NodeId, Position, RequestId};
 use serde_json::Value as Json;
 
 use crate::checks::{Checked, Promise, require};
@@ -34,8 +34,10 @@ pub(crate) struct Administrator {
     asked_before_loss: usize,
     asked: Vec<Asked>,
     looks_left: u32,
-    /// How many a revoked token has been given.
+    /// How many statuses a revoked token has been refused by nodes that had yet to hear of that.
     pub(crate) unheard_statuses: u32,
+    /// The nodes that have told a player that a world is closed.
+    pub(crate) turned_away_by: BTreeSet<NodeId>,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
 }
@@ -66,8 +68,10 @@ enum Asked {
     Revoke(usize),
     /// With how the token stood when the request was sent.
     Use(usize, Standing),
-    /// A status with a revoked token, from a node that had yet to hear of that, and what its steady clock read.
-    UnheardStatus(usize, Moment),
+    /// A status with a revoked token, from a node that had yet to hear of that.
+    UnheardStatus(usize),
+    /// A player's, of a world that is closed if it exists.
+    Trespass,
 }
 
 impl Administrator {
@@ -174,8 +178,7 @@ impl Simulation {
         let (text, asked) = (text.clone(), Asked::Use(place, *standing));
         let (read, read_as) = match self.administrator.asked.len() % 3 {
             0 if *standing == Standing::Revoked && !self.has_heard_of_revocation(node, place) => {
-                let asked_at = self.steady_clock(node);
-                (RequestKind::Status, Asked::UnheardStatus(place, asked_at))
+                (RequestKind::Status, Asked::UnheardStatus(place))
             }
             0 => (RequestKind::Status, asked),
             _ => (RequestKind::Schema, asked),
@@ -183,11 +186,6 @@ impl Simulation {
         self.ask_with(text.clone(), node, read, read_as);
         let create = RequestKind::Fleet(FleetRequest::CreateWorld);
         self.ask_with(text, node, create, asked);
-    }
-
-    /// Unlike the simulator's own, it counts the minutes for which every machine is frozen.
-    fn steady_clock(&self, node: NodeId) -> Moment {
-        self.machines[node.0 as usize - 1].clock.steady(self.now())
     }
 
     fn has_heard_of_revocation(&self, node: NodeId, place: usize) -> bool {
@@ -200,16 +198,40 @@ impl Simulation {
         })
     }
 
+    /// Has a guest ask for the status of a world that no player may ever be shown.
+    pub(crate) fn trespass(&mut self, node: NodeId, world: &str) {
+        let token = self.settings.config(node).auth.token_of(Identity::guest(1));
+        let token = token.expect("no simulated voter is confined");
+        self.ask_about(
+            world.into(),
+            token,
+            node,
+            RequestKind::Status,
+            Asked::Trespass,
+        );
+    }
+
     fn ask_with(&mut self, token: String, node: NodeId, kind: RequestKind, asked: Asked) {
+        let world = match kind {
+            RequestKind::Fleet(_) => format!("{TENANT}{}", self.administrator.asked.len() + 1),
+            _ => self.checker.histories[1].name.clone(),
+        };
+        self.ask_about(world, token, node, kind, asked);
+    }
+
+    fn ask_about(
+        &mut self,
+        world: String,
+        token: String,
+        node: NodeId,
+        kind: RequestKind,
+        asked: Asked,
+    ) {
         let id = RequestId(FIRST_REQUEST + self.administrator.asked.len() as u64);
         self.administrator.asked.push(asked);
         if !self.is_unreliable(node, 0) {
             self.administrator.open.insert(id, node);
         }
-        let world = match kind {
-            RequestKind::Fleet(_) => format!("{TENANT}{}", self.administrator.asked.len()),
-            _ => self.checker.histories[1].name.clone(),
-        };
         let request = Box::new(Request {
             nonce: None,
             address: None,
@@ -252,13 +274,13 @@ impl Simulation {
         let Some(node) = self.administrator.open.remove(&id) else {
             return Ok(());
         };
-        let answered_at = self.steady_clock(node);
 
         let Administrator {
             tokens,
             asked,
             asked_before_loss,
             unheard_statuses,
+            turned_away_by,
             ..
         } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
@@ -280,17 +302,23 @@ impl Simulation {
                 tokens[place].revoked_at.get_or_insert(self.agenda.now());
                 self.on_revoked(place);
             }
-            // It must first have waited for the directory: a fifth of the time-out.
-            (Asked::UnheardStatus(place, asked_at), Ok(answer)) => {
-                let waited = answered_at.since(asked_at);
+            (Asked::UnheardStatus(place), answer) => {
                 *unheard_statuses += 1;
                 require!(
                     Promise::Revocation,
-                    is_players_status(&answer)
-                        && waited >= self.settings.tuning.request_timeout / 5,
-                    "{} still gets a status, after {waited:?}: {answer}",
+                    answer.is_err(),
+                    "{} still gets a status: {answer:?}",
                     tokens[place].name
                 );
+            }
+            (Asked::Trespass, answer) => {
+                require!(
+                    Promise::Grants,
+                    answer.is_err(),
+                    "node {node} shows a closed world to a player"
+                );
+                let is_forbidden = answer.is_err_and(|it| it.code == ErrorCode::Forbidden);
+                turned_away_by.extend(is_forbidden.then_some(node));
             }
             (Asked::Use(place, standing), Ok(_)) => require!(
                 Promise::Revocation,
@@ -310,17 +338,4 @@ impl Simulation {
         }
         Ok(())
     }
-}
-
-/// Which is all that a node shows to a token that it cannot check.
-fn is_players_status(answer: &Json) -> bool {
-    let private = [
-        "hash",
-        "receipts_hash",
-        "used_bytes",
-        "archive",
-        "upgrade",
-        "throttled",
-    ];
-    (private.iter()).all(|field| answer.get(field) == Some(&Json::Null))
 }

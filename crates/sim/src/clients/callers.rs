@@ -6,7 +6,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_node::{Request, Until};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
+use reprise_query::Catalog;
+use reprise_sandbox::{METERING_VERSION, Runtime};
+use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::{
+    Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, Revision, probe,
+};
 use serde_json::Value as Json;
 
 use super::goals::Goal;
@@ -21,6 +26,9 @@ use crate::workloads::Move;
 
 /// The longest that a caller waits for an answer in the calm before trying another node.
 const CALM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A late retry is of one of a caller's first so many calls that had a date.
+const LATE_CALLS: usize = 4;
 
 pub(crate) type Response = Result<Json, Error>;
 
@@ -52,6 +60,8 @@ struct Task {
     attempt: Option<RequestId>,
     /// Whether an earlier attempt may have run, or may yet.
     is_in_doubt: bool,
+    /// For a publish that has been refused for the cluster's revision, the one that its module needs.
+    refused_revision: Option<Revision>,
 }
 
 pub(crate) enum CallerEvent {
@@ -93,6 +103,11 @@ impl Caller {
 
     pub(crate) fn is_publishing(&self) -> bool {
         (self.task.as_ref()).is_some_and(|it| matches!(it.goal, Goal::Publish(..)))
+    }
+
+    /// The revision that the module which it is publishing needs, if a node has refused it for that.
+    pub(crate) fn refused_revision(&self) -> Option<Revision> {
+        self.task.as_ref()?.refused_revision
     }
 
     /// What the caller is still waiting for, now that the storm is over.
@@ -250,6 +265,13 @@ impl Caller {
     }
 }
 
+/// The first revision that can run a module.
+pub(crate) fn needed_revision(runtime: &Runtime, module: &[u8]) -> Revision {
+    let module = (runtime.load(module, METERING_VERSION)).expect("a workload's modules load");
+    let catalog = Catalog::new(module.schema().clone()).expect("their rules are sound");
+    module.revision().max(catalog.revision())
+}
+
 pub(super) fn position(answer: &Json) -> Option<Position> {
     answer["position"].as_u64().map(Position)
 }
@@ -281,12 +303,16 @@ impl Simulation {
             if let Some(Goal::Call { key, .. }) = &mut goal {
                 key.take_if(|_| may_omit_key && !is_calm && !dice.one_in(3));
             }
+            if caller.opening.is_empty() && !is_calm {
+                goal.iter_mut().for_each(Goal::skew_key);
+            }
             let goal = goal.filter(|it| has_quotas || !matches!(it, Goal::SetQuota(_)));
             caller.task = goal.map(|goal| Task {
                 goal,
                 began_in_calm: is_calm,
                 attempt: None,
                 is_in_doubt: false,
+                refused_revision: None,
             });
         }
         let Some(task) = &mut caller.task else {
@@ -328,11 +354,17 @@ impl Simulation {
             return Ok(());
         };
         task.attempt = None;
+        if let (Goal::Publish(module, ..), Err(error)) = (&task.goal, &response)
+            && error.message.starts_with("the module needs revision")
+        {
+            (task.refused_revision).get_or_insert_with(|| needed_revision(&self.runtime, module));
+        }
         if caller.answered(
             &mut task,
             response,
             &mut self.checker.histories[caller.realm],
         )? {
+            self.retry_late(id, request);
             self.act_later(id);
         } else {
             caller.task = Some(task);
@@ -341,6 +373,36 @@ impl Simulation {
                 .after(pause, Event::Caller(id, CallerEvent::Act));
         }
         Ok(())
+    }
+
+    /// After some tasks, sends an old call again whose key has a date, as a queue does that has lost its record of the
+    /// answer. The caller ignores what comes back, and the model judges what the world does.
+    fn retry_late(&mut self, id: usize, last: RequestId) {
+        let caller = &self.callers[id];
+        let has_short_receipts = self.settings.tuning.receipt_lifetime < RECEIPT_LIFETIME;
+        if !has_short_receipts || !last.0.is_multiple_of(3) || self.is_broken_off(caller.realm) {
+            return;
+        }
+        let history = &self.checker.histories[caller.realm];
+        let dated = Vec::from_iter(
+            caller
+                .answered_calls
+                .iter()
+                .filter(|it| it.0.has_dated_key()),
+        );
+        let Some((goal, _)) = self.dice.pick_any(&dated[..dated.len().min(LATE_CALLS)]) else {
+            return;
+        };
+        let request = Box::new(Request {
+            nonce: None,
+            address: super::address_of(id),
+            world: history.name.clone(),
+            token: caller.credentials.as_ref().map(|(_, token)| token.clone()),
+            kind: goal.request(history),
+        });
+        let node = self.settings.any_node(&mut self.dice);
+        let arrives = CallerEvent::Arrives(self.requests.next_id(), node, request);
+        self.agenda.at(self.now(), Event::Caller(id, arrives));
     }
 
     fn act_later(&mut self, id: usize) {

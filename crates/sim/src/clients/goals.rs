@@ -1,8 +1,12 @@
 //! What a caller can ask for over HTTP, and what each answer must be like.
 
-use reprise_node::{Publication, RequestKind, Until};
+use std::time::Duration;
+
+use reprise_node::{Publication, RequestKind, Until, date_of_key, dated_key};
+use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::Invocation;
 use reprise_types::{Bytes, Identity, Position, Type, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{choose_call, choose_query};
 use crate::checks::{Asked, History};
@@ -28,6 +32,9 @@ pub(super) enum Goal {
     Logs,
     Failover,
     SetQuota(Option<u64>),
+    ListFailedTimers,
+    /// It has no key, so each attempt is a request of its own.
+    DisposeOfTimers(TimerOrder),
 }
 
 impl Goal {
@@ -41,6 +48,9 @@ impl Goal {
                 Self::set_quota(history, dice)
             }
             5..9 if is_owner && history.model().game.is_large() => Self::set_quota(history, dice),
+            9..16 if is_owner && !history.model().failed_timers.is_empty() => {
+                Self::tend_failed_timers(history, dice)
+            }
             5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
             _ => Self::call(choose_call(caller, history, dice), history, dice),
         }
@@ -55,13 +65,46 @@ impl Goal {
         Self::SetQuota((!dice.one_in(4)).then_some(near))
     }
 
+    /// An order may name a timer twice, or one that is gone by the time that it arrives.
+    fn tend_failed_timers(history: &History, dice: &mut Dice) -> Self {
+        let disposal = match dice.within(0..6) {
+            0 => return Self::ListFailedTimers,
+            1 => Disposal::Drop,
+            _ => Disposal::Retry,
+        };
+        let kept = Vec::from_iter(history.model().failed_timers.keys().copied());
+        let ids = (0..dice.within(1..=4)).map(|_| *dice.pick(&kept)).collect();
+        Self::DisposeOfTimers(TimerOrder { disposal, ids })
+    }
+
     pub(super) fn call(invocation: Invocation, history: &History, dice: &mut Dice) -> Self {
         Self::Call {
             arguments: arguments_in_json(&invocation, history),
             invocation,
-            key: Some(format!("{:x}", dice.number())),
+            key: Some(key_from(dice.number(), history)),
             seen_before: history.seen,
         }
+    }
+
+    /// Now and then, has its key's date come from a clock that is wrong by up to a few days, either way.
+    pub(super) fn skew_key(&mut self) {
+        if let Self::Call { key: Some(key), .. } = self
+            && let Some(date) = date_of_key(key)
+            && let number = xxh3_64(key.as_bytes())
+            && number.is_multiple_of(8)
+        {
+            let error = Duration::from_secs(1 << ((number >> 4) % 19));
+            let date = if number & 8 == 0 {
+                date - error
+            } else {
+                date + error
+            };
+            *key = dated_key(date, number.into());
+        }
+    }
+
+    pub(super) fn has_dated_key(&self) -> bool {
+        matches!(self, Self::Call { key: Some(key), .. } if date_of_key(key).is_some())
     }
 
     /// Whether it has to be tried until its outcome is known.
@@ -97,8 +140,22 @@ impl Goal {
             Self::Status => RequestKind::Status,
             Self::Logs => RequestKind::Logs { after: Position(0) },
             Self::SetQuota(bytes) => RequestKind::SetQuota { bytes },
+            Self::ListFailedTimers => RequestKind::FailedTimers {
+                table: None,
+                after: Position(0),
+            },
+            Self::DisposeOfTimers(order) => RequestKind::DisposeOfTimers { order, key: None },
             Self::Failover => RequestKind::Failover,
         }
+    }
+}
+
+/// Half of the keys have a date, by a clock that is near the world's.
+fn key_from(number: u64, history: &History) -> String {
+    let error = Duration::from_millis((number >> 1) % 500);
+    match number % 2 {
+        0 => format!("{number:x}"),
+        _ => dated_key(history.model().time - error, number.into()),
     }
 }
 

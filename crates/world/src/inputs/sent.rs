@@ -4,7 +4,7 @@
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Keyed, Packing, RequestHashes};
 use reprise_types::upgrade::Stage;
-use reprise_types::{Answer, ErrorCode, Identity, Outcome, Position, Type, probe, wire};
+use reprise_types::{Answer, ErrorCode, Identity, Outcome, Position, Timestamp, Type, probe, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::keyed::{hash, hash_call, key_reused};
@@ -16,6 +16,7 @@ impl World {
         &mut self,
         keyed: &Keyed,
         (digest, packing): (Option<u128>, &Packing),
+        date: Option<Timestamp>,
         out: &mut Output,
     ) -> Result<NoticeBody, HostFault> {
         let hashes = hashes(digest, packing);
@@ -59,6 +60,7 @@ impl World {
                 let receipt = KeyedReceipt {
                     action: hashes.packed.unwrap_or_default(),
                     answer,
+                    date,
                     sent: Some(sent),
                 };
                 let expires = self.clock.receipt_expiry();
@@ -89,14 +91,18 @@ impl World {
             return Some(NoticeBody::Answered(key_reused()));
         }
         probe::reached("world: a keyed retry got its receipt");
-        // No value is shown for a type that holds nothing.
-        let returns = self.type_of_result(&receipt, reducer).unwrap_or(Type::UNIT);
-        Some(NoticeBody::Recalled(receipt.answer, Box::new(returns)))
+        let returns = self.type_of_result(&receipt, reducer);
+        Some(NoticeBody::Recalled(receipt.answer, returns.map(Box::new)))
     }
 
+    /// The type of a receipt's value, or `None` if it has a value and the world cannot be sure of the type.
     fn type_of_result(&self, receipt: &KeyedReceipt, reducer: &str) -> Option<Type> {
-        let Answer::Ran(Outcome { position, .. }) = receipt.answer else {
-            return None;
+        let position = match &receipt.answer {
+            Answer::Ran(Outcome {
+                position,
+                result: Ok(value),
+            }) if !value.is_empty() => *position,
+            _ => return Some(Type::UNIT),
         };
         match &receipt.sent {
             Some(Sent {

@@ -1,0 +1,343 @@
+//! The bounded collection of a world's failed timers.
+//!
+//! When it is full, the table whose timers take the most room loses its oldest, so that a table which
+//! fails all day cannot push out another's rare failure. Each such loss is counted.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use reprise_types::failed_timers::{FailedTimer, MAX_TIMERS_PER_REQUEST, TimerForm};
+use reprise_types::{Bytes, Position, wire};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::fingerprint::Fingerprint;
+use crate::limits::{FAILED_TIMER_BYTES, MAX_FAILED_TIMER_BYTES, TIMER_FORM_BYTES};
+
+/// A failed timer, with the form of its row.
+pub type KeptTimer = (Arc<TimerForm>, Arc<FailedTimer>);
+
+/// The timers that a world keeps because their reducers failed. No reducer can see them, so they are hashed
+/// with the receipts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FailedTimers {
+    /// By the hash of each group's form. No group is empty.
+    groups: BTreeMap<u128, Group>,
+    /// The weight of the groups' forms and timers.
+    bytes: u64,
+    /// How many timers the groups have.
+    count: u64,
+    /// How many timers have ever been pushed out for lack of room.
+    discarded: u64,
+}
+
+/// The failed timers that share a form.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Group {
+    form: Arc<TimerForm>,
+    timers: BTreeMap<Position, Arc<FailedTimer>>,
+    /// The sum of the timers' weights.
+    bytes: u64,
+    /// The sum of the timers' hashes.
+    hash: u128,
+}
+
+/// A form with its hash and weight, which are worked out once for all the timers that share it.
+#[derive(Clone)]
+pub(super) struct HashedForm {
+    form: Arc<TimerForm>,
+    hash: u128,
+    bytes: u64,
+}
+
+impl HashedForm {
+    pub(super) fn new(form: Arc<TimerForm>) -> Self {
+        let (hash, bytes) = measure_form(&form);
+        Self { form, hash, bytes }
+    }
+
+    pub(super) fn form(&self) -> &TimerForm {
+        &self.form
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+/// Timers of one form that are gathered to be added together, which is far cheaper than one by one.
+#[derive(Default)]
+pub(super) struct TimerBatch {
+    timers: Vec<(Position, Arc<FailedTimer>)>,
+    bytes: u64,
+    hash: u128,
+    scratch: Vec<u8>,
+}
+
+impl TimerBatch {
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Adds a timer unless it weighs more than `room_bytes`, and says whether it did.
+    pub(super) fn push(&mut self, timer: FailedTimer, room_bytes: u64) -> bool {
+        let (hash, bytes) = measure_in(&mut self.scratch, &timer);
+        if bytes <= room_bytes {
+            (self.hash, self.bytes) = (self.hash.wrapping_add(hash), self.bytes + bytes);
+            self.timers.push((timer.id, Arc::new(timer)));
+        }
+        bytes <= room_bytes
+    }
+}
+
+impl FailedTimers {
+    /// How many are kept.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// How many have ever been pushed out for lack of room.
+    pub fn discarded(&self) -> u64 {
+        self.discarded
+    }
+
+    /// What they weigh. No failure takes it further past [`MAX_FAILED_TIMER_BYTES`].
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The oldest that failed after a position, in one table or in all, up to [`MAX_TIMERS_PER_REQUEST`].
+    pub fn page(&self, table: Option<&str>, after: Position) -> Vec<KeptTimer> {
+        let groups = self.groups.values();
+        let mut page = BTreeMap::new();
+        for group in groups.filter(|it| table.is_none_or(|table| it.form.table == table)) {
+            let later = group
+                .timers
+                .range((Bound::Excluded(after), Bound::Unbounded));
+            for (id, timer) in later.take(MAX_TIMERS_PER_REQUEST) {
+                page.insert(id, (group.form.clone(), timer.clone()));
+                if page.len() > MAX_TIMERS_PER_REQUEST {
+                    page.pop_last();
+                }
+            }
+        }
+        page.into_values().collect()
+    }
+
+    /// Each form with its timers, from the oldest on.
+    pub fn groups(
+        &self,
+    ) -> impl Iterator<Item = (&Arc<TimerForm>, impl Iterator<Item = &Arc<FailedTimer>>)> {
+        self.groups
+            .values()
+            .map(|it| (&it.form, it.timers.values()))
+    }
+
+    pub(super) fn get(&self, id: Position) -> Option<KeptTimer> {
+        (self.groups.values()).find_map(|it| Some((it.form.clone(), it.timers.get(&id)?.clone())))
+    }
+
+    /// Adds a timer, or replaces the one that has its form and id. The caller sees to the bound.
+    pub(super) fn insert(&mut self, form: &HashedForm, timer: Arc<FailedTimer>) {
+        self.remove_from(form.hash, timer.id);
+        let (hash, bytes) = measure(&timer);
+        let group = self.group_of(form);
+        (group.hash, group.bytes) = (group.hash.wrapping_add(hash), group.bytes + bytes);
+        group.timers.insert(timer.id, timer);
+        (self.bytes, self.count) = (self.bytes + bytes, self.count + 1);
+    }
+
+    /// Adds timers that a group has given up. The caller sees to the bound.
+    pub(super) fn insert_all(&mut self, form: &HashedForm, batch: TimerBatch) {
+        if batch.timers.is_empty() {
+            return;
+        }
+        // An upgrade may give a table the form that another group still has.
+        if self.groups.contains_key(&form.hash) {
+            return (batch.timers.into_iter()).for_each(|(_, timer)| self.insert(form, timer));
+        }
+        self.bytes += batch.bytes;
+        self.count += batch.timers.len() as u64;
+        let group = self.group_of(form);
+        (group.hash, group.bytes) = (batch.hash, batch.bytes);
+        group.timers = BTreeMap::from_iter(batch.timers);
+    }
+
+    /// The caller must leave a timer in it.
+    fn group_of(&mut self, form: &HashedForm) -> &mut Group {
+        self.groups.entry(form.hash).or_insert_with(|| {
+            self.bytes += form.bytes;
+            Group {
+                form: form.form.clone(),
+                timers: BTreeMap::new(),
+                bytes: 0,
+                hash: 0,
+            }
+        })
+    }
+
+    pub(super) fn remove(&mut self, id: Position) {
+        let holder = self
+            .groups
+            .iter()
+            .find(|(_, it)| it.timers.contains_key(&id));
+        if let Some((&form, _)) = holder {
+            self.remove_from(form, id);
+        }
+    }
+
+    /// Adds a timer that has just failed, and returns the ids of those that it pushes out. A collection that an
+    /// upgrade has taken past the bound loses only as much as it gains.
+    pub(super) fn keep(&mut self, form: &HashedForm, timer: FailedTimer) -> Vec<Position> {
+        let (most_bytes, mut ids) = (self.bytes.max(MAX_FAILED_TIMER_BYTES), Vec::new());
+        self.insert(form, Arc::new(timer));
+        while self.bytes > most_bytes
+            && let Some((oldest, form)) = self.oldest_of_heaviest_table()
+        {
+            self.remove_from(form, oldest);
+            ids.push(oldest);
+        }
+        self.discarded = self.discarded.saturating_add(ids.len() as u64);
+        ids
+    }
+
+    /// Its id and the hash of its form. All the forms of a table count together.
+    fn oldest_of_heaviest_table(&self) -> Option<(Position, u128)> {
+        let mut tables = BTreeMap::<&str, (u64, (Position, u128))>::new();
+        for (&form, group) in &self.groups {
+            let (&first, _) = group.timers.first_key_value().expect("no group is empty");
+            let (bytes, oldest) = tables
+                .entry(&group.form.table)
+                .or_insert((0, (first, form)));
+            *bytes += TIMER_FORM_BYTES + group.bytes;
+            *oldest = (first, form).min(*oldest);
+        }
+        tables.into_values().max().map(|(_, oldest)| oldest)
+    }
+
+    /// A restore takes over the old world's count, so that a loss is not forgotten.
+    pub(super) fn set_discarded(&mut self, discarded: u64) {
+        self.discarded = discarded;
+    }
+
+    /// Removes all the timers of a form, and returns the sum of their weights.
+    pub(super) fn remove_group(&mut self, form: &HashedForm) -> u64 {
+        let Some(group) = self.groups.remove(&form.hash) else {
+            return 0;
+        };
+        self.bytes = self.bytes.saturating_sub(form.bytes + group.bytes);
+        self.count = self.count.saturating_sub(group.timers.len() as u64);
+        group.bytes
+    }
+
+    fn remove_from(&mut self, form: u128, id: Position) {
+        let Some(group) = self.groups.get_mut(&form) else {
+            return;
+        };
+        let Some(timer) = group.timers.remove(&id) else {
+            return;
+        };
+        let (hash, bytes) = measure(&timer);
+        group.hash = group.hash.wrapping_sub(hash);
+        group.bytes = group.bytes.saturating_sub(bytes);
+        self.bytes = self.bytes.saturating_sub(bytes);
+        self.count = self.count.saturating_sub(1);
+        if group.timers.is_empty() {
+            self.bytes = self.bytes.saturating_sub(measure_form(&group.form).1);
+            self.groups.remove(&form);
+        }
+    }
+
+    /// For corrupting a world on purpose.
+    pub(crate) fn oldest_row_mut(&mut self) -> Option<&mut Bytes> {
+        let timer = self
+            .groups
+            .values_mut()
+            .next()?
+            .timers
+            .values_mut()
+            .next()?;
+        Some(&mut Arc::make_mut(timer).row)
+    }
+
+    /// It is 0 until a timer has been kept, so a world of an earlier revision has the hashes that it logged.
+    pub(crate) fn hash(&self) -> u128 {
+        let of_group =
+            |(&form, it): (&u128, &Group)| Fingerprint::new().wide(form).wide(it.hash).finish();
+        let discarded = (self.discarded > 0).then(|| xxh3_128(&self.discarded.to_le_bytes()));
+        (self.groups.iter().map(of_group).chain(discarded)).fold(0, u128::wrapping_add)
+    }
+
+    /// Whether the sums that are kept match the timers, and each row fits its form. It reads every timer.
+    pub(crate) fn is_sound(&self) -> bool {
+        let mut total = 0;
+        let are_sound = self.groups.iter().all(|(&key, group)| {
+            let (form_hash, form_bytes) = measure_form(&group.form);
+            let sums = (group.timers.values().map(|it| measure(it)))
+                .fold((0, 0), |sum, it| (it.0.wrapping_add(sum.0), sum.1 + it.1));
+            total += form_bytes + sums.1;
+            (form_hash, sums) == (key, (group.hash, group.bytes))
+                && !group.timers.is_empty()
+                && (group.timers.iter()).all(|(&id, it)| id == it.id && group.form.fits(it))
+        });
+        let count: usize = self.groups.values().map(|it| it.timers.len()).sum();
+        are_sound && (total, count as u64) == (self.bytes, self.count)
+    }
+}
+
+fn measure_form(form: &TimerForm) -> (u128, u64) {
+    let encoded = wire::encode(form);
+    (xxh3_128(&encoded), TIMER_FORM_BYTES + encoded.len() as u64)
+}
+
+/// A timer's hash and weight.
+fn measure(timer: &FailedTimer) -> (u128, u64) {
+    measure_in(&mut Vec::new(), timer)
+}
+
+fn measure_in(scratch: &mut Vec<u8>, timer: &FailedTimer) -> (u128, u64) {
+    scratch.clear();
+    wire::write(scratch, timer);
+    (xxh3_128(scratch), FAILED_TIMER_BYTES + scratch.len() as u64)
+}
+
+/// A timer's weight alone, which takes no encoding.
+pub(super) fn weigh(timer: &FailedTimer) -> u64 {
+    FAILED_TIMER_BYTES + wire::Size::of(timer).bytes as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{FailureKind, Field, Timestamp, Type};
+
+    use super::*;
+
+    #[test]
+    fn a_table_gets_no_larger_share_by_having_timers_of_several_forms() {
+        let mut kept = FailedTimers::default();
+        let mut fail = |table: &str, column: &str, ids: std::ops::Range<u64>| {
+            let form = HashedForm::new(Arc::new(TimerForm {
+                table: table.into(),
+                columns: vec![Field::new(column, Type::Bytes)],
+                obstacle: None,
+            }));
+            let timer = |id| FailedTimer {
+                id: Position(id),
+                time: Timestamp(0),
+                reducer: String::new(),
+                kind: FailureKind::Error,
+                message: String::new(),
+                row: vec![0; 100_000].into(),
+            };
+            Vec::from_iter(ids.flat_map(|id| kept.keep(&form, timer(id))))
+        };
+        fail("craft", "order", 0..70);
+        fail("blink", "before", 100..160);
+
+        let discarded = fail("blink", "after", 200..400);
+
+        assert_eq!(discarded[0], Position(100));
+        assert!(discarded.is_sorted());
+    }
+}
