@@ -28,6 +28,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has stopped its copy of {{ $labels.world }}" }
 
+      - alert: ClockLeap
+        expr: reprise_clock_leap_seconds > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The clock of {{ $labels.instance }} has leapt ahead, and its worlds do not follow it" }
+
       - alert: CopyRebuilt
         expr: |
           reprise_events_total{event="rebuilding"}

@@ -95,6 +95,10 @@ pub enum Report {
     Outgrown,
     /// The machine has been restored with its memory, so the process may have forgotten what it promised.
     Restored,
+    /// The calendar has leapt ahead by so many seconds, and the worlds' time does not follow it.
+    ClockLeap(u64),
+    /// The calendar has come back, or its leap has been accepted.
+    ClockTrusted,
     /// This node's log belongs to this founding.
     Founding(FoundingId),
     /// Every founder is empty, and for this reason this one will not found the cluster.
@@ -168,6 +172,7 @@ impl Report {
             | Self::DeclaredLost
             | Self::Outgrown
             | Self::Restored
+            | Self::ClockLeap(_)
             | Self::NotFounding(_)
             | Self::OtherFounding { .. }
             | Self::TwoHistories { .. }
@@ -201,6 +206,8 @@ pub const WORLD_HAS_TWO_HISTORIES: &str = "this world has two histories, since i
     you move any folder";
 const OUTGROWN: &str =
     "this disk is from when the cluster had one node; setting it aside, and starting again";
+const LEAP: &str = "The worlds' time does not follow it. If the clock is wrong, set it; if it is \
+    right, run `reprise node accept-clocks`";
 const RESTORED: &str = "this machine has been restored; starting again as after a reboot";
 const DECLARED_LOST: &str =
     "this node has been declared lost; to come back, it needs an empty data folder";
@@ -246,9 +253,7 @@ impl fmt::Display for Report {
             Self::Doubt(reason) => write!(out, "{reason}; checking with the other nodes"),
             Self::Link { peer, up: true } => write!(out, "node {peer} is within reach"),
             Self::Link { peer, up: false } => write!(out, "node {peer} is out of reach"),
-            Self::Role { role, epoch, .. } => {
-                write!(out, "{} in epoch {epoch}", role.name())
-            }
+            Self::Role { role, epoch, .. } => write!(out, "{} in epoch {epoch}", role.name()),
             Self::Serving { refusal, .. } => match refusal {
                 Some(reason) => write!(out, "not serving: {reason}"),
                 None => write!(out, "serving"),
@@ -262,6 +267,8 @@ impl fmt::Display for Report {
                 write!(out, "node {peer} has, or has met, another history of it")
             }
             Self::Outgrown => out.write_str(OUTGROWN),
+            Self::ClockLeap(leap_s) => write!(out, "the clock has leapt by {leap_s} s. {LEAP}"),
+            Self::ClockTrusted => write!(out, "the clock is trusted again"),
             Self::Restored => out.write_str(RESTORED),
             Self::Founding(id) => write!(out, "this node is of the founding {id}"),
             Self::NotFounding(objection) => out.write_str(objection),
@@ -273,9 +280,7 @@ impl fmt::Display for Report {
                 write!(out, "snapshot failed: {problem}")
             }
             Self::Archive { news, .. } => write!(out, "{news}"),
-            Self::Rebuilding { reason, .. } => {
-                write!(out, "rebuilding: {reason}")
-            }
+            Self::Rebuilding { reason, .. } => write!(out, "rebuilding: {reason}"),
             Self::CorruptInput { .. } => out.write_str(CORRUPT_INPUT),
             Self::FirstDifference {
                 position, table, ..

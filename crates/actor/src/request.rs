@@ -7,7 +7,7 @@ use reprise_directory::{Grant, Newcomer};
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, DiskId, NodeId, Position, WorldId, WorldNonce};
+use reprise_types::{Bytes, DiskId, NodeId, Position, Timestamp, WorldId, WorldNonce};
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -111,6 +111,9 @@ pub enum RecoveryRequest {
     /// The request's world, if its primary has stopped at an input, is to be fenced. Or the fence is to be
     /// lifted. The answer names the world if this node knows it to be fenced.
     Fence(bool),
+    /// It is about this time, so this node's calendar is right if it agrees. The answer is `{"leap_s"}`: by how
+    /// much the calendar had leapt.
+    AcceptClock(Timestamp),
 }
 
 /// What the owner can ask about administrators' tokens.

@@ -134,6 +134,8 @@ pub enum Done {
         lines: Vec<LogLine>,
     },
     Surveyed(Box<crate::survey::Inventory>),
+    /// The leap of the calendar that had been withheld.
+    ClockAccepted(Result<std::time::Duration, Error>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
     Ending(crate::Ending, Position),

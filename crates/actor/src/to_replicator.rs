@@ -98,6 +98,8 @@ pub enum ToReplicator {
     Listed(DirectorySnapshot),
     /// An operator asks what this node holds.
     Survey(Ticket),
+    /// An operator says that it is about this time, and that this node's calendar is right if it agrees.
+    AcceptClock(Ticket, Timestamp),
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.

@@ -56,6 +56,9 @@ pub(crate) enum Nodes {
     Retire(Named),
     /// Declare a machine gone for good, so that no world waits for it. Its disk is never let back in
     Lost(Named),
+    /// Let the worlds' time follow the nodes' clocks after a leap, where they agree with this machine's.
+    /// Timers up to that time fire, and it cannot be undone
+    AcceptClocks(Cluster),
 }
 
 #[derive(clap::Args)]
@@ -94,6 +97,7 @@ impl Nodes {
                 }
             }
             Self::Lost(node) => return declare_lost(&node.name, &node.cluster, output),
+            Self::AcceptClocks(cluster) => return crate::clocks::accept(&cluster, output),
             Self::Resume(node) => {
                 let path = drain(&node, node.node_id()?);
                 node.cluster.send(&Request::delete(path))?

@@ -3,6 +3,7 @@
 mod api;
 mod backup;
 mod build;
+mod clocks;
 mod cluster;
 mod completions;
 mod fleet;

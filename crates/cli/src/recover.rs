@@ -247,7 +247,11 @@ pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Res
     })
 }
 
-fn ask_each(cluster: &Cluster, urls: &[String], request: &Request) -> Vec<Result<Value, Refusal>> {
+pub(crate) fn ask_each(
+    cluster: &Cluster,
+    urls: &[String],
+    request: &Request,
+) -> Vec<Result<Value, Refusal>> {
     thread::scope(|scope| {
         let ask = |url: &String| {
             let url = url.clone();

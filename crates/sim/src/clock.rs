@@ -9,6 +9,8 @@ use crate::dice::Dice;
 /// What a right calendar reads when a simulation starts: the first moment of 2030.
 const START: Timestamp = Timestamp(1_893_456_000_000_000);
 const MILLION: i64 = 1_000_000;
+/// How far ahead a glitch puts a calendar. It is well beyond any other error.
+const GLITCH: Duration = Duration::from_secs(5 * 86_400);
 
 /// A steady clock that runs a little fast or slow, and a calendar that may be plain wrong.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +25,8 @@ pub(crate) struct Clock {
     calendar_error_us: i64,
     /// The furthest ahead that a fault has ever put it.
     worst_error_us: i64,
+    /// Until then it is further ahead by [`GLITCH`], which `worst_error_us` leaves out.
+    glitch_ends_at: Option<Moment>,
 }
 
 impl Clock {
@@ -33,6 +37,7 @@ impl Clock {
             steady_offset_us: 0,
             calendar_start: START,
             worst_error_us: 0,
+            glitch_ends_at: None,
             calendar_error_us: dice.within(-50_000..=50_000),
         }
     }
@@ -47,12 +52,21 @@ impl Clock {
         self.worst_error_us = self.worst_error_us.max(micros);
     }
 
+    pub(crate) fn glitch(&mut self, until: Moment) {
+        self.glitch_ends_at = Some(until);
+    }
+
+    pub(crate) fn glitch_ends_at(&self) -> Option<Moment> {
+        self.glitch_ends_at
+    }
+
     pub(crate) fn leap(&mut self, span: Duration) {
         self.calendar_start = self.calendar_start + span;
     }
 
-    /// For a machine that has been frozen: its steady clock has run on too.
-    pub(crate) fn leap_steady(&mut self, span: Duration) {
+    /// For a machine that has been frozen: its steady clock has run on too, and any glitch has passed.
+    pub(crate) fn leap_steady(&mut self, span: Duration, now: Moment) {
+        self.glitch_ends_at = self.glitch_ends_at.min(Some(now));
         self.steady_offset_us += span.as_micros() as i64;
     }
 
@@ -61,10 +75,14 @@ impl Clock {
     }
 
     pub(crate) fn calendar(&self, now: Moment) -> Timestamp {
-        Timestamp(self.calendar_start.0 + self.counted(now) + self.calendar_error_us)
+        let reading = Timestamp(self.calendar_start.0 + self.counted(now) + self.calendar_error_us);
+        match Some(now) < self.glitch_ends_at {
+            true => reading + GLITCH,
+            false => reading,
+        }
     }
 
-    /// Later than this calendar has ever read, or than a peer could reckon it to read now.
+    /// Later than this calendar has ever read but for a glitch, or than a peer could reckon it to read now.
     pub(crate) fn beyond_any_reading(&self, now: Moment) -> Timestamp {
         Timestamp(self.calendar_start.0 + now.0 * 11 / 10 + self.worst_error_us + MILLION / 10)
     }

@@ -26,6 +26,7 @@ impl Simulation {
     /// Says whether nothing more is owed.
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
         self.review_time()?;
+        self.accept_leaps();
         self.review_rewind()?;
         self.watch_caps()?;
         if let Rot::Unmended(node, world, since) = self.rot {

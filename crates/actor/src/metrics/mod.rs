@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use reprise_archive::Timeline;
 use reprise_directory as directory;
-use reprise_metrics::{Family, Page, lock};
+use reprise_metrics::{Count, Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
 pub use self::copy::{CopyMeter, Headway};
@@ -25,9 +25,16 @@ const LISTED: Family = Family(
     "1 for each world in the directory, wherever its copies are.",
 );
 
+const CLOCK_LEAP: Family = Family(
+    "reprise_clock_leap_seconds",
+    "How far this node's clock has leapt ahead without the worlds' time following it.",
+);
+
 /// The figures of one node's actors.
 #[derive(Default)]
 pub struct Metrics {
+    /// The leap of the calendar that the replicator is withholding.
+    pub calendar_withheld_s: Count,
     /// A meter lasts as long as its copy does.
     copies: Mutex<BTreeMap<WorldId, Weak<CopyMeter>>>,
     directory: Mutex<Option<DirectorySnapshot>>,
@@ -108,6 +115,7 @@ impl Metrics {
 
     /// Adds the figures of every copy, and the name of every world.
     pub fn write(&self, page: &mut Page, now: Moment) {
+        page.add(CLOCK_LEAP, &[], self.calendar_withheld_s.get());
         if let Some(directory) = self.directory() {
             for world in directory::worlds(directory.tables()) {
                 page.add_flag(LISTED, &[("world", &world.name)], true);

@@ -1,13 +1,13 @@
 //! Wrong calendars and long outages, which must stop no timer and expire no receipt.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value as Json, json};
 
 use crate::backups::with_folder;
-use crate::rig::{NODES, Stage, wait_until};
+use crate::rig::{NODES, Operator, Stage, assert_says, output, wait_until};
 
 pub(crate) const DAY: i64 = 86_400;
 const ALARM_PERIOD_US: u64 = 20_000;
@@ -18,9 +18,12 @@ fn skew_file(stage: &Stage, node: usize) -> PathBuf {
 
 /// Makes a node's calendar wrong by so many seconds; see `crates/server/src/runtime/clock.rs`.
 pub(crate) fn skew(stage: &Stage, node: usize, seconds: i64) {
-    let ahead = skew_file(stage, node);
+    write_skew(&skew_file(stage, node), seconds);
+}
+
+fn write_skew(ahead: &Path, seconds: i64) {
     let behind = ahead.with_extension("skew.behind");
-    for (path, length) in [(ahead, seconds), (behind, -seconds)] {
+    for (path, length) in [(ahead, seconds), (&behind, -seconds)] {
         let file = File::create(path).unwrap();
         file.set_len(length.max(0).cast_unsigned()).unwrap();
     }
@@ -64,9 +67,19 @@ fn latest_ring(stage: &Stage) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(rows[0]["time"].as_u64().unwrap())
 }
 
+fn set_twelve_hour_alarm(stage: &Stage) -> Json {
+    let alarm = json!({"after": DAY / 2 * 1_000_000, "every": null, "fails": false});
+    stage.run("set_alarm", alarm)
+}
+
+fn has_rung(stage: &Stage, alarm: &Json) -> bool {
+    stage.rows(&format!("SELECT id FROM ring WHERE alarm = {alarm}")) != json!([])
+}
+
 fn survives_calendars_a_day_ahead(wrong: &[usize]) {
     let mut stage = ringing_world();
     let first = call_with_the_same_key(&stage);
+    let distant = set_twelve_hour_alarm(&stage);
 
     wrong.iter().for_each(|&node| skew(&stage, node, DAY));
     hear_rings(&stage);
@@ -78,16 +91,54 @@ fn survives_calendars_a_day_ahead(wrong: &[usize]) {
     stage.restart_all(&NODES);
     hear_rings(&stage);
     assert_eq!(call_with_the_same_key(&stage), first);
+    assert!(!has_rung(&stage, &distant));
+    assert!(latest_ring(&stage) < SystemTime::now() + Duration::from_secs(60));
 }
 
 #[test]
-fn two_calendars_that_were_a_day_ahead_stop_no_timer_and_expire_no_receipt() {
+fn two_calendars_that_were_a_day_ahead_fire_or_stop_no_timer_and_expire_no_receipt() {
     survives_calendars_a_day_ahead(&[0, 1]);
 }
 
 #[test]
 fn nor_do_all_three() {
     survives_calendars_a_day_ahead(&NODES);
+}
+
+#[test]
+fn a_correction_of_every_calendar_rings_an_alarm_and_is_followed_on_an_operators_word() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("all.skew");
+    write_skew(&file, -DAY);
+    let variable = ("REPRISE_SKEW_FILE", file.display().to_string());
+    let (operator, stage) = Operator::with_cluster("mischief", &[variable], &[]);
+    let accept = || {
+        let mut command = operator.command(&["node", "accept-clocks"]);
+        output(command.env_remove("REPRISE_SKEW_FILE"))
+    };
+    let await_leap = |seconds: i64| {
+        wait_until("every node to report the leap", || {
+            NODES.iter().all(|&node| {
+                let page = stage.metrics(node, &stage.token).unwrap();
+                let mut leaps = page
+                    .lines()
+                    .filter_map(|it| it.strip_prefix("reprise_clock_leap_seconds "));
+                leaps.any(|it| it.parse::<i64>().unwrap().abs_diff(seconds) <= 1)
+            })
+        });
+    };
+    let distant = set_twelve_hour_alarm(&stage);
+
+    write_skew(&file, DAY);
+    await_leap(2 * DAY);
+    assert_says(accept().unwrap_err(), "ahead of the time that was given");
+
+    write_skew(&file, 0);
+    await_leap(DAY);
+    assert!(!has_rung(&stage, &distant));
+    assert_says(accept().unwrap(), "is accepted");
+    await_leap(0);
+    wait_until("the timer to fire", || has_rung(&stage, &distant));
 }
 
 #[test]
@@ -142,6 +193,7 @@ fn a_receipt_expires_although_no_process_lives_for_its_lifetime() {
 #[test]
 fn a_restore_takes_neither_the_position_nor_the_time_back_with_the_calendars() {
     let (_folder, operator, mut stage) = with_folder("mischief");
+    NODES.iter().for_each(|&node| skew(&stage, node, DAY));
     allow_skew(&mut stage);
     let restore_as = |old: &str, new: &str| {
         operator.gets(&["fork", "--world", old, "--as", new]);
@@ -149,8 +201,9 @@ fn a_restore_takes_neither_the_position_nor_the_time_back_with_the_calendars() {
         let answer = stage.insist(NODES, call).success().unwrap();
         [&answer["position"], &answer["value"]["1"]].map(|it| it.as_u64().unwrap())
     };
-    NODES.iter().for_each(|&node| skew(&stage, node, DAY));
     let [position, time] = restore_as("mischief", "tomorrow");
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    assert!(Duration::from_micros(time) > now + Duration::from_secs(3600));
 
     NODES.iter().for_each(|&node| skew(&stage, node, 0));
     let [later_position, later_time] = restore_as("tomorrow", "today");

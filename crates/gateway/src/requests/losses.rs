@@ -32,6 +32,9 @@ impl Gateway {
                 Loss::Node(node, disks.clone())
             }
             RecoveryRequest::Survey => return self.ask_replicator(ToReplicator::Survey(ticket)),
+            &RecoveryRequest::AcceptClock(time) => {
+                return self.ask_replicator(ToReplicator::AcceptClock(ticket, time));
+            }
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
             &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),
             &RecoveryRequest::Fence(is_up) => Loss::Fence(world()?, is_up),

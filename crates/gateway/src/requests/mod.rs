@@ -319,6 +319,10 @@ impl Gateway {
                 );
             }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::ClockAccepted(leap), _) => {
+                let answer = leap.map(|it| serde_json::json!({"leap_s": it.as_secs()}));
+                self.respond(pending.requester, answer);
+            }
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(pending.requester, answer);

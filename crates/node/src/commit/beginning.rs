@@ -8,7 +8,7 @@ use reprise_types::{Epoch, LogIndex, Position, WorldId};
 
 use super::delivery::Delivery;
 use super::intake::stamp;
-use super::time::start_clock;
+use super::time::{awaits_calendars, start_clock};
 use crate::replicator::context::Context;
 
 #[derive(Default)]
@@ -33,11 +33,13 @@ impl Beginner {
         if self.reign.0 != group.epoch() {
             (self.reign, self.has_begun) = ((group.epoch(), group.last_index()), false);
         }
-        self.has_begun = self.has_begun || self.begin(group, delivery, context);
-        if !self.has_begun {
+        let has_time = !awaits_calendars(delivery.progress(), context);
+        self.has_begun = self.has_begun || has_time && self.begin(group, delivery, context);
+        let may_log = has_time && self.has_begun;
+        if !may_log {
             context.wake_after(context.tuning().peer_retry);
         }
-        self.has_begun
+        may_log
     }
 
     fn begin(&self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) -> bool {

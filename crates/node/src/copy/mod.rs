@@ -154,6 +154,7 @@ impl WorldCopy {
             | ToReplicator::EndIfIdle(..)
             | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
+            | ToReplicator::AcceptClock(..)
             | ToReplicator::Wake => {}
         }
     }

@@ -103,6 +103,7 @@ pub(crate) struct Health {
     pub growth: Option<Growth>,
     /// Whether it has stopped, because the cluster has two histories.
     pub has_rival: bool,
+    pub calendar: crate::commit::time::Trust,
 }
 
 /// From one copy of a world to another.

@@ -37,6 +37,7 @@ use self::chunking::ChunkedMessages;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
 use self::lag::Lag;
+use crate::commit::time::Reading;
 use crate::fleet::fullness::Memory;
 use crate::peers::message::{Body, Envelope, Health, Ping};
 
@@ -421,5 +422,11 @@ impl Peers {
     pub(crate) fn calendar(&self, peer: NodeId, now: Moment) -> Option<Timestamp> {
         let (reading, at) = self.links.get(&peer)?.clock?;
         self.is_up(peer).then(|| reading + now.since(at))
+    }
+
+    /// The same, without any leap that the peer is withholding.
+    pub(crate) fn vetted_calendar(&self, peer: NodeId, now: Moment) -> Option<Reading> {
+        let trust = self.links.get(&peer)?.health.calendar;
+        Some(trust.reading(self.calendar(peer, now)?))
     }
 }

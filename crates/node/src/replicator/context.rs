@@ -20,7 +20,7 @@ use reprise_types::{
 use reprise_wal::{Folder, Owner, RecordBody};
 
 use crate::backup::Backlog;
-use crate::commit::time::{Calendars, WorldClock};
+use crate::commit::time::{Calendars, VettedCalendar, WorldClock};
 use crate::commit::writes::Writes;
 use crate::fleet::abandoning::Abandonments;
 use crate::fleet::ending::Deletions;
@@ -52,6 +52,7 @@ pub(crate) struct Host {
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub calendar: VettedCalendar,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
     /// The entries that copies have taken back from the archive.
@@ -135,8 +136,11 @@ impl Context<'_> {
 
     /// This node's calendar, and those of the other voters that are within reach.
     pub(crate) fn calendars(&self) -> Calendars {
-        let read = |peer| self.host.peers.calendar(peer, self.now());
-        Calendars::of(self.clocks.wall, self.other_voters().filter_map(read))
+        let read = |peer| self.host.peers.vetted_calendar(peer, self.now());
+        Calendars::of(
+            self.host.calendar.read(self.clocks),
+            self.other_voters().filter_map(read),
+        )
     }
 
     pub(crate) fn world_clock(&mut self) -> &mut WorldClock {

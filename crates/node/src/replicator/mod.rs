@@ -5,6 +5,7 @@
 //! an idle world costs no time and no messages.
 
 pub(crate) mod alarms;
+mod calendar;
 pub(crate) mod context;
 mod waking;
 
@@ -20,6 +21,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
 use self::context::{Context, Host};
+use crate::commit::time::VettedCalendar;
 use crate::commit::writes::Writes;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
@@ -105,47 +107,12 @@ impl Actor for Replicator {
                     copy.on_panic(reason, place, context)
                 });
             }
-            ReplicatorEvent::Local(_, ToReplicator::Listed(directory)) => {
-                self.on_listed(directory, now, effects);
-            }
-            ReplicatorEvent::Local(world, ToReplicator::Loss(ticket, loss)) => {
-                let done = Done::LossNoted(self.on_loss(loss, now, effects));
-                effects.push(ticket.done(world, done));
-            }
-            ReplicatorEvent::Local(world, ToReplicator::AwaitStart(ticket)) => {
-                self.await_start(world, ticket, now, effects);
-            }
-            ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
-                self.ask_for_end((world, ticket), is_order, None, now, effects);
-            }
-            ReplicatorEvent::Local(world, ToReplicator::EndIfIdle(ticket, position)) => {
-                self.ask_for_end((world, ticket), true, Some(position), now, effects);
-            }
-            ReplicatorEvent::Local(
-                world,
-                ToReplicator::Abandon {
-                    ticket,
-                    is_order,
-                    reach,
-                },
-            ) => {
-                let ending = self.ask_to_abandon(world, is_order, reach, now, effects);
-                effects.push(ticket.done(world, Done::Abandoning(ending)));
-            }
-            ReplicatorEvent::Local(world, ToReplicator::Survey(ticket)) => {
-                effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
-            }
-            ReplicatorEvent::Local(_, ToReplicator::Propose(_))
-                if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
-            ReplicatorEvent::Local(world, message) => {
-                self.with_copy(world, now, effects, |copy, context| {
-                    copy.on_local(message, context)
-                });
-            }
+            ReplicatorEvent::Local(world, message) => self.on_local(world, message, now, effects),
         }
     }
 
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
         self.review_founding(now.steady, effects);
@@ -186,6 +153,7 @@ impl Actor for Replicator {
             directory: self.host.directory.stamp(),
             growth: self.directory_copy().growth(),
             has_rival: self.host.has_rival,
+            calendar: self.host.calendar.trust(now),
         };
         let peers = &self.host.peers;
         if peers.deadline().is_some_and(|at| at <= now.steady) {
@@ -253,6 +221,7 @@ impl Replicator {
                 directory_calls: Vec::new(),
                 next_trim_at: now.steady,
                 jobs: BTreeMap::new(),
+                calendar: VettedCalendar::new(now),
                 world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
                 borrowed: Arc::default(),
@@ -269,6 +238,55 @@ impl Replicator {
             alarms: Alarms::default(),
             is_drained: false,
             has_announced_rival: false,
+        }
+    }
+
+    fn on_local(
+        &mut self,
+        world: WorldId,
+        message: ToReplicator,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        match message {
+            ToReplicator::Listed(directory) => {
+                self.on_listed(directory, now, effects);
+            }
+            ToReplicator::Loss(ticket, loss) => {
+                let done = Done::LossNoted(self.on_loss(loss, now, effects));
+                effects.push(ticket.done(world, done));
+            }
+            ToReplicator::AwaitStart(ticket) => {
+                self.await_start(world, ticket, now, effects);
+            }
+            ToReplicator::End { ticket, is_order } => {
+                self.ask_for_end((world, ticket), is_order, None, now, effects);
+            }
+            ToReplicator::EndIfIdle(ticket, position) => {
+                self.ask_for_end((world, ticket), true, Some(position), now, effects);
+            }
+            ToReplicator::Abandon {
+                ticket,
+                is_order,
+                reach,
+            } => {
+                let ending = self.ask_to_abandon(world, is_order, reach, now, effects);
+                effects.push(ticket.done(world, Done::Abandoning(ending)));
+            }
+            ToReplicator::AcceptClock(ticket, time) => {
+                let done = Done::ClockAccepted(self.accept_calendar(time, now));
+                effects.push(ticket.done(world, done));
+            }
+            ToReplicator::Survey(ticket) => {
+                effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
+            }
+            ToReplicator::Propose(_)
+                if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
+            message => {
+                self.with_copy(world, now, effects, |copy, context| {
+                    copy.on_local(message, context)
+                });
+            }
         }
     }
 

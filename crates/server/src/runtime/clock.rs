@@ -1,15 +1,28 @@
 //! The process's clocks, as the actors see them.
 
 use std::sync::LazyLock;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use reprise_node::Now;
 use reprise_types::{Moment, Timestamp};
+use rustix::time::{ClockId, clock_gettime};
 
-static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// A clock that runs on while the machine sleeps. By any other, the calendar would seem to leap as it wakes.
+#[cfg(target_os = "linux")]
+const STEADY: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const STEADY: ClockId = ClockId::Monotonic;
+
+static START_US: LazyLock<i64> = LazyLock::new(steady_us);
 
 pub(crate) fn steady() -> Moment {
-    Moment(0) + START.elapsed()
+    let start_us = *START_US;
+    Moment(steady_us() - start_us)
+}
+
+fn steady_us() -> i64 {
+    let reading = clock_gettime(STEADY);
+    reading.tv_sec * 1_000_000 + reading.tv_nsec / 1000
 }
 
 pub(crate) fn now() -> Now {

@@ -220,6 +220,12 @@ impl Simulation {
         }
     }
 
+    fn hear_of_clock(&mut self, node: NodeId, report: &Report) {
+        if let Some(process) = &mut self.machine(node).process {
+            process.has_clock_alarm = *report != Report::ClockTrusted;
+        }
+    }
+
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
         self.fleet.deletions.hear(report);
@@ -275,6 +281,7 @@ impl Simulation {
                 news: ArchiveNews::Forsaken(_),
             } => self.may_have_lost_entries(node, world),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
+            Report::ClockLeap(_) | Report::ClockTrusted => self.hear_of_clock(node, report),
             Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {

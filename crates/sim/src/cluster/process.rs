@@ -32,6 +32,8 @@ pub(crate) struct Process {
     pub(crate) is_exiting: bool,
     pub(crate) has_flipped_entry: bool,
     pub(crate) will_flip_input: bool,
+    /// Whether it has said that its calendar has leapt, and not yet that this is over.
+    pub(crate) has_clock_alarm: bool,
     /// The operator's orders that it has yet to answer, and how many of those a wrong directory has seen.
     pub(crate) open_orders: usize,
     pub(crate) doubtful_orders: usize,
@@ -147,6 +149,7 @@ impl Process {
             is_exiting: false,
             has_flipped_entry: false,
             will_flip_input: false,
+            has_clock_alarm: false,
             open_orders: 0,
             doubtful_orders: 0,
         }

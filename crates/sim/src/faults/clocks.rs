@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Moment, NodeId, probe};
+use reprise_types::{Moment, NodeId, Timestamp, WorldId, probe};
 
 use super::{Blow, Fault, FaultEvent};
 use crate::simulation::{Event, Simulation};
+
+const LONGEST_GLITCH: Duration = Duration::from_secs(2);
 
 impl Simulation {
     pub(super) fn jump_clock(&mut self, node: NodeId) -> Option<Blow> {
@@ -28,6 +31,35 @@ impl Simulation {
         }
         let text = format!("every calendar leaps by {} s", leap.as_secs());
         Blow::sudden(self.settings.node_ids().collect::<Vec<_>>(), text)
+    }
+
+    /// Every calendar is days ahead for up to two seconds, which must leave no mark on any world. It happens
+    /// once, since two of these in a row would be one long error.
+    pub(super) fn glitch_clocks(&mut self, until: Moment) -> Option<Blow> {
+        // A cluster that is founded under wrong calendars has nothing else to go by.
+        let is_founded = self.checker.history(WorldId::DIRECTORY).ok()?.time() > Timestamp(0);
+        (is_founded && self.machines[0].clock.glitch_ends_at().is_none()).then_some(())?;
+        let until = until.min(self.now() + LONGEST_GLITCH);
+        for machine in &mut self.machines {
+            machine.clock.glitch(until);
+        }
+        probe::reached("sim: every calendar is wrong for a moment");
+        let text = "every calendar is days ahead for a moment".to_owned();
+        Blow::sudden(self.settings.node_ids().collect::<Vec<_>>(), text)
+    }
+
+    /// An operator answers each node's alarm by saying that its calendar is right, once a glitch is over.
+    pub(crate) fn accept_leaps(&mut self) {
+        let now = self.now();
+        for node in self.settings.node_ids() {
+            let machine = self.machine(node);
+            let has_alarm = (machine.process.as_ref()).is_some_and(|it| it.has_clock_alarm);
+            if has_alarm && machine.clock.glitch_ends_at() <= Some(now) {
+                probe::reached("sim: an operator accepts a calendar's leap");
+                let request = RecoveryRequest::AcceptClock(machine.clock.calendar(now));
+                self.ask_as_operator(node, RequestKind::Recover(request), String::new());
+            }
+        }
     }
 
     /// Two machines follow one bad time server, and are put right at `until` unless the storm is over.
@@ -72,7 +104,8 @@ impl Simulation {
             self.machine(node).clock.leap(span);
             if is_frozen {
                 self.pause(node, until);
-                self.machine(node).clock.leap_steady(span);
+                let now = self.now();
+                self.machine(node).clock.leap_steady(span, now);
             }
         }
         probe::reached("sim: an outage lasts for minutes");

@@ -58,6 +58,7 @@ pub(crate) enum Fault {
     TwoClocksJump,
     ClockIsSet,
     EveryClockLeaps,
+    EveryClockGlitches,
     /// Nothing is served for minutes.
     LongOutage,
     Isolate,
@@ -113,6 +114,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::ClockJump, 3),
     (Fault::TwoClocksJump, 3),
     (Fault::EveryClockLeaps, 1),
+    (Fault::EveryClockGlitches, 2),
     (Fault::LongOutage, 1),
     (Fault::Isolate, 8),
     (Fault::OneWayCut, 5),
@@ -142,7 +144,9 @@ impl Fault {
             Self::Pause => ("process", "pause"),
             Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
             Self::SlowViews | Self::HungViews(_) => ("process", "busy"),
-            Self::ClockJump | Self::EveryClockLeaps => ("process", "clock"),
+            Self::ClockJump | Self::EveryClockLeaps | Self::EveryClockGlitches => {
+                ("process", "clock")
+            }
             Self::TwoClocksJump | Self::ClockIsSet => ("process", "clock"),
             Self::LongOutage => ("process", "outage"),
             Self::DiskStall | Self::EveryDiskStalls | Self::Ambush => ("disk", "stall"),

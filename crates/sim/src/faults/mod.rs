@@ -323,6 +323,7 @@ impl Simulation {
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),
+            Fault::EveryClockGlitches => self.glitch_clocks(until),
             Fault::TwoClocksJump => self.jump_two_clocks(node, until),
             Fault::ClockIsSet => self.set_clock(node),
             Fault::LongOutage => self.long_outage(until),

@@ -2,12 +2,15 @@
 //!
 //! It runs on the steady clock, a little fast or slow so as to approach the voters' calendars. So it
 //! never stands still, whatever they say. It also steps forward, as it must after an outage, but a
-//! step can never be taken back, and so needs the word of every calendar within reach.
+//! step can never be taken back, and so needs the word of every calendar within reach. Those readings
+//! have been [vetted](super::vetting), so they hold no leap that a steady clock has shown to be one.
 
 use std::time::Duration;
 
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Guarded, Moment, Timestamp};
+
+use super::vetting::{MAX_STEP, Reading};
 
 /// The clock runs fast or slow by one part in this many.
 const SLEW_DIVISOR: u32 = 20;
@@ -27,6 +30,8 @@ pub(crate) struct Calendars {
     pub earliest: Timestamp,
     /// Of an even number, the earlier of the middle two.
     pub median: Timestamp,
+    /// Whether any of them is settled. If none is, they may all be wrong for only a moment.
+    pub is_settled: bool,
 }
 
 #[derive(Default)]
@@ -40,13 +45,22 @@ pub(crate) struct WorldClock {
 }
 
 impl Calendars {
-    pub(crate) fn of(own: Timestamp, others: impl Iterator<Item = Timestamp>) -> Self {
+    pub(crate) fn of(own: Reading, others: impl Iterator<Item = Reading>) -> Self {
         let mut readings: Vec<_> = others.chain([own]).collect();
-        readings.sort_unstable();
+        readings.sort_unstable_by_key(|it| it.time);
+        let latest_settled = readings.iter().rposition(|it| it.is_settled);
+        // Calendars that have not settled cannot carry the median beyond all that have.
+        let middle = ((readings.len() - 1) / 2).min(latest_settled.unwrap_or(usize::MAX));
         Self {
-            earliest: readings[0],
-            median: readings[(readings.len() - 1) / 2],
+            earliest: readings[0].time,
+            median: readings[middle].time,
+            is_settled: latest_settled.is_some(),
         }
+    }
+
+    /// Whether they call for a step from `time` that must wait until one of them has settled.
+    pub(super) fn is_too_soon_to_step(&self, time: Timestamp) -> bool {
+        !self.is_settled && self.median.since(time) > MAX_STEP
     }
 }
 
@@ -74,7 +88,10 @@ impl WorldClock {
         if planted("time-by-calendar") {
             return calendars.median;
         }
-        let mut time = self.slewed(calendars.median, now).max(calendars.earliest);
+        let mut time = self.slewed(calendars.median, now);
+        if !calendars.is_too_soon_to_step(time) {
+            time = time.max(calendars.earliest);
+        }
 
         let is_behind = calendars.median.since(time) > LEAST_STEP;
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
@@ -90,7 +107,7 @@ impl WorldClock {
         time
     }
 
-    fn unsteered(&self, now: Moment) -> Timestamp {
+    pub(super) fn unsteered(&self, now: Moment) -> Timestamp {
         (self.last.get()).map_or(Timestamp(0), |(time, at)| time + now.since(at))
     }
 
@@ -117,13 +134,18 @@ mod tests {
     struct Primary {
         clock: WorldClock,
         now: Moment,
+        is_settled: bool,
     }
 
     impl Primary {
         fn new() -> Self {
             let (mut clock, now) = (WorldClock::default(), Moment(0));
             clock.raise(START, now);
-            Self { clock, now }
+            Self {
+                clock,
+                now,
+                is_settled: true,
+            }
         }
 
         /// Returns by how many milliseconds the world's time is ahead at the end.
@@ -133,9 +155,10 @@ mod tests {
                 let before = self.clock.unsteered(self.now);
                 self.now = self.now + SECOND;
                 let truth = START + self.now.since(Moment(0));
-                let mut readings = errors_s
-                    .iter()
-                    .map(|it| Timestamp(truth.0 + it * 1_000_000));
+                let mut readings = errors_s.iter().map(|it| Reading {
+                    time: Timestamp(truth.0 + it * 1_000_000),
+                    is_settled: self.is_settled,
+                });
                 let calendars = Calendars::of(readings.next().unwrap(), readings);
                 let time = self.clock.read(calendars, self.now);
                 assert!(time.since(before) >= SECOND * 95 / 100, "time stood still");
@@ -174,6 +197,22 @@ mod tests {
 
         assert!(primary.run(60, &[0, 0, -DAY]) < -3_000_000);
         assert_eq!(primary.run(1, &[0, 0, -DAY]), 0);
+    }
+
+    #[test]
+    fn calendars_that_have_not_settled_step_the_time_by_a_minute_at_most() {
+        let mut primary = Primary::new();
+        primary.is_settled = false;
+        assert_eq!(primary.run(2, &[DAY, DAY, DAY]), 100);
+        assert_eq!(primary.run(1, &[60, 60, 60]), 60_000);
+    }
+
+    #[test]
+    fn two_calendars_that_have_not_settled_do_not_outvote_one_that_has() {
+        let reading = |time, is_settled| Reading { time, is_settled };
+        let wrong = reading(START + SECOND * 86_400, false);
+        let calendars = Calendars::of(wrong, [wrong, reading(START, true)].into_iter());
+        assert_eq!(calendars.median, START);
     }
 
     #[test]

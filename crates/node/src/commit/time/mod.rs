@@ -6,16 +6,18 @@
 
 mod clock;
 mod receipts;
+mod vetting;
 
 use std::time::Duration;
 
 use reprise_actor::Progress;
 use reprise_types::input::Input;
-use reprise_types::probe::planted;
-use reprise_types::{LogIndex, Position, Timestamp};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
 pub(crate) use self::clock::{Calendars, WorldClock};
 use self::receipts::ReceiptAges;
+pub(crate) use self::vetting::{MAX_STEP, Reading, Trust, VettedCalendar};
 use crate::replicator::context::Context;
 
 /// The world's clock can step forward, so a distant timer is looked at again this often.
@@ -80,6 +82,27 @@ impl Ticker {
 pub(crate) fn start_clock(context: &mut Context<'_>) {
     let (start, now) = (context.calendars().median, context.now());
     context.world_clock().raise(start, now);
+}
+
+/// Whether a primary must log nothing as yet, because every voter has only just started and their calendars
+/// tell of an outage. Its entries could have only the time from before that, or one that may be wrong for good.
+pub(crate) fn awaits_calendars(progress: &Progress, context: &Context<'_>) -> bool {
+    if context.host.calendar.is_settled() {
+        return false;
+    }
+    // A new world is as old as the directory's entry that made it.
+    let world = match progress.position {
+        Position(0) => WorldId::DIRECTORY,
+        _ => context.world,
+    };
+    let clock = context.host.world_clocks.get(&world);
+    let time = clock.map(|it| it.unsteered(context.now()));
+    let time = progress.time.get().max(time.unwrap_or_default());
+    let must_wait = context.calendars().is_too_soon_to_step(time);
+    if must_wait {
+        reached("node: a world waits for the calendars to settle");
+    }
+    must_wait
 }
 
 /// Whether the world's time has reached `due`. If not, the copy is woken to look again.

@@ -102,6 +102,13 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             disks: disks(http)?,
         }),
         ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
+        ("POST", ["accept-clock"]) => {
+            let advice = || malformed("say what time it is, in `time_us`");
+            let time_us = parameter(http, "time_us")?.ok_or_else(advice)?;
+            RequestKind::Recover(RecoveryRequest::AcceptClock(reprise_types::Timestamp(
+                time_us,
+            )))
+        }
         ("POST", ["accept-loss"]) => {
             let (world, last) = surveyed_log(http)?;
             RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last))

@@ -1,0 +1,258 @@
+//! Keeping a leap of this node's calendar out of the worlds' time, which could never be taken back.
+//!
+//! A calendar that is right keeps a fixed lead over the steady clock. If that lead grows by more than
+//! [`MAX_STEP`], then the calendar is wrong now or was wrong before, and the node cannot tell which. So it
+//! withholds the leap: it goes on reading the steady clock plus the old lead, and rings an alarm. That ends
+//! when the calendar comes back, when most peers already read the new time, or when an operator accepts it.
+//!
+//! A process that has just started has no old lead. Its calendar is *settled*, and may step a world over an
+//! outage, only once the process has run for [`SETTLING_TIME`].
+
+use std::time::Duration;
+
+use reprise_actor::Now;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Moment, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// The furthest that a calendar may step forward on its own word, in one [`STEP_WINDOW`].
+pub(crate) const MAX_STEP: Duration = Duration::from_secs(60);
+/// A calendar that has stepped back may return to where it was for at least this long.
+const STEP_WINDOW: Duration = Duration::from_secs(3600);
+/// A calendar that is wrong as its process starts does no harm if it is put right within this time.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+
+/// How far a node trusts its own calendar. Its pings carry this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trust {
+    /// How much of the calendar's reading is a leap that has not been accepted.
+    pub withheld: Duration,
+    pub is_settled: bool,
+}
+
+/// What a calendar reads, without the leap that is withheld.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Reading {
+    pub time: Timestamp,
+    pub is_settled: bool,
+}
+
+impl Trust {
+    pub(crate) fn reading(self, calendar: Timestamp) -> Reading {
+        Reading {
+            time: calendar - self.withheld,
+            is_settled: self.is_settled,
+        }
+    }
+}
+
+/// This node's calendar. Each lead is kept as the time at which the steady clock read zero.
+pub(crate) struct VettedCalendar {
+    /// A lead is accepted if it is at most [`MAX_STEP`] beyond this one.
+    baseline: Timestamp,
+    /// The lead that was last accepted.
+    accepted: Timestamp,
+    /// The greatest that was accepted in this window, which is the next window's baseline.
+    greatest: Timestamp,
+    window_ends_at: Moment,
+    is_settled: bool,
+}
+
+impl VettedCalendar {
+    pub(crate) fn new(now: Now) -> Self {
+        let lead = lead(now);
+        Self {
+            baseline: lead,
+            accepted: lead,
+            greatest: lead,
+            window_ends_at: now.steady + SETTLING_TIME,
+            is_settled: false,
+        }
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.is_settled || planted("trust-a-new-calendar")
+    }
+
+    pub(crate) fn trust(&self, now: Now) -> Trust {
+        let is_leap = lead(now).since(self.baseline) > MAX_STEP && !planted("follow-every-leap");
+        Trust {
+            withheld: match is_leap {
+                true => lead(now).since(self.accepted),
+                false => Duration::ZERO,
+            },
+            is_settled: self.is_settled(),
+        }
+    }
+
+    pub(crate) fn read(&self, now: Now) -> Reading {
+        self.trust(now).reading(now.wall)
+    }
+
+    /// Takes the calendar's present reading. The peers' readings are looked at only during a leap.
+    pub(crate) fn observe(&mut self, now: Now, peers: impl Iterator<Item = Reading>) {
+        if self.trust(now).withheld.is_zero() {
+            self.accepted = lead(now);
+            self.greatest = self.greatest.max(self.accepted);
+        } else if is_confirmed(now.wall, peers) {
+            reached("node: peers confirm a calendar's leap");
+            self.accept(now);
+        }
+
+        if now.steady >= self.window_ends_at {
+            // What the calendar read before it had settled is no evidence for a later leap.
+            self.baseline = match self.is_settled {
+                true => self.greatest,
+                false => self.accepted,
+            };
+            (self.greatest, self.is_settled) = (self.accepted, true);
+            self.window_ends_at = now.steady + STEP_WINDOW;
+        }
+    }
+
+    /// Takes the calendar to be right, whatever it read before.
+    pub(crate) fn accept(&mut self, now: Now) {
+        *self = Self {
+            window_ends_at: now.steady + STEP_WINDOW,
+            is_settled: true,
+            ..Self::new(now)
+        };
+    }
+}
+
+fn lead(now: Now) -> Timestamp {
+    now.wall - now.steady.since(Moment(0))
+}
+
+/// Whether a majority of the nodes, among which this one does not agree, already read about this time.
+fn is_confirmed(time: Timestamp, peers: impl Iterator<Item = Reading>) -> bool {
+    let (mut nodes, mut agreeing) = (1, 0);
+    for peer in peers {
+        nodes += 1;
+        agreeing += usize::from(peer.is_settled && time.since(peer.time) <= MAX_STEP);
+    }
+    agreeing > nodes / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_800_000_000_000_000);
+    const DAY: i64 = 86_400;
+
+    /// A node that looks at its calendar once a second.
+    struct Node {
+        calendar: VettedCalendar,
+        now: Now,
+        /// By how many seconds each peer's reading is ahead, and whether it is settled.
+        peers: Vec<(i64, bool)>,
+    }
+
+    fn time(steady: Moment, error_s: i64) -> Timestamp {
+        Timestamp(START.0 + steady.0 + error_s * 1_000_000)
+    }
+
+    impl Node {
+        fn start(error_s: i64) -> Self {
+            let (steady, wall) = (Moment(0), time(Moment(0), error_s));
+            let now = Now { steady, wall };
+            let (calendar, peers) = (VettedCalendar::new(now), Vec::new());
+            Self {
+                calendar,
+                now,
+                peers,
+            }
+        }
+
+        fn settled(error_s: i64) -> Self {
+            let mut node = Self::start(error_s);
+            node.run(5, error_s);
+            node
+        }
+
+        /// Returns by how many seconds the vetted reading is ahead at the end.
+        fn run(&mut self, seconds: u32, error_s: i64) -> i64 {
+            for _ in 0..seconds {
+                let steady = self.now.steady + Duration::from_secs(1);
+                let wall = time(steady, error_s);
+                let peers = self.peers.iter().map(|&(error_s, is_settled)| Reading {
+                    time: time(steady, error_s),
+                    is_settled,
+                });
+                self.now = Now { steady, wall };
+                self.calendar.observe(self.now, peers);
+            }
+            (self.calendar.read(self.now).time.0 - time(self.now.steady, 0).0) / 1_000_000
+        }
+
+        fn withheld_s(&self) -> i64 {
+            self.calendar.trust(self.now).withheld.as_secs() as i64
+        }
+    }
+
+    #[test]
+    fn a_leap_is_withheld_for_as_long_as_it_lasts() {
+        let mut node = Node::settled(0);
+        assert_eq!((node.run(10_000, DAY), node.withheld_s()), (0, DAY));
+        assert_eq!((node.run(1, 0), node.withheld_s()), (0, 0));
+    }
+
+    #[test]
+    fn a_leap_is_withheld_before_it_has_been_observed() {
+        let node = Node::settled(0);
+        let wall = time(node.now.steady, DAY);
+        let reading = node.calendar.read(Now { wall, ..node.now });
+        assert_eq!(reading.time, node.now.wall);
+    }
+
+    #[test]
+    fn small_steps_are_followed_but_add_up_to_only_a_minute_in_an_hour() {
+        let mut node = Node::settled(0);
+        let ahead = [30, 60, 90, 120].map(|error_s| node.run(1, error_s));
+        assert_eq!(ahead, [30, 60, 60, 60]);
+        assert_eq!(node.run(3600, 120), 120);
+    }
+
+    #[test]
+    fn a_calendar_that_was_behind_for_a_while_comes_back_by_itself() {
+        let mut node = Node::settled(0);
+        node.run(3590, 0);
+        assert_eq!(node.run(3000, -DAY), -DAY);
+        assert_eq!(node.run(1, 0), 0);
+    }
+
+    #[test]
+    fn a_correction_waits_for_an_operator() {
+        let mut node = Node::settled(-DAY);
+        assert_eq!(node.run(100, 0), -DAY);
+        node.calendar.accept(node.now);
+        assert_eq!((node.run(1, 0), node.withheld_s()), (0, 0));
+        assert_eq!(node.run(1, DAY), 0);
+    }
+
+    #[test]
+    fn a_correction_needs_no_operator_if_most_nodes_were_right_all_along() {
+        let mut node = Node::settled(-DAY);
+        for too_few in [
+            &[(0, true)][..],
+            &[(0, true), (-DAY, true)],
+            &[(0, true), (0, false)],
+        ] {
+            node.peers = too_few.to_vec();
+            assert_eq!(node.run(1, 0), -DAY);
+        }
+        node.peers = vec![(0, true), (0, true)];
+        assert_eq!(node.run(1, 0), 0);
+    }
+
+    #[test]
+    fn a_calendar_that_was_wrong_as_it_started_is_not_settled_and_leaves_no_trace() {
+        let mut node = Node::start(DAY);
+        node.run(4, DAY);
+        assert!(!node.calendar.is_settled());
+        assert_eq!(node.run(1, 0), 0);
+        assert!(node.calendar.is_settled());
+        assert_eq!(node.run(1, DAY), 0);
+    }
+}

@@ -1,0 +1,75 @@
+//! Scenarios in which every calendar leaps, rightly or wrongly.
+
+use std::time::Duration;
+
+use reprise_types::{Timestamp, WorldId};
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::faults::Fault;
+use crate::simulation::Simulation;
+
+const DAY: Duration = Duration::from_secs(86_400);
+/// By then a process's calendar has settled.
+const SETTLED: Duration = Duration::from_secs(6);
+
+impl Simulation {
+    /// Every calendar is days ahead for two seconds, in which the primary dies.
+    pub(super) fn calendars_wrong_for_a_moment(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(SETTLED)?;
+        let [primary, ..] = self.cast(world);
+        self.inflict(Fault::EveryClockGlitches, primary, self.now() + ms(2000));
+        self.run_for(ms(500))?;
+        self.reboot(primary, ms(200));
+        self.run_for(ms(3000))?;
+        self.finish()
+    }
+
+    /// The same, as every machine boots.
+    pub(super) fn calendars_wrong_at_boot(&mut self) -> Checked {
+        let world = self.play()?;
+        let [primary, ..] = self.cast(world);
+        self.inflict(Fault::Blackout, primary, self.now() + ms(100));
+        self.inflict(Fault::EveryClockGlitches, primary, self.now() + ms(2000));
+        self.run_for(SETTLED)?;
+        self.finish()
+    }
+
+    /// Every calendar turns out to have been a day behind. The world plays on, and follows on an operator's word.
+    pub(super) fn calendars_are_put_right(&mut self) -> Checked {
+        let world = self.play()?;
+        let tomorrow = self.time_of(world) + DAY;
+        self.machines.iter_mut().for_each(|it| it.clock.leap(DAY));
+        self.run_for(ms(70_000))?;
+        self.until_served(world)?;
+        require!(
+            Promise::SoundTime,
+            self.time_of(world) < tomorrow,
+            "the world has followed a leap on no one's word"
+        );
+
+        self.accept_leaps();
+        self.until("the step", |it| it.time_of(world) >= tomorrow)?;
+        self.finish()
+    }
+
+    /// Every machine is off for a day. The world takes that in by itself, before it runs anything.
+    pub(super) fn outage_of_a_day(&mut self) -> Checked {
+        let world = self.play()?;
+        let before = self.time_of(world);
+        self.leap(DAY, false, self.now() + ms(100));
+        // The entries that were on their way at the power cut are little newer.
+        self.until("a new entry", |it| it.time_of(world) > before + ms(500))?;
+        require!(
+            Promise::SoundTime,
+            self.time_of(world) + ms(1000) > before + DAY,
+            "the world has run on at its time from before the outage"
+        );
+        self.finish()
+    }
+
+    fn time_of(&self, world: WorldId) -> Timestamp {
+        self.checker.history(world).expect("it is played").time()
+    }
+}

@@ -1,0 +1,56 @@
+# A leap of the calendar is withheld
+
+It builds on [a world's time](world-time.md), and removes what that entry left open.
+
+## The problem
+
+With every calendar a day ahead for two seconds, a timer for twelve hours fired, the world stayed a day ahead for good, and no line was logged.
+The rule had been "step to the earliest calendar within reach", on the ground that such a leap cannot be told from an outage. It can: during an outage
+no process runs, and here three steady clocks had run throughout and had counted two seconds. The missing rule is that **a world's time steps only over
+time that no running process can deny.**
+
+## The options
+
+These were weighed on paper, and the last was built.
+
+1. **Each world's clock refuses a step of over a minute while it has been running.** It looks like three lines. But a replica sets its clock from the
+   last entry that it replays, so after a rolling restart an idle world's clock is a week old, and needs just such a step. Telling the two apart takes state
+   for each world, handed on at each election. It would also ring 20,000 alarms, and need an operator's word in 20,000 logs.
+2. **Follow a leap once it has lasted some minutes.** It needs no command. But a bad time server is usually wrong until someone notices, which takes longer,
+   and the step cannot be undone. Being behind can.
+3. **Each node vets its own calendar against its own steady clock,** and worlds see only vetted readings. The world's clock is unchanged, there is one alarm
+   for each node, and idle worlds, elections and new worlds need nothing of their own. Nothing is logged, so it needs no revision.
+
+## The details, and the wrong guesses
+
+- **A step back must not lower the bar at once.** The first sketch kept only the last lead. A calendar that was a day *behind* for two seconds would then have
+  had its return withheld. The baseline is now the greatest lead of the hour before. That also stops a staircase of 59-second steps.
+- **One node that is put right needs no operator.** If most of the nodes that it links to already read the new time, it accepts the leap.
+- **A process that has just started has no evidence,** and a machine's clock is most often wrong just then. So a calendar steps a world by over a minute only
+  once its process is five seconds old. One voter of that age within reach is enough, so a rolling restart never waits.
+- **What to do in those five seconds.** Running on at the old time costs no delay, but a timer set for ten minutes would fire five seconds later, as the
+  outage is taken in. That is a wrong result after every real outage, to guard against a rare one. So the primary logs nothing until then. The price is that after
+  a restart of *all* its voters, a world whose last entry is over a minute old takes its first write up to five seconds after they start. The directory does not wait, since
+  its rules read no time and everything waits for it.
+- **A sleeping machine is a real outage.** `Instant` does not count a suspension on Linux, so a laptop would have woken to an alarm. The steady clock is now
+  `CLOCK_BOOTTIME`, which is also what the simulator's frozen machines have always had.
+- **The operator's word names a time.** `reprise node accept-clocks` sends its own machine's, and a node accepts only if its calendar is within a minute of
+  that. So the command cannot bless a wrong clock by mistake, and a late request cannot bless a later leap.
+- Passes are still judged by the raw calendars. After a real correction, an expired token should be refused at once.
+
+## What remains
+
+Calendars that are wrong for more than five seconds as a world's voters start cannot be told from an outage, and nor can those under which a cluster is
+founded. That needs all the voters within reach, or two of them for a minute. A restart therefore also accepts a leap. An error of under a minute is followed, and
+the world loses it again at 5%.
+
+## What checks it
+
+The simulator's storms put every calendar five days ahead for up to two seconds, beside their other faults, and leave that out of the bound on a world's time.
+In the calm an operator answers each alarm. 600 seeds passed. Four scenarios play the glitch during a failover and during a boot, a real correction, and a day's outage.
+`cli/tests/cluster/clocks.rs` has the twelve-hour timer, the metric and the command on real processes.
+
+| The old behaviour, planted | Caught in |
+|---|---|
+| `follow-every-leap` | `calendars_wrong_for_a_moment` |
+| `trust-a-new-calendar` | `calendars_wrong_at_boot` |
