@@ -142,6 +142,9 @@ pub struct Tuning {
     pub check_interval: Duration,
     /// How often a copy recomputes its hash from its rows.
     pub audit_interval: Duration,
+    /// The same for a world that is in use, up to half as much again. A world of over a GiB waits this long for
+    /// each GiB, and none waits longer than `audit_interval`.
+    pub played_audit_interval: Duration,
     /// A snapshot is taken when the log since the last would take about this long to replay...
     pub snapshot_replay: Duration,
     /// ...or when it has this many bytes, and is large beside the snapshot.
@@ -204,6 +207,7 @@ impl Default for Tuning {
             slice_interval: Duration::from_millis(3),
             check_interval: Duration::from_millis(250),
             audit_interval: Duration::from_secs(300),
+            played_audit_interval: Duration::from_secs(10),
             snapshot_replay: Duration::from_secs(10),
             snapshot_log_bytes: 16 << 20,
             snapshots: SnapshotOptions::default(),

@@ -134,6 +134,8 @@ pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
 pub(crate) const ARCHIVE_ROUNDS_PER_SURVEY: u32 = 12;
 /// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
 pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A larger world than this is audited less often, so that its audits take no larger a share of a core.
+pub(crate) const PROMPTLY_AUDITED_BYTES: u64 = 1 << 30;
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The files of evidence that a copy keeps.

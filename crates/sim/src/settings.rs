@@ -188,9 +188,8 @@ impl Settings {
 fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     if dice.one_in(4) {
-        let repair_grace = Duration::from_secs(3);
         return Tuning {
-            repair_grace,
+            repair_grace: Duration::from_secs(3),
             token_lease: usual.peer_timeout * 2,
             ..usual
         };
@@ -236,6 +235,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         slice_interval: dice.millis(1..=30),
         check_interval: dice.millis(50..=1000),
         audit_interval: dice.millis(500..=20_000),
+        played_audit_interval: dice.millis(500..=10_000),
         snapshot_replay: dice.micros(200..=50_000),
         snapshot_log_bytes: dice.magnitude(512..=256 << 10),
         snapshots: SnapshotOptions {

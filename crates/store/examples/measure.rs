@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use reprise_store::{Change, Store};
+use reprise_store::{Audit, Change, Store};
 use reprise_types::{Field, Index, Schema, Table, TableId, TableKind, Type, Visibility};
 
 #[global_allocator]
@@ -26,6 +26,10 @@ trait Subject {
     fn put(&mut self, key: u64, row: &[u8]);
     fn delete(&mut self, key: u64);
     fn freeze(&self) -> Option<impl Sized + use<Self>>;
+    /// Only the store has one.
+    fn audit(&self) -> Option<Audit> {
+        None
+    }
 }
 
 impl Subject for (Store, Vec<Change>) {
@@ -44,6 +48,9 @@ impl Subject for (Store, Vec<Change>) {
     }
     fn freeze(&self) -> Option<impl Sized + use<>> {
         Some(self.0.freeze())
+    }
+    fn audit(&self) -> Option<Audit> {
+        Some(Audit::new(self.0.freeze()))
     }
 }
 
@@ -112,6 +119,11 @@ fn measure(mut subject: impl Subject, rows: u64, row_bytes: usize, key: fn(u64) 
     let overhead = (resident_bytes() - empty) / rows as f64 - row_bytes as f64;
     print!(" overhead {overhead:.1} B,");
 
+    if let Some(audit) = subject.audit() {
+        let start = Instant::now();
+        audit.finish().unwrap();
+        print!(" audit {} ms in all,", start.elapsed().as_millis());
+    }
     time("get", OPERATIONS, |turn| {
         black_box(subject.get(any_key(turn)).map(|row| row[15]));
     });

@@ -2,20 +2,30 @@
 //!
 //! The hash that copies compare is kept up to date by each write, so a bit that flips in a row
 //! which no one writes would never change it.
+//!
+//! Such a row is served until a pass finds it. So a world that is in use is audited every few seconds, and
+//! one that no one is reading or writing only every few minutes.
 
-use reprise_actor::{Pending, ToExecutor};
+use std::time::Duration;
+
+use reprise_actor::{Pending, Progress, ToExecutor};
 use reprise_types::Moment;
+use reprise_types::probe::planted;
 use reprise_world::Audit;
 
-use crate::limits::AUDIT_STEP_BYTES;
+use crate::limits::{AUDIT_STEP_BYTES, PROMPTLY_AUDITED_BYTES};
 use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Auditor {
     step: Step,
     resume_at: Option<Moment>,
-    /// When the present pass began.
+    /// When the latest pass began, or else when the state was loaded.
     began_at: Moment,
+    /// How long after that the next begins, if the world is in use. It is drawn so that worlds fall out of step.
+    played_interval: Duration,
+    /// When a client last read or wrote.
+    used_at: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -28,13 +38,24 @@ enum Step {
 }
 
 impl Auditor {
+    pub(super) fn on_use(&mut self, now: Moment) {
+        self.used_at = Some(now);
+    }
+
     /// Returns what is wrong with the state, if it finds anything.
-    pub(super) fn advance(&mut self, is_urgent: bool, context: &mut Context<'_>) -> Option<String> {
+    pub(super) fn advance(
+        &mut self,
+        is_urgent: bool,
+        progress: &Progress,
+        context: &mut Context<'_>,
+    ) -> Option<String> {
         let interval = context.tuning().audit_interval;
-        let resume_at = *self
-            .resume_at
-            .get_or_insert_with(|| context.now() + context.jitter(interval / 2));
-        if !is_urgent && !context.has_come(resume_at) {
+        if self.resume_at.is_none() {
+            self.resume_at = Some(context.now() + context.jitter(interval / 2));
+            self.restart_interval(context);
+        }
+        let due = [self.resume_at, self.next_played_pass(progress, context)];
+        if !is_urgent && !context.has_come(due.into_iter().flatten().min()?) {
             return None;
         }
         self.resume_at = Some(context.now());
@@ -43,7 +64,7 @@ impl Auditor {
             Step::Idle => {
                 let (frozen, promise) = Pending::new(context.world);
                 context.tell_executor(ToExecutor::Lend(promise));
-                self.began_at = context.now();
+                self.restart_interval(context);
                 Step::Freezing(frozen)
             }
             Step::Freezing(frozen) => match frozen.take() {
@@ -59,13 +80,32 @@ impl Auditor {
                 }
                 Some(Ok(None)) => {
                     let rest = (self.began_at + interval).since(context.now());
-                    self.resume_at = Some(context.wake_after(rest));
+                    self.resume_at = Some(context.now() + rest);
+                    // The next turn sets the alarm for whichever pass is due first.
+                    context.again();
                     Step::Idle
                 }
                 Some(Err(problem)) => return Some(problem),
             },
         };
         None
+    }
+
+    fn restart_interval(&mut self, context: &mut Context<'_>) {
+        self.began_at = context.now();
+        self.played_interval = context.jitter(context.tuning().played_audit_interval);
+    }
+
+    /// When the next pass is due, if none is under way and the world has players or has lately been used.
+    fn next_played_pass(&self, progress: &Progress, context: &Context<'_>) -> Option<Moment> {
+        let is_recent = |at| context.now().since(at) < context.tuning().audit_interval;
+        let is_played = !progress.processes.is_empty() || self.used_at.is_some_and(is_recent);
+        if !is_played || !matches!(self.step, Step::Idle) || planted("audit-played-worlds-seldom") {
+            return None;
+        }
+        let bytes = progress.bytes + progress.receipt_bytes;
+        let scale = bytes.max(PROMPTLY_AUDITED_BYTES) as f64 / PROMPTLY_AUDITED_BYTES as f64;
+        Some(self.began_at + self.played_interval.mul_f64(scale))
     }
 }
 

@@ -315,6 +315,11 @@ impl StateManager {
         }
     }
 
+    /// A client has read or written the world.
+    pub(crate) fn on_use(&mut self, now: Moment) {
+        self.auditor.on_use(now);
+    }
+
     /// Returns the place of a snapshot that the log must now go on from, if there is a new one.
     pub(crate) fn advance(
         &mut self,
@@ -332,7 +337,11 @@ impl StateManager {
 
         let has_given_up = self.has_given_up();
         let Some(restore) = &mut self.restore else {
-            if let Some(problem) = self.auditor.advance(self.saver.take_doubt(), context) {
+            let is_urgent = self.saver.take_doubt();
+            if let Some(problem) = self
+                .auditor
+                .advance(is_urgent, delivery.progress(), context)
+            {
                 self.on_corrupted(&problem, delivery, context);
             }
             return None;

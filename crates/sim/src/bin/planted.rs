@@ -19,6 +19,7 @@ const HUNTS_AT_ONCE: usize = 4;
 const DIRECTED: &[(&str, &str)] = &[
     ("archive-ignores-failure", "unreliable_archive"),
     ("audit-only-tables", "flipped_module"),
+    ("audit-played-worlds-seldom", "flipped_in_a_played_world"),
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     ("build-on-damage", "rot_under_the_next_snapshot"),

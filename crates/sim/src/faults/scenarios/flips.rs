@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use reprise_directory as directory;
-use reprise_node::{FleetRequest, RequestKind};
+use reprise_node::{FleetRequest, RequestKind, Tuning};
 use reprise_store::Tables;
 use reprise_types::input::Input;
 use reprise_types::protocol::Freshness;
@@ -56,6 +56,29 @@ impl Simulation {
         self.until("the audit", |it| !it.is_tainted(primary))?;
 
         self.finish_with_a_doubt(world)
+    }
+
+    /// A bit flips in a played world with the intervals that ship. It is found in 30 s.
+    pub(super) fn flipped_in_a_played_world(&mut self) -> Checked {
+        self.settings.tuning.audit_interval = Tuning::default().audit_interval;
+        let world = self.play_one_module()?;
+        self.run_for(ms(15_000))?;
+        let [primary, ..] = self.cast(world);
+        self.choose_stray(primary, world);
+        // Players may write any row, which would give the flip away. The module is audited in the same pass,
+        // and nothing writes it.
+        (self.flip_part(primary, world, Part::Module)).expect("it has a module");
+
+        let deadline = self.now() + ms(30_000);
+        self.until("the audit", |it| {
+            !it.is_tainted(primary) || it.now() >= deadline
+        })?;
+        require!(
+            Promise::SameHash,
+            !self.is_tainted(primary),
+            "a flipped bit has been served for 30 s"
+        );
+        self.finish()
     }
 
     /// A copy catches itself while no one can hear it, and then loses its power.
