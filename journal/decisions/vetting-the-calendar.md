@@ -47,10 +47,13 @@ the world loses it again at 5%.
 ## What checks it
 
 The simulator's storms put every calendar five days ahead for up to two seconds, beside their other faults, and leave that out of the bound on a world's time.
-In the calm an operator answers each alarm. 600 seeds passed. Four scenarios play the glitch during a failover and during a boot, a real correction, and a day's outage.
+In the calm an operator answers each alarm. 600 seeds passed. Five scenarios play the glitch during a failover and during a boot, a real correction, calendars that fall behind, and a day's outage.
 `cli/tests/cluster/clocks.rs` has the twelve-hour timer, the metric and the command on real processes.
 
 | The old behaviour, planted | Caught in |
 |---|---|
 | `follow-every-leap` | `calendars_wrong_for_a_moment` |
 | `trust-a-new-calendar` | `calendars_wrong_at_boot` |
+| `time-by-calendar` | `calendars_fall_behind` |
+
+Each is caught by the first seed. The last is older, and storms used to catch it within a few seeds, by a leap that is now withheld. It then survived 300, and so was given a scenario.

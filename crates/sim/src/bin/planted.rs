@@ -21,6 +21,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),
     ("follow-every-leap", "calendars_wrong_for_a_moment"),
+    ("time-by-calendar", "calendars_fall_behind"),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     ("build-on-damage", "rot_under_the_next_snapshot"),
     ("keep-wrong-listing", "wrong_listing"),

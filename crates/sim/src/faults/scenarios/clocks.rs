@@ -54,6 +54,17 @@ impl Simulation {
         self.finish()
     }
 
+    /// Every calendar falls a day behind. The world's time must run on.
+    pub(super) fn calendars_fall_behind(&mut self) -> Checked {
+        let world = self.play()?;
+        let goal = self.time_of(world) + ms(3000);
+        for machine in &mut self.machines {
+            machine.clock.set_calendar_error(-(DAY.as_micros() as i64));
+        }
+        self.until("three seconds to pass", |it| it.time_of(world) >= goal)?;
+        self.finish()
+    }
+
     /// Every machine is off for a day. The world takes that in by itself, before it runs anything.
     pub(super) fn outage_of_a_day(&mut self) -> Checked {
         let world = self.play()?;
