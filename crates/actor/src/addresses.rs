@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use reprise_limits::Principal;
 use reprise_types::limits::MAX_RESULT_BYTES;
 use reprise_types::{Identity, Moment, WorldId};
 use reprise_world::{GuestBytes, GuestNews};
 
-use crate::Principal;
-use crate::limits::{FEW_ADDRESS_BYTES, GUEST_MEMORY, ROOM_SHARE_DIVISOR, USUAL_COPIES};
+use crate::limits::{FEW_ADDRESS_BYTES, GUEST_MEMORY, SHARE_DIVISOR, USUAL_COPIES};
 
 /// A node's accounts, for each world that it runs.
 #[derive(Default)]
@@ -86,7 +86,7 @@ impl Addresses {
     pub fn admit_call(
         &self,
         world: WorldId,
-        caller: (Identity, Principal),
+        caller: Principal,
         may_be_large: bool,
         now: Moment,
     ) -> Option<Reservation> {
@@ -113,19 +113,19 @@ impl Addresses {
     pub fn admit_session(
         &self,
         world: WorldId,
-        caller: (Identity, Principal),
+        caller: Principal,
         is_new: bool,
         now: Moment,
     ) -> bool {
         let admitted = self.with_account(world, caller, now, |account, book| {
             is_within_share(account.held.left_behind, book.free.left_behind)
-                || !(is_new || book.have_left.contains(&caller.0))
+                || !(is_new || book.have_left.contains(&caller.identity()))
         });
         admitted.unwrap_or(true)
     }
 
     /// A connection has closed, and its session is about to count.
-    pub fn note_departure(&self, world: WorldId, caller: (Identity, Principal), now: Moment) {
+    pub fn note_departure(&self, world: WorldId, caller: Principal, now: Moment) {
         self.with_account(world, caller, now, |_, _| ());
     }
 
@@ -133,13 +133,11 @@ impl Addresses {
     fn with_account<T>(
         &self,
         world: WorldId,
-        (identity, party): (Identity, Principal),
+        caller: Principal,
         now: Moment,
         act: impl FnOnce(&Account, &Book) -> T,
     ) -> Option<T> {
-        let Principal::Guests(address) = party else {
-            return None;
-        };
+        let (identity, address) = (caller.identity(), caller.address()?);
         let mut books = self.lock();
         let book = books.get_mut(&world)?;
         book.review(now);
@@ -186,7 +184,7 @@ impl Book {
 }
 
 fn is_within_share(held: u64, free: u64) -> bool {
-    held < FEW_ADDRESS_BYTES.max(free / ROOM_SHARE_DIVISOR as u64)
+    held < FEW_ADDRESS_BYTES.max(free / SHARE_DIVISOR as u64)
 }
 
 #[cfg(test)]
@@ -195,9 +193,9 @@ mod tests {
 
     const WORLD: WorldId = WorldId(1);
 
-    fn guest(number: u128, host: u8) -> (Identity, Principal) {
+    fn guest(number: u128, host: u8) -> Principal {
         let address = IpAddr::from([192, 0, 2, host]);
-        (Identity::guest(number), Principal::Guests(address))
+        Principal::new(Identity::guest(number), Some(address))
     }
 
     fn each(bytes: u64) -> GuestBytes {
@@ -214,7 +212,7 @@ mod tests {
         let admits = |caller, now| addresses.admit_session(WORLD, caller, true, now);
         let holds = |bytes| {
             let news = GuestNews {
-                guest: guest(1, 1).0,
+                guest: guest(1, 1).identity(),
                 held: each(bytes),
                 has_left: bytes > 0,
             };

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use reprise_limits::Principal;
 use reprise_types::protocol::Rows;
 use reprise_types::{
     Bytes, Error, Identity, Moment, NodeId, Position, RequestId, Timestamp, Type, WorldId,
 };
 use reprise_wal::Record;
 
-use crate::{ExecutorEvent, GatewayEvent, Principal, Process, ReplicatorEvent, Report, ViewEvent};
+use crate::{ExecutorEvent, GatewayEvent, Process, ReplicatorEvent, Report, ViewEvent};
 
 /// Both clocks, read at once.
 #[derive(Clone, Copy, Debug)]
@@ -149,7 +150,7 @@ impl Effect {
         })
     }
 
-    /// A job that reads for this party.
+    /// A job that reads for this principal.
     pub fn read_job(reader: Principal, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
         Self::Run(Job {
             reader: Some(reader),

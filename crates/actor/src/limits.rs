@@ -2,27 +2,27 @@
 
 use std::time::Duration;
 
+use reprise_limits::{Overdraft, PoolLimits, Share};
+
 /// No retry waits longer than this, however many have gone before.
 pub const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 
 /// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
-/// A party may hold one part in this many of what is free in a [`MemoryPool`](crate::MemoryPool).
-pub(crate) const ROOM_SHARE_DIVISOR: usize = 6;
+/// As a rule, one share of a pool may hold one part in this many of what is free.
+pub const SHARE_DIVISOR: usize = 6;
 /// However full a world's room for receipts is, the guests of an address may hold this much of it.
 pub(crate) const FEW_ADDRESS_BYTES: u64 = 128 << 10;
 /// A node knows where a guest who holds nothing came from for this long, by when what it asked for has run.
 pub(crate) const GUEST_MEMORY: std::time::Duration = std::time::Duration::from_secs(60);
 pub(crate) const USUAL_COPIES: u64 = 3;
-/// What closed connections still hold puts no one else in the way, up to one part in this many of the room.
-pub(crate) const LEAVING_DIVISOR: usize = 8;
 /// The room for all that waits to be sent to clients is one part in this many of a node's memory...
-pub(crate) const UNSENT_DIVISOR: u64 = 8;
+const UNSENT_DIVISOR: u64 = 8;
 /// ...within these bounds. A share of the first holds the largest view.
-pub(crate) const UNSENT_BYTES: (u64, u64) = (512 << 20, 2 << 30);
+const UNSENT_BYTES: (u64, u64) = (512 << 20, 2 << 30);
 /// Those who are not guests may have one part in this many of that, even if guests have taken it all.
-pub(crate) const ACCOUNTS_UNSENT_DIVISOR: usize = 8;
+const ACCOUNTS_UNSENT_DIVISOR: usize = 8;
 /// This much may wait for a connection without being counted in it.
 pub const SMALL_UNSENT_BYTES: usize = 64 << 10;
 /// How long to wait before asking again for what there was no room for.
@@ -66,3 +66,50 @@ pub(crate) const MAX_REPORTED_OFFENDERS: usize = 16;
 
 /// Once may be the machine's fault. Twice at one place is the input's.
 pub(crate) const ABORTS_BEFORE_QUARANTINE: usize = 2;
+
+/// How a pool for views or answers is shared. An administrator's one request may be larger than any share.
+pub const fn reading_pool(size: usize, share_divisor: usize) -> PoolLimits {
+    PoolLimits {
+        overdraft: Overdraft::Tokens,
+        ..PoolLimits::new(size, Share::PartOfFree(share_divisor))
+    }
+}
+
+/// The pool for all that waits to be sent to clients, on a machine with so much memory.
+pub fn unsent_pool(memory_bytes: u64) -> PoolLimits {
+    let (least, most) = UNSENT_BYTES;
+    let size = (memory_bytes / UNSENT_DIVISOR).clamp(least, most) as usize;
+    PoolLimits {
+        reserve: size / ACCOUNTS_UNSENT_DIVISOR,
+        ..reading_pool(size, SHARE_DIVISOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_limits::{MemoryPool, Principal};
+    use reprise_types::Identity;
+
+    use super::*;
+
+    #[test]
+    fn guests_who_read_slowly_leave_room_for_an_accounts_large_answer() {
+        let (pool, mut held) = (MemoryPool::new(unsent_pool(4 << 30)), Vec::new());
+        let take = |principal, bytes| {
+            let mut permit = pool.open(principal);
+            permit.try_resize(bytes).then_some(permit)
+        };
+        let account = |number: u128| Principal::from(Identity::account(number << 2));
+        let answer = take(account(0), 8 << 20).unwrap();
+        for host in 0..=255 {
+            let guest = Principal::new(Identity::guest(0), Some([192, 0, 2, host].into()));
+            held.extend(std::iter::from_fn(|| take(guest, 64 << 10)));
+        }
+
+        assert!(!answer.is_in_the_way());
+        assert!(take(account(1), 8 << 20).is_some());
+
+        held.extend((2..5000).filter_map(|it| take(account(it), 64 << 10)));
+        assert!(pool.taken() <= (512 + 64) << 20);
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use reprise_limits::MemoryPool;
 use reprise_sandbox::Runtime;
 use reprise_types::membership::VoterId;
 use reprise_types::{BootId, DiskId, Identity, NodeId, WorldId};
@@ -10,8 +11,8 @@ use reprise_world::World;
 
 use crate::metrics::Metrics;
 use crate::{
-    Addresses, AgreedCalendar, Config, CrashRecord, DirectorySnapshot, Effect, GatewayEvent,
-    MemoryPool, Pulse, Refusals, Tally, ToGateway, WaitingWrites,
+    Addresses, AgreedCalendar, Config, CrashRecord, DirectorySnapshot, Effect, GatewayEvent, Pulse,
+    Refusals, Tally, ToGateway, WaitingWrites,
 };
 
 /// What all the actors of one process share. None of it changes but the counters.

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use reprise_limits::{Class, Principal, ShareId};
 use reprise_query::Budget;
 use reprise_types::probe::reached;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, WorldId};
@@ -22,7 +23,7 @@ use crate::limits::{
     OVERRUN_PENALTY, READER_BURST, READERS_PER_ADDRESS, ROWS_PER_QUERY,
 };
 use crate::metrics::CopyMeter;
-use crate::{Effect, Offenders, Principal, Purpose, Recipient, Tuning};
+use crate::{Effect, Offenders, Purpose, Recipient, Tuning};
 
 /// A copy's executor and its view actors share one, so that a player has one allowance.
 #[derive(Clone)]
@@ -34,7 +35,7 @@ pub struct ReadLimiter {
 
 #[derive(Default)]
 struct Debts {
-    debts: BTreeMap<Principal, TokenBucket>,
+    debts: BTreeMap<ShareId, TokenBucket>,
     /// The number of debts at which those that have been paid are next dropped.
     sweep_length: usize,
     /// Held by each job that reads a frozen view for a player, so that they can be counted.
@@ -57,7 +58,7 @@ pub struct Permit {
     pub is_owners: bool,
     /// Whether it is an administrator's who is not the cluster's owner.
     pub is_for_issued_token: bool,
-    pub(crate) party: Principal,
+    pub(crate) reader: Principal,
     rows: Arc<AtomicU64>,
     /// The same count for a guest's address.
     address_rows: Option<Arc<AtomicU64>>,
@@ -79,14 +80,15 @@ impl ReadLimiter {
     /// Lets a read begin, unless the viewer has been reading too much.
     pub fn permit(
         &self,
-        (viewer, party): (Identity, Principal),
+        reader: Principal,
         purpose: Purpose,
         tuning: &Tuning,
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {
-        let permit = self.lock().0.permit((viewer, party), purpose, tuning, now);
+        let permit = self.lock().0.permit(reader, purpose, tuning, now);
         permit.inspect_err(|_| {
+            let viewer = reader.identity();
             let offence = format!("the queries of {viewer} have been reading too much");
             effects.extend(self.report(viewer, offence, now));
         })
@@ -112,17 +114,15 @@ impl ReadLimiter {
 impl Debts {
     fn permit(
         &mut self,
-        (viewer, party): (Identity, Principal),
+        reader: Principal,
         purpose: Purpose,
         tuning: &Tuning,
         now: Moment,
     ) -> Result<Permit, Error> {
         self.sweep(tuning, now);
-        let is_owners = viewer.is_owner();
-        let (own, address) = (
-            Principal::One(viewer),
-            matches!(party, Principal::Guests(_)).then_some(party),
-        );
+        let is_owners = reader.is_administrator();
+        let own = ShareId::Identity(reader.identity());
+        let address = reader.address().map(ShareId::Address);
         let debtors = || address.into_iter().chain([own]);
         let waits = debtors().map(|it| {
             self.debts
@@ -141,8 +141,8 @@ impl Debts {
         }
         Ok(Permit {
             is_owners,
-            is_for_issued_token: is_owners && viewer != Identity::OWNER,
-            party,
+            is_for_issued_token: reader.class() == Class::Token,
+            reader,
             rows: self.debts[&own].rows.clone(),
             address_rows: address.map(|it| self.debts[&it].rows.clone()),
             jobs: self.jobs.clone(),
@@ -151,7 +151,7 @@ impl Debts {
     }
 
     fn penalise(&mut self, viewer: Identity, now: Moment) {
-        let debt = self.debts.entry(Principal::One(viewer)).or_default();
+        let debt = self.debts.entry(ShareId::Identity(viewer)).or_default();
         debt.paid_at = debt.paid_at.max(now + READER_BURST + OVERRUN_PENALTY);
         debt.next_first_view_at = now + OVERRUN_PENALTY;
     }
@@ -170,7 +170,7 @@ impl TokenBucket {
     /// How long it is until a read may begin.
     fn wait(
         &mut self,
-        debtor: Principal,
+        debtor: ShareId,
         purpose: Purpose,
         tuning: &Tuning,
         now: Moment,
@@ -185,10 +185,10 @@ impl TokenBucket {
     }
 
     /// How long it will take to pay off.
-    fn reckon(&mut self, debtor: Principal, tuning: &Tuning, now: Moment) -> Duration {
+    fn reckon(&mut self, debtor: ShareId, tuning: &Tuning, now: Moment) -> Duration {
         let rows_per_s = match debtor {
-            Principal::Guests(_) => tuning.reader_rows_per_s.saturating_mul(READERS_PER_ADDRESS),
-            Principal::One(_) => tuning.reader_rows_per_s,
+            ShareId::Address(_) => tuning.reader_rows_per_s.saturating_mul(READERS_PER_ADDRESS),
+            ShareId::Identity(_) => tuning.reader_rows_per_s,
         };
         let micros = self.rows.swap(0, Relaxed).saturating_mul(1_000_000) / rows_per_s;
         self.paid_at = now.max(self.paid_at + Duration::from_micros(micros));
@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn a_player_deep_in_debt_gets_a_view_back_but_not_over_and_over() {
         let (mut read_limiter, tuning) = (Debts::default(), Tuning::default());
-        let reader = (Identity(7), Principal::One(Identity(7)));
+        let reader = Principal::from(Identity(7));
         let mut ask =
             |purpose, after| read_limiter.permit(reader, purpose, &tuning, Moment(0) + after);
         let a_minute_of_rows = tuning.reader_rows_per_s as usize * 60;
@@ -283,13 +283,8 @@ mod tests {
 
     fn ask(debts: &mut Debts, guest: u16, address: Option<u8>) -> Result<Permit, Error> {
         let guest = Identity::guest(guest.into());
-        let party = Principal::of(guest, address.map(|it| [192, 0, 2, it].into()));
-        debts.permit(
-            (guest, party),
-            Purpose::Other,
-            &Tuning::default(),
-            Moment(0),
-        )
+        let reader = Principal::new(guest, address.map(|it| [192, 0, 2, it].into()));
+        debts.permit(reader, Purpose::Other, &Tuning::default(), Moment(0))
     }
 
     #[test]

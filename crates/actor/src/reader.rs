@@ -71,7 +71,7 @@ impl<'a> Reader<'a> {
             bytes,
             ..Budget::UNLIMITED
         };
-        Ok(Effect::read_job(permit.party, move || {
+        Ok(Effect::read_job(permit.reader, move || {
             read(&frozen, budget, &permit)
         }))
     }

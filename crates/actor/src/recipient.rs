@@ -4,15 +4,15 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use reprise_limits::{MemoryPool, PoolPermit, Principal};
 use reprise_types::{Error, ErrorCode};
 
 use crate::limits::{NO_ROOM_WAIT, SMALL_UNSENT_BYTES};
-use crate::{MemoryPool, PoolPermit, Principal};
 
 /// Goes with the request to whoever does the reading.
 #[derive(Clone)]
 pub struct Recipient {
-    pub(crate) party: Principal,
+    pub(crate) principal: Principal,
     pub(crate) is_gone: Arc<AtomicBool>,
     result: Arc<Mutex<PoolPermit>>,
 }
@@ -21,12 +21,12 @@ pub struct Recipient {
 pub struct Awaited(Recipient);
 
 impl Awaited {
-    /// The result will take some of `room`.
-    pub fn new(room: &MemoryPool, party: Principal) -> Self {
+    /// The result will take some of `pool`.
+    pub fn new(pool: &MemoryPool, principal: Principal) -> Self {
         Self(Recipient {
-            party,
+            principal,
             is_gone: Arc::default(),
-            result: Arc::new(Mutex::new(room.open(party))),
+            result: Arc::new(Mutex::new(pool.open(principal))),
         })
     }
 
@@ -45,8 +45,8 @@ impl Drop for Awaited {
 
 impl Recipient {
     /// Who pays.
-    pub fn party(&self) -> Principal {
-        self.party
+    pub fn principal(&self) -> Principal {
+        self.principal
     }
 
     pub(crate) fn make_room(&self, bytes: usize) -> Result<(), Error> {

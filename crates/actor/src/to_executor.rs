@@ -5,6 +5,7 @@
     reason = "most fields of a message are what their types say"
 )]
 
+use reprise_limits::Principal;
 use reprise_query::Query;
 use reprise_snapshot::{Label, Proof};
 use reprise_types::membership::{Configuration, Seats};
@@ -12,7 +13,7 @@ use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_wal::Entry;
 use reprise_world::{Audit, Frozen, World};
 
-use crate::{Divergence, Principal, Promise, Recipient, Ticket, ViewActorId};
+use crate::{Divergence, Promise, Recipient, Ticket, ViewActorId};
 
 /// An event for an executor.
 pub enum ExecutorEvent {
@@ -44,7 +45,6 @@ pub enum ToExecutor {
     Query {
         ticket: Ticket,
         catalog_version: CatalogVersion,
-        viewer: Identity,
         recipient: Recipient,
         query: Box<Query>,
     },
@@ -70,8 +70,7 @@ pub enum ToExecutor {
 /// A player whom the game's `connect` is to be asked about.
 pub struct Admit {
     pub ticket: Ticket,
-    pub player: Identity,
-    pub party: Principal,
+    pub player: Principal,
     /// The node's, since an idle world's time stands still.
     pub time: Timestamp,
 }

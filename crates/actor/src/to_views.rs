@@ -7,14 +7,14 @@
 
 use std::sync::Arc;
 
+use reprise_limits::Principal;
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Identity, Moment, Position, SessionId};
 use reprise_world::Notice;
 
 use crate::{
-    CatalogVersion, GatewayId, Principal, Purpose, ReadLimiter, Recipient, StateGeneration, Ticket,
-    ToGateway,
+    CatalogVersion, GatewayId, Purpose, ReadLimiter, Recipient, StateGeneration, Ticket, ToGateway,
 };
 
 /// An event for a view actor.
@@ -103,8 +103,7 @@ pub enum ToViews {
 pub struct Watch {
     pub ticket: Ticket,
     pub catalog_version: CatalogVersion,
-    pub viewer: Identity,
-    pub party: Principal,
+    pub viewer: Principal,
     pub session: SessionId,
     pub recipient: Recipient,
     pub queries: Arc<[LiveQuery]>,

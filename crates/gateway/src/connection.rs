@@ -2,8 +2,9 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Principal, Proposal, Ticket};
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket};
 use reprise_auth::only_reads;
+use reprise_limits::Principal;
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
@@ -57,7 +58,7 @@ pub(super) enum Stage {
 pub(super) struct Player {
     pub world: WorldId,
     pub identity: Identity,
-    pub party: Principal,
+    pub principal: Principal,
     pub unsent: Unsent,
     pub session: SessionId,
     pub attachment: u64,
@@ -436,7 +437,7 @@ impl Gateway {
             let Player {
                 world,
                 identity,
-                party,
+                principal,
                 session,
                 attachment,
                 mut calls,
@@ -445,7 +446,7 @@ impl Gateway {
                 ..
             } = *player;
             self.count_closed(unsent);
-            (self.process.addresses).note_departure(world, (identity, party), self.now);
+            (self.process.addresses).note_departure(world, principal, self.now);
             self.routes.get(world).traffic.left.add(1);
             calls.release_all(self.routes.get(world));
             self.end_view(world, (ticket, identity), view);

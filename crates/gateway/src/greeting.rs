@@ -7,9 +7,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use rand::Rng;
-use reprise_actor::{DirectorySnapshot, Payer, Principal, Proposal, ToReplicator, unknown_world};
+use reprise_actor::{DirectorySnapshot, Payer, Proposal, ToReplicator, unknown_world};
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
+use reprise_limits::Principal;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
@@ -136,10 +137,7 @@ impl Gateway {
             return self.close(slot, error);
         }
         greeting.may_call = check(Need::Act).is_ok();
-        let caller = (
-            bearer.identity,
-            Principal::of(bearer.identity, greeting.address),
-        );
+        let caller = Principal::new(bearer.identity, greeting.address);
 
         let Some(world) = self.directory.world(&greeting.name) else {
             let error = unknown_world(&greeting.name);
@@ -227,12 +225,12 @@ impl Gateway {
             nodes: self.directory.urls(world, &self.process.config),
         }));
         connection.outbox.say_at(position, &welcome);
-        let party = Principal::of(identity, greeting.address);
+        let principal = Principal::new(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
             world,
             identity,
-            party,
-            unsent: Unsent::new(self.process.unsent.open(party)),
+            principal,
+            unsent: Unsent::new(self.process.unsent.open(principal)),
             session,
             attachment,
             welcomed_at: self.now,

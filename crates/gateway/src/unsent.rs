@@ -1,12 +1,13 @@
 //! Counting what waits for each client against the room that the node has for all of them.
 //!
 //! A view or an answer is refused if it does not fit. Changes cannot be, so a connection is closed
-//! once its party is [in the way](PoolPermit::is_in_the_way).
+//! once its share is [in the way](PoolPermit::is_in_the_way).
 
 use std::collections::VecDeque;
 
+use reprise_actor::Ticket;
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
-use reprise_actor::{Leaving, PoolPermit, Ticket};
+use reprise_limits::{Leaving, PoolPermit};
 use reprise_types::Moment;
 
 use super::Gateway;
@@ -15,7 +16,7 @@ use crate::limits::CLOSED_SOCKET_TIME;
 
 /// One player's part.
 pub(super) struct Unsent {
-    holding: PoolPermit,
+    permit: PoolPermit,
     /// The last frame, which a full socket keeps whole until all of it has gone.
     frame_bytes: usize,
 }
@@ -30,10 +31,10 @@ pub(super) struct InSockets {
 }
 
 impl Unsent {
-    pub(super) fn new(holding: PoolPermit) -> Self {
+    pub(super) fn new(permit: PoolPermit) -> Self {
         let frame_bytes = 0;
         Self {
-            holding,
+            permit,
             frame_bytes,
         }
     }
@@ -47,17 +48,17 @@ impl Connection {
         };
         let asked_bytes = player.view.waiting_bytes() + player.queries.postponed_bytes();
         let bytes = self.outbox.len() + player.unsent.frame_bytes + asked_bytes;
-        let (holding, counted) = (
-            &mut player.unsent.holding,
+        let (permit, counted) = (
+            &mut player.unsent.permit,
             bytes - bytes % SMALL_UNSENT_BYTES,
         );
-        let has_grown = counted > holding.bytes();
-        holding.resize(counted);
+        let has_grown = counted > permit.bytes();
+        permit.resize(counted);
         has_grown
     }
 
     pub(super) fn is_in_the_way(&self) -> bool {
-        matches!(&self.stage, Stage::Playing(it) if it.unsent.holding.is_in_the_way())
+        matches!(&self.stage, Stage::Playing(it) if it.unsent.permit.is_in_the_way())
     }
 
     /// Counts, and says whether it must be closed.
@@ -90,9 +91,9 @@ impl Gateway {
         }
     }
 
-    pub(super) fn count_closed(&mut self, Unsent { holding, .. }: Unsent) {
-        if holding.bytes() > 0 {
-            (self.in_sockets.closed).push_back((self.now + CLOSED_SOCKET_TIME, holding.leave()));
+    pub(super) fn count_closed(&mut self, Unsent { permit, .. }: Unsent) {
+        if permit.bytes() > 0 {
+            (self.in_sockets.closed).push_back((self.now + CLOSED_SOCKET_TIME, permit.leave()));
             self.keep_sweeping();
         }
     }

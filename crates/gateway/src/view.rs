@@ -246,12 +246,11 @@ impl Gateway {
         match draft.extend(change, (catalog, viewer), &mut self.planning) {
             Ok(true) => {
                 view.adding = draft.queries.iter().map(Planned::of).collect();
-                let awaited = Awaited::new(&self.process.unsent, player.party);
+                let awaited = Awaited::new(&self.process.unsent, player.principal);
                 let watch = Watch {
                     ticket,
                     catalog_version: route.catalog_version,
-                    viewer,
-                    party: player.party,
+                    viewer: player.principal,
                     session: player.session,
                     recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),

@@ -22,8 +22,10 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use reprise_actor::limits::unsent_pool;
 use reprise_actor::metrics::Metrics;
 use reprise_actor::{Process, Refusals};
+use reprise_limits::MemoryPool;
 use reprise_sandbox::Runtime;
 use reprise_types::BootId;
 use reprise_wal::{Folder, Recovered};
@@ -31,10 +33,10 @@ use reprise_wal::{Folder, Recovered};
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
     Actor, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect, ExecutorEvent,
-    FleetRequest, GatewayEvent, GatewayId, Job, Member, MemoryPool, Now, PoolPermit, Principal,
-    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
-    Severity, Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId,
-    ViewEvent, WaitingWrites, metrics, survey,
+    FleetRequest, GatewayEvent, GatewayId, Job, Member, Now, Publication, Reach, RecoveryRequest,
+    ReplicatorEvent, Report, Request, RequestKind, Role, Severity, Shortfall, Stopwatch,
+    ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent, WaitingWrites, metrics,
+    survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};
@@ -74,7 +76,7 @@ impl Node {
         let boot = BootId(random.random_range(1..=u64::MAX));
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
-            unsent: MemoryPool::for_unsent(config.machine.memory_bytes),
+            unsent: MemoryPool::new(unsent_pool(config.machine.memory_bytes)),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),
             crowding: Default::default(),

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Advance, Awaited, CatalogVersion, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    MemoryPool, Now, Pending, Principal, Process, Purpose, ReplicatorEvent, State, StateGeneration,
-    Ticket, ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    Now, Pending, Process, Purpose, ReplicatorEvent, State, StateGeneration, Ticket, ToExecutor,
+    ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_executor::Executor;
+use reprise_limits::MemoryPool;
 use reprise_query::{Catalog, FeedId};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
@@ -32,8 +33,12 @@ use self::rig::process;
 /// The directory is a world like any other, and needs no module.
 const WORLD: WorldId = WorldId::DIRECTORY;
 /// No read of these tests is given up.
-static AWAITED: LazyLock<Awaited> =
-    LazyLock::new(|| Awaited::new(&MemoryPool::new(0), Principal::One(Identity::OWNER)));
+static AWAITED: LazyLock<Awaited> = LazyLock::new(|| {
+    Awaited::new(
+        &MemoryPool::new(reprise_actor::limits::unsent_pool(0)),
+        Identity::OWNER.into(),
+    )
+});
 
 const EVERY_WORLD: &str = "SELECT * FROM world";
 /// Limits on the rows of a query that keep it on the executor's thread, and that send it to a job.
@@ -341,8 +346,7 @@ impl Rig {
         self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
             ticket: ticket(),
             catalog_version,
-            viewer: self.viewer,
-            party: Principal::One(self.viewer),
+            viewer: self.viewer.into(),
             session: SessionId(1),
             recipient: AWAITED.recipient(),
             queries: queries.iter().map(plan).collect(),
@@ -396,7 +400,6 @@ impl Rig {
         self.ask(ToExecutor::Query {
             ticket: ticket(),
             catalog_version,
-            viewer: Identity::OWNER,
             recipient: AWAITED.recipient(),
             query: Box::new(catalog.query(EVERY_WORLD, Identity::OWNER).unwrap()),
         });

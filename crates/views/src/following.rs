@@ -261,7 +261,7 @@ impl Following {
         let watches = &mut self.watches;
         match request {
             ToViews::Watch(watch) => {
-                let asker = (watch.viewer, watch.party);
+                let asker = watch.viewer;
                 let permit = (self.read_limiter).permit(asker, watch.purpose, tuning, now, effects);
                 match permit.map(|it| it.sent_to(watch.recipient.clone())) {
                     Ok(permit) => effects.extend(watches.watch(watch, permit, &reader)),

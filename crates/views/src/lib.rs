@@ -27,13 +27,13 @@ use reprise_actor::{
 use reprise_types::{Moment, WorldId};
 
 use self::following::Following;
-use self::memory::FeedRooms;
+use self::memory::FeedPools;
 
 /// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
 #[derive(Clone)]
 pub struct ViewActors {
     process: Arc<Process>,
-    rooms: FeedRooms,
+    rooms: FeedPools,
     seed: u64,
 }
 
@@ -56,13 +56,13 @@ struct Place {
     world: WorldId,
     id: ViewActorId,
     process: Arc<Process>,
-    rooms: FeedRooms,
+    rooms: FeedPools,
 }
 
 impl ViewActors {
     /// The seed must be secret.
     pub fn new(process: Arc<Process>, seed: u64) -> Self {
-        let rooms = FeedRooms::new(process.config.machine.memory_bytes);
+        let rooms = FeedPools::new(process.config.machine.memory_bytes);
         Self {
             process,
             rooms,

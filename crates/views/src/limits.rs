@@ -15,7 +15,7 @@ pub(crate) const FEED_ROOM_DIVISOR: u64 = 8;
 pub(crate) const FEED_ROOM_BYTES: (u64, u64) = (256 << 20, 1 << 30);
 /// As much again, or one part in this many if that is more, is kept for small views, accounts and a reserve.
 pub(crate) const MODEST_FEED_ROOM_DIVISOR: u64 = 16;
-/// A party may hold one part in this many of what is free in the reserve.
+/// One share may hold one part in this many of what is free in the reserve.
 pub(crate) const RESERVE_SHARE_DIVISOR: usize = 128;
 
 /// Live queries are judged by the work that they have caused for nothing in at most this long.

@@ -1,6 +1,7 @@
 //! The memory that all of a node's live queries share, whatever their worlds.
 
-use reprise_actor::{MemoryPool, Principal};
+use reprise_actor::limits::{SHARE_DIVISOR, reading_pool};
+use reprise_limits::{MemoryPool, Principal};
 use reprise_query::{Lease, Memory, Watcher};
 
 use crate::limits::{
@@ -8,7 +9,7 @@ use crate::limits::{
 };
 
 #[derive(Clone)]
-pub(super) struct FeedRooms {
+pub(super) struct FeedPools {
     common: MemoryPool,
     /// Kept for small views, so that filling the node takes thousands of connections and not dozens.
     modest: MemoryPool,
@@ -18,39 +19,40 @@ pub(super) struct FeedRooms {
     reserve: MemoryPool,
 }
 
-impl FeedRooms {
+impl FeedPools {
     /// For a machine with so much memory.
     pub(super) fn new(memory_bytes: u64) -> Self {
         let (least, most) = FEED_ROOM_BYTES;
         let common = (memory_bytes / FEED_ROOM_DIVISOR).clamp(least, most);
         let eighth = common.max(memory_bytes / MODEST_FEED_ROOM_DIVISOR) as usize / 8;
+        let pool = |size, share_divisor| MemoryPool::new(reading_pool(size, share_divisor));
         Self {
-            common: MemoryPool::new(common as usize),
-            modest: MemoryPool::new(4 * eighth),
-            for_accounts: MemoryPool::new(eighth),
-            reserve: MemoryPool::with_shares(3 * eighth, RESERVE_SHARE_DIVISOR),
+            common: pool(common as usize, SHARE_DIVISOR),
+            modest: pool(4 * eighth, SHARE_DIVISOR),
+            for_accounts: pool(eighth, SHARE_DIVISOR),
+            reserve: pool(3 * eighth, RESERVE_SHARE_DIVISOR),
         }
     }
 }
 
-impl Memory for FeedRooms {
+impl Memory for FeedPools {
     fn take(&self, watcher: Watcher, bytes: usize, is_modest: bool) -> Option<Lease> {
-        let take_from = |room: &MemoryPool| {
-            let mut holding = room.open(party_of(watcher));
-            (holding.try_resize(bytes)).then(|| Box::new(holding) as Lease)
+        let take_from = |pool: &MemoryPool| {
+            let mut permit = pool.open(principal_of(watcher));
+            (permit.try_resize(bytes)).then(|| Box::new(permit) as Lease)
         };
-        let rooms = [
+        let pools = [
             Some(&self.common),
             is_modest.then_some(&self.modest),
             (!watcher.identity.is_guest()).then_some(&self.for_accounts),
             Some(&self.reserve),
         ];
-        rooms.into_iter().flatten().find_map(take_from)
+        pools.into_iter().flatten().find_map(take_from)
     }
 }
 
-pub(super) fn party_of(watcher: Watcher) -> Principal {
-    Principal::of(watcher.identity, watcher.address)
+pub(super) fn principal_of(watcher: Watcher) -> Principal {
+    Principal::new(watcher.identity, watcher.address)
 }
 
 #[cfg(test)]
@@ -72,8 +74,8 @@ mod tests {
     #[test]
     fn small_views_cannot_fill_a_small_machine_and_have_more_room_on_a_large_one() {
         let [small, large] = [2 * GIB, 64 * GIB].map(|memory_bytes| {
-            let rooms = FeedRooms::new(memory_bytes);
-            let held = (0..).map_while(|it| rooms.take(guest(it), 256 << 10, true));
+            let pools = FeedPools::new(memory_bytes);
+            let held = (0..).map_while(|it| pools.take(guest(it), 256 << 10, true));
             Vec::from_iter(held).len() as u64 * (256 << 10)
         });
         assert!(small <= GIB / 2 && large > 4 * GIB, "{small}, {large}");
@@ -81,13 +83,13 @@ mod tests {
 
     /// Whether a view fits once so many addresses have each taken all that they may.
     fn fits_after(addresses: u32, newcomer: Watcher, bytes: usize) -> bool {
-        let (rooms, mut held) = (FeedRooms::new(64 * GIB), Vec::new());
+        let (pools, mut held) = (FeedPools::new(64 * GIB), Vec::new());
         for it in 0..addresses {
             held.extend(std::iter::from_fn(|| {
-                rooms.take(guest(it), 64 << 10, false)
+                pools.take(guest(it), 64 << 10, false)
             }));
         }
-        rooms.take(newcomer, bytes, false).is_some()
+        pools.take(newcomer, bytes, false).is_some()
     }
 
     #[test]

@@ -176,7 +176,7 @@ impl Watches {
         }
         let overrun = BTreeSet::from_iter(changes.overrun());
         let loading = self.loading.values().map(|it| (it.viewer, &it.feeds));
-        let resuming = (self.resumes.running()).map(|it| (it.watch.viewer, &it.feeds));
+        let resuming = (self.resumes.running()).map(|it| (it.watch.viewer.identity(), &it.feeds));
         let early = self.slices.early.values();
         let early = early.filter(|it| it.first_of_many_lost(&self.feeds).is_some());
         (loading.chain(resuming))
@@ -259,7 +259,13 @@ impl Watches {
             return self.load(watch, permit, reader);
         };
         reached("node: a view is resumed");
-        self.finish((ticket, watch.viewer), feeds, Ok(missed), true, reader)
+        self.finish(
+            (ticket, watch.viewer.identity()),
+            feeds,
+            Ok(missed),
+            true,
+            reader,
+        )
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
@@ -278,12 +284,7 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Effect {
         let restoring = Restoring::of(&watch);
-        let Watch {
-            ticket,
-            viewer,
-            queries,
-            ..
-        } = watch;
+        let (ticket, viewer, queries) = (watch.ticket, watch.viewer.identity(), watch.queries);
 
         let inline = || load(&queries, reader.tables, reader.inline.clone(), &permit);
         if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
@@ -369,7 +370,7 @@ impl Watches {
         self.held[usize::from(ticket.gateway().0)] += feeds.len();
         self.feeds.note_session(ticket.0, watch.session);
 
-        let counted = self.unindexed.add(watch.party, &feeds, &self.feeds);
+        let counted = self.unindexed.add(watch.viewer, &feeds, &self.feeds);
         let costliest = |&place: &usize| self.feeds.unindexed_comparisons(feeds[place]);
         let (error, culprit) = match (counted, opened) {
             (Ok(()), Ok(())) => return Ok(feeds),

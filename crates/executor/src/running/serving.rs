@@ -2,13 +2,14 @@
 
 use reprise_actor::limits::MAX_PLAYER_QUERY_BYTES;
 use reprise_actor::{
-    Admit, Done, Effect, FromExecutor, Permit, Principal, Purpose, Reader, Ticket, ToExecutor,
-    ToGateway, ViewEvent, is_too_costly,
+    Admit, Done, Effect, FromExecutor, Permit, Purpose, Reader, Ticket, ToExecutor, ToGateway,
+    ViewEvent, is_too_costly,
 };
+use reprise_limits::Principal;
 use reprise_query::{Budget, Query};
 use reprise_store::Tables;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, ErrorCode, Identity, Moment};
+use reprise_types::{Error, ErrorCode, Moment};
 
 use super::Running;
 use crate::limits::ROWS_PER_WORK_US;
@@ -48,18 +49,15 @@ impl Running {
             ToExecutor::Query {
                 ticket,
                 catalog_version,
-                viewer,
                 recipient,
                 query,
-            } => Some(
-                match self.permit((viewer, recipient.party()), now, effects) {
-                    Ok(_) if catalog_version != self.catalog_version => {
-                        self.answer(ticket, Done::Outdated)
-                    }
-                    Ok(permit) => self.query(ticket, permit.sent_to(recipient), *query),
-                    Err(error) => self.answer(ticket, Done::Queried(Err(error))),
-                },
-            ),
+            } => Some(match self.permit(recipient.principal(), now, effects) {
+                Ok(_) if catalog_version != self.catalog_version => {
+                    self.answer(ticket, Done::Outdated)
+                }
+                Ok(permit) => self.query(ticket, permit.sent_to(recipient), *query),
+                Err(error) => self.answer(ticket, Done::Queried(Err(error))),
+            }),
             ToExecutor::Share(actor) => {
                 let tables = FromExecutor::Tables(self.world.tables().clone());
                 Some(self.tell_view_actor(actor, tables))
@@ -71,11 +69,11 @@ impl Running {
 
     /// The game's work is part of what the player's read costs them.
     fn admit(&mut self, admit: &Admit, now: Moment, effects: &mut Vec<Effect>) -> Effect {
-        let permit = self.permit((admit.player, admit.party), now, effects);
+        let permit = self.permit(admit.player, now, effects);
         let verdict = permit.and_then(|permit| {
             let admission = self
                 .world
-                .admit(admit.player, admit.time)
+                .admit(admit.player.identity(), admit.time)
                 .map_err(|fault| {
                     ErrorCode::Unavailable
                         .because(format!("this node cannot run the module: {fault}"))
@@ -93,7 +91,7 @@ impl Running {
 
     fn permit(
         &self,
-        reader: (Identity, Principal),
+        reader: Principal,
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {

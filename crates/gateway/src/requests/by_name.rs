@@ -45,7 +45,7 @@ impl Gateway {
         if let (RequestKind::Call { key: Some(_), .. }, Packing::Call(_)) =
             (&pending.kind, &packing)
         {
-            let caller = (pending.caller, pending.awaited.recipient().party());
+            let caller = pending.awaited.recipient().principal();
             let is_large = may_be_large(&returns);
             reserved = (self.process.addresses).admit_call(world, caller, is_large, self.now);
             if reserved.is_none() {

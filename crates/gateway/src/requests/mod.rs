@@ -205,7 +205,7 @@ impl Gateway {
                 error.retry_after(self.process.config.tuning.input_retry),
             );
         }
-        let party = self.party_of(requester, caller);
+        let principal = self.principal_of(requester, caller);
         let pending = PendingRequest {
             requester,
             caller,
@@ -227,7 +227,7 @@ impl Gateway {
             has_inquired: false,
             offered: None,
             earlier_key: None,
-            awaited: Awaited::new(&self.process.unsent, party),
+            awaited: Awaited::new(&self.process.unsent, principal),
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);

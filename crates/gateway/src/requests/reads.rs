@@ -1,16 +1,17 @@
 //! Who pays for a request's reading, and giving it up once they have gone.
 
-use reprise_actor::{Principal, RequestKind, Ticket};
+use reprise_actor::{RequestKind, Ticket};
+use reprise_limits::Principal;
 use reprise_types::{Error, ErrorCode, Identity, RequestId};
 
 use super::{PendingRequest, Requester};
 use crate::Gateway;
 
 impl Gateway {
-    pub(super) fn party_of(&mut self, requester: Requester, caller: Identity) -> Principal {
+    pub(super) fn principal_of(&mut self, requester: Requester, caller: Identity) -> Principal {
         match requester {
-            Requester::Http(.., address) => Principal::of(caller, address),
-            Requester::Client(ticket, _) => self.connections[ticket.slot()].player().party,
+            Requester::Http(.., address) => Principal::new(caller, address),
+            Requester::Client(ticket, _) => self.connections[ticket.slot()].player().principal,
         }
     }
 

@@ -240,8 +240,7 @@ impl Gateway {
     fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Step {
         let admit = Admit {
             ticket,
-            player: pending.caller,
-            party: pending.awaited.recipient().party(),
+            player: pending.awaited.recipient().principal(),
             time: self.wall,
         };
         self.ask(world, ToExecutor::Admit(admit))
@@ -268,7 +267,6 @@ impl Gateway {
             ToExecutor::Query {
                 ticket,
                 catalog_version,
-                viewer,
                 recipient: pending.awaited.recipient(),
                 query,
             },

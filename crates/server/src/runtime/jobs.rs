@@ -4,7 +4,7 @@
 //! but one, and the rest of its jobs wait in a lane of its own and not in the pool's queue.
 //! Modules are compiled in the same way, with a lane for each token.
 //!
-//! A read for a client first waits for a turn among its party's, whichever worlds they are of. So one
+//! A read for a client first waits for a turn among its share's, whichever worlds they are of. So one
 //! address or token has only a few in the lanes. An issued token's can be long, and all of those share a lane.
 
 use std::collections::VecDeque;
@@ -12,7 +12,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use reprise_node::Principal;
+use reprise_limits::ShareId;
 use reprise_types::WorldId;
 use rustc_hash::FxHashMap;
 
@@ -29,15 +29,15 @@ pub(crate) struct Jobs<Key = Option<WorldId>> {
     lanes: Arc<Mutex<Lanes<Key>>>,
 }
 
-/// The reads of each party.
+/// The reads of each share.
 pub(crate) struct Readers {
     /// How many of them may have a turn at once.
     width: usize,
-    lanes: Arc<Mutex<Lanes<Principal>>>,
+    lanes: Arc<Mutex<Lanes<ShareId>>>,
 }
 
-/// Passes to the party's next read when it is dropped.
-pub(crate) struct Turn(Arc<Mutex<Lanes<Principal>>>, Principal);
+/// Passes to the share's next read when it is dropped.
+pub(crate) struct Turn(Arc<Mutex<Lanes<ShareId>>>, ShareId);
 
 #[derive(Default)]
 struct Lane {
@@ -82,11 +82,11 @@ impl Readers {
         self.lanes.lock().values().map(|it| it.waiting.len()).sum()
     }
 
-    /// Calls `begin` once the party has a turn, perhaps on another thread.
-    pub(crate) fn submit(&self, party: Principal, begin: impl FnOnce(Turn) + Send + 'static) {
+    /// Calls `begin` once the share has a turn, perhaps on another thread.
+    pub(crate) fn submit(&self, share: ShareId, begin: impl FnOnce(Turn) + Send + 'static) {
         let lanes = self.lanes.clone();
-        let begin = Box::new(move || begin(Turn(lanes, party)));
-        let first = enter(&mut self.lanes.lock(), party, self.width, begin);
+        let begin = Box::new(move || begin(Turn(lanes, share)));
+        let first = enter(&mut self.lanes.lock(), share, self.width, begin);
         first.into_iter().for_each(|begin| begin());
     }
 }
@@ -154,10 +154,10 @@ mod tests {
     #[test]
     fn a_party_has_only_so_many_turns_at_once_and_another_does_not_wait_for_them() {
         let (readers, (sender, begun)) = (Readers::new(2), mpsc::channel());
-        let [greedy, other] = [1, 2].map(|it| Principal::One(reprise_types::Identity(it)));
-        for party in [greedy, greedy, greedy, other] {
+        let [greedy, other] = [1, 2].map(|it| ShareId::Identity(reprise_types::Identity(it)));
+        for share in [greedy, greedy, greedy, other] {
             let sender = sender.clone();
-            readers.submit(party, move |turn| _ = sender.send(turn));
+            readers.submit(share, move |turn| _ = sender.send(turn));
         }
 
         let mut turns = Vec::from_iter(begun.try_iter());

@@ -3,9 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use reprise_limits::{Class, MemoryPool, Principal};
 use reprise_node::{
-    Effect, ExecutorEvent, Job, MemoryPool, Principal, ReplicatorEvent, ViewActorId, ViewEvent,
-    WaitingWrites,
+    Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent, WaitingWrites,
 };
 use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
@@ -138,12 +138,10 @@ impl Router {
                 false => &self.addresses.jobs,
             };
             let (world, addresses) = (job.vital_to.or(self.world), self.addresses.clone());
-            let reader = job
-                .reader
-                .filter(|it| *it != Principal::One(Identity::OWNER));
+            let reader = job.reader.filter(|it| it.class() != Class::Owner);
             match (job.publisher, reader, move || run_job(job, addresses)) {
                 (Some(publisher), _, run) => self.addresses.compilations.submit(publisher, run),
-                (None, Some(party), run) => submit_read(&self.addresses, party, world, run),
+                (None, Some(reader), run) => submit_read(&self.addresses, reader, world, run),
                 (None, None, run) => jobs.submit(world, run),
             }
         }
@@ -158,17 +156,17 @@ impl Router {
 
 fn submit_read(
     addresses: &Arc<Addresses>,
-    party: Principal,
+    reader: Principal,
     world: Option<WorldId>,
     run: impl FnOnce() + Send + 'static,
 ) {
     let threads = addresses.clone();
-    addresses.readers.submit(party, move |turn| {
+    addresses.readers.submit(reader.share(), move |turn| {
         let run = move || {
             run();
             drop(turn);
         };
-        match party.is_administrator() {
+        match reader.is_administrator() {
             true => threads.token_reads.submit((), run),
             false => threads.jobs.submit(world, run),
         }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use reprise_limits::MemoryPool;
 use reprise_node::{
-    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, MemoryPool, Node,
-    Now, Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
+    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
+    Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::Log;

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_actor::{Effect, Permit, Principal, Reader, Ticket, Watch};
+use reprise_actor::{Effect, Permit, Reader, Ticket, Watch};
 use reprise_query::{FeedId, Feeds, Watcher};
 use reprise_types::Identity;
 
 use super::Watches;
 use crate::laps::work_of;
 use crate::limits::{CLOSED_BYTES_PER_SLICE, LAP_ROWS};
-use crate::memory::party_of;
+use crate::memory::principal_of;
 
 #[derive(Default)]
 pub(super) struct Slices {
@@ -48,11 +48,8 @@ impl Early {
 pub(super) fn watcher_of(watch: &Watch) -> Watcher {
     Watcher {
         connection: watch.ticket.0,
-        identity: watch.viewer,
-        address: match watch.party {
-            Principal::Guests(address) => Some(address),
-            Principal::One(_) => None,
-        },
+        identity: watch.viewer.identity(),
+        address: watch.viewer.address(),
     }
 }
 
@@ -95,13 +92,13 @@ impl Watches {
     pub(super) fn hold_early(&mut self, watch: &Watch, from: usize) -> usize {
         let (connection, mut next, mut work) = (watch.ticket.0, from, 0);
         let early = self.slices.early.entry(watch.ticket);
-        let (viewer, holds) = (watch.viewer, Vec::new());
+        let (viewer, holds) = (watch.viewer.identity(), Vec::new());
         let early = early.or_insert(Early { viewer, holds });
         while let Some(query) = watch.queries.get(next).filter(|_| work < LAP_ROWS) {
             let (place, own) = (next, work_of(query));
             (next, work) = (next + 1, work + own);
             match self.feeds.open_for(watcher_of(watch), query.clone()) {
-                // Whether its party may have these is judged for the whole view. They are few.
+                // Whether its principal may have these is judged for the whole view. They are few.
                 Ok(id) if self.feeds.unindexed_comparisons(id) > 0 => {
                     self.feeds.close_for(connection, id)
                 }
@@ -122,14 +119,14 @@ impl Watches {
     }
 
     pub(crate) fn release(&mut self, ticket: Ticket, feeds: &[FeedId]) {
-        let Some(party) = self.feeds.watcher(ticket.0).map(party_of) else {
+        let Some(principal) = self.feeds.watcher(ticket.0).map(principal_of) else {
             return;
         };
         self.held[usize::from(ticket.gateway().0)] -= feeds.len();
         // Those with a part of an allowance go at once, since the next view may need it.
         let mut rest = Vec::new();
         for &feed in feeds {
-            self.unindexed.remove(party, feed);
+            self.unindexed.remove(principal, feed);
             match self.feeds.unindexed_comparisons(feed) {
                 0 => rest.push(feed),
                 _ => self.feeds.close_for(ticket.0, feed),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use reprise_node::{MemoryPool, PoolPermit, Principal};
+use reprise_limits::{MemoryPool, PoolPermit, Principal};
 use reprise_types::json::{measure_rows, write_measured_result, write_measured_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, Type};
@@ -108,9 +108,10 @@ impl Answers {
             return Ok(None);
         }
         let Caller(identity, visit) = caller;
-        let mut holding = self.room.open(Principal::of(identity, visit.address()));
-        // Only an administrator can get so large an answer, and then no other until it has been read.
-        if !holding.try_resize(bytes.min(self.room.largest_charge())) {
+        let mut holding = self.room.open(Principal::new(identity, visit.address()));
+        // A quarter of the pool is more than any share, but never in the way by itself. Only an administrator
+        // can get so large an answer, and then no other until it has been read.
+        if !holding.try_resize(bytes.min(self.room.size() / 4)) {
             return Err(code.because("too many large answers have not been read"));
         }
         let (holding, mut unread) = (Arc::new(holding), visit.unread.0.lock());
@@ -139,16 +140,22 @@ impl AsRef<[u8]> for Held {
 
 #[cfg(test)]
 mod tests {
+    use reprise_limits::{Overdraft, PoolLimits, Share};
+
     use super::*;
+
+    fn pool(size: usize) -> MemoryPool {
+        MemoryPool::new(PoolLimits {
+            overdraft: Overdraft::Tokens,
+            ..PoolLimits::new(size, Share::PartOfFree(6))
+        })
+    }
 
     const ROOM_BYTES: usize = 512 << 20;
 
     #[test]
     fn a_caller_who_reads_nothing_is_refused_alone_until_they_do() {
-        let (answers, visit) = (
-            Answers::new(MemoryPool::new(ROOM_BYTES)),
-            Visit::unlimited(),
-        );
+        let (answers, visit) = (Answers::new(pool(ROOM_BYTES)), Visit::unlimited());
         let ask = |guest, bytes| {
             let caller = Caller(Identity::guest(guest), &visit);
             (answers.hold(caller, vec![0; bytes], ErrorCode::Throttled)).ok()
@@ -166,7 +173,7 @@ mod tests {
 
     #[test]
     fn an_issued_token_may_have_one_answer_that_is_larger_than_the_room() {
-        let (answers, visit) = (Answers::new(MemoryPool::new(1 << 20)), Visit::unlimited());
+        let (answers, visit) = (Answers::new(pool(1 << 20)), Visit::unlimited());
         let caller = Caller(Identity::administrator(1), &visit);
         let ask = || answers.charge(caller, 2 << 20, ErrorCode::Throttled);
 
@@ -178,14 +185,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_is_told_when_its_answer_has_come_to_be_in_the_way() {
-        let (answers, visit) = (
-            Answers::new(MemoryPool::new(ROOM_BYTES)),
-            Visit::unlimited(),
-        );
+        let (answers, visit) = (Answers::new(pool(ROOM_BYTES)), Visit::unlimited());
         let caller = Caller(Identity::guest(1), &visit);
         let _unread = answers.charge(caller, 1 << 20, ErrorCode::Throttled);
 
-        let mut others = answers.room.open(Principal::One(Identity::guest(2)));
+        let mut others = answers.room.open(Principal::from(Identity::guest(2)));
         others.resize(ROOM_BYTES);
 
         visit.unread.until_in_the_way().await;

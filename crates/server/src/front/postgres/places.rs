@@ -3,16 +3,16 @@
 use std::net::IpAddr;
 
 use parking_lot::Mutex;
-use reprise_node::Principal;
+use reprise_limits::{Principal, ShareId};
 use reprise_types::{Error, ErrorCode, Identity};
 
 use crate::limits::{MAX_POSTGRES_CONNECTIONS, MAX_POSTGRES_CONNECTIONS_EACH};
 
 #[derive(Default)]
-pub(crate) struct Places(Mutex<Vec<Principal>>);
+pub(crate) struct Places(Mutex<Vec<ShareId>>);
 
 /// It is free again when this is dropped.
-pub(super) struct Place<'a>(&'a Places, Principal);
+pub(super) struct Place<'a>(&'a Places, ShareId);
 
 impl Places {
     /// There is no `address` if it is one that speaks for many.
@@ -21,7 +21,7 @@ impl Places {
         player: Identity,
         address: Option<IpAddr>,
     ) -> Result<Place<'_>, Error> {
-        let holder = Principal::of(player, address);
+        let holder = Principal::new(player, address).share();
         let mut taken = self.0.lock();
         if taken.iter().filter(|it| **it == holder).count() >= MAX_POSTGRES_CONNECTIONS_EACH {
             return Err(ErrorCode::Throttled.because("you have too many connections of this kind"));
