@@ -5,6 +5,7 @@
 
 use std::net::IpAddr;
 
+use reprise_limits::{Principal, ShareId};
 use reprise_sandbox::DEFAULT_BUDGET_US;
 use reprise_types::input::Input;
 use reprise_types::probe::planted;
@@ -91,10 +92,16 @@ impl Payer {
     pub fn new(caller: Identity, address: Option<IpAddr>) -> Self {
         Self {
             caller,
-            address: address.filter(|_| caller.is_guest()),
+            address: Principal::new(caller, address).address(),
             reducer: None,
             budget_us: 0,
         }
+    }
+
+    /// The account that the input waits in.
+    pub fn share(&self) -> ShareId {
+        self.address
+            .map_or(ShareId::Identity(self.caller), ShareId::Address)
     }
 
     /// The same payer, for an input that runs this reducer.

@@ -1,7 +1,6 @@
 //! One payer: its waiting calls, what it has lately used, and what it still owes.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 use std::time::Duration;
 
 use reprise_actor::Payer;
@@ -15,12 +14,6 @@ use crate::limits::{
     COSTLY_CALL, DEBT_RELIEF_DIVISOR, IDLE_HALF_LIVES, LATE_WORK_DIVISOR, MAX_ACCOUNT_BYTES,
     MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US, MAX_WINDOW_US, WAITING_CALL_BYTES,
 };
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum AccountId {
-    Identity(Identity),
-    Address(IpAddr),
-}
 
 pub(super) struct Account<T> {
     waiting: VecDeque<Waiting<T>>,
@@ -57,12 +50,6 @@ pub(super) struct Waiting<T> {
     pub since: Moment,
     /// The work that its account had waited for by then.
     pub waited_before: Duration,
-}
-
-impl AccountId {
-    pub(super) fn of(payer: &Payer) -> Self {
-        (payer.address).map_or(Self::Identity(payer.caller), Self::Address)
-    }
 }
 
 impl<T> Waiting<T> {
@@ -218,7 +205,7 @@ impl<T: PartialEq> Account<T> {
         let place = Place {
             rank: self.used + extra,
             since: first.since,
-            account: AccountId::of(&first.payer),
+            account: first.payer.share(),
             extra,
         };
         Some((first.payer.reducer, place))

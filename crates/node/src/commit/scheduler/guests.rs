@@ -7,10 +7,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use reprise_actor::Payer;
+use reprise_limits::ShareId;
 use reprise_types::{Identity, Moment};
 use rustc_hash::FxHashMap;
-
-use super::account::AccountId;
 
 #[derive(Default)]
 pub(super) struct Guests(FxHashMap<Identity, Guest>);
@@ -34,7 +33,7 @@ impl Guests {
         &mut self,
         payer: &Payer,
         memory: Duration,
-        is_waiting_in: impl FnOnce(AccountId) -> bool,
+        is_waiting_in: impl FnOnce(ShareId) -> bool,
         now: Moment,
     ) -> bool {
         let guest = self.0.entry(payer.caller).or_default();
@@ -46,8 +45,8 @@ impl Guests {
         guest.address = Some(address);
         let has_passed = guest.passed_at.is_some_and(|at| now < at + memory);
         let present = match guest.has_own_account {
-            true => AccountId::Identity(payer.caller),
-            false => AccountId::Address(address),
+            true => ShareId::Identity(payer.caller),
+            false => ShareId::Address(address),
         };
         if has_passed != guest.has_own_account && !is_waiting_in(present) {
             guest.has_own_account = has_passed;

@@ -26,11 +26,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_actor::{Payer, Timing};
+use reprise_limits::ShareId;
 use reprise_types::probe::reached;
 use reprise_types::{Identity, Moment, ReducerId};
 use rustc_hash::FxHashMap;
 
-use self::account::{Account, AccountId, Waiting};
+use self::account::{Account, Waiting};
 pub(crate) use self::cost::time_taken;
 use self::guests::Guests;
 use self::queue::{Place, Queue};
@@ -46,7 +47,7 @@ type Reducer = Option<ReducerId>;
 
 pub(crate) struct Scheduler<T> {
     max_wait: Duration,
-    accounts: FxHashMap<AccountId, Account<T>>,
+    accounts: FxHashMap<ShareId, Account<T>>,
     guests: Guests,
     queues: BTreeMap<Reducer, Queue>,
     /// The queues in which someone may be waiting.
@@ -126,8 +127,8 @@ impl<T: PartialEq> Scheduler<T> {
         }
         let cost = cost::of_time(timing, &Payer::new(player, None));
         let half_life = self.max_wait * HALF_LIFE_QUEUE_WAITS;
-        let address = self.guests.address_of(player).map(AccountId::Address);
-        for id in address.into_iter().chain([AccountId::Identity(player)]) {
+        let address = self.guests.address_of(player).map(ShareId::Address);
+        for id in address.into_iter().chain([ShareId::Identity(player)]) {
             let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
             account.age(half_life, now);
             account.owe_for_departure(cost.total, half_life);
@@ -137,7 +138,7 @@ impl<T: PartialEq> Scheduler<T> {
     /// The payer's next input is an arrival, which pays for the departures before it.
     pub(crate) fn note_arrival(&mut self, payer: &Payer, now: Moment) {
         let half_life = self.max_wait * HALF_LIFE_QUEUE_WAITS;
-        let id = AccountId::of(payer);
+        let id = payer.share();
         if let Some(account) = self.accounts.get_mut(&id) {
             account.age(half_life, now);
             account.bill_departures(payer.reducer, half_life);
@@ -150,7 +151,7 @@ impl<T: PartialEq> Scheduler<T> {
     /// Takes a call with so many bytes of arguments. One that there is no room for is given back,
     /// as is a repeat of the call that its account is waiting on.
     pub(crate) fn add(&mut self, call: T, payer: Payer, bytes: usize, now: Moment) -> Option<T> {
-        let id = AccountId::of(&payer);
+        let id = payer.share();
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
         account.age(self.max_wait * HALF_LIFE_QUEUE_WAITS, now);
         if let Some((reducer, _)) = account.place() {
@@ -186,7 +187,7 @@ impl<T: PartialEq> Scheduler<T> {
             prepaid,
             is_heavy,
         } = grant;
-        let id = AccountId::of(&payer);
+        let id = payer.share();
         let mut cost = cost::of_time(timing.unwrap_or_default(), &payer);
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
@@ -215,7 +216,7 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Takes away a place that allowed for a much lower price, since those behind it would wait while
     /// the account saves up. Returns whether it did.
-    fn vacate_if_dearer(&mut self, id: AccountId) -> bool {
+    fn vacate_if_dearer(&mut self, id: ShareId) -> bool {
         let account = self.account(id);
         let is_stale = |it: &(_, Place)| account.extra_price() > it.1.extra + MAX_HOLD_UP;
         let Some((reducer, place)) = account.place().filter(is_stale) else {
@@ -284,7 +285,7 @@ impl<T: PartialEq> Scheduler<T> {
     /// the cost of looping again for each other reducer that loops, up to the most that a usual cost can be.
     ///
     /// No one else does. A higher usual cost would shut those reducers for callers who have done nothing.
-    fn surcharge(&self, id: AccountId, cost: Duration, now: Moment) -> Duration {
+    fn surcharge(&self, id: ShareId, cost: Duration, now: Moment) -> Duration {
         if !self.accounts[&id].has_looped(now) {
             return Duration::ZERO;
         }
@@ -299,12 +300,12 @@ impl<T: PartialEq> Scheduler<T> {
         self.queues.entry(reducer).or_insert_with(new)
     }
 
-    fn account(&mut self, id: AccountId) -> &mut Account<T> {
+    fn account(&mut self, id: ShareId) -> &mut Account<T> {
         (self.accounts.get_mut(&id)).expect("an account is kept while it is in use")
     }
 
     /// Gives the account's next call a place, unless it must wait for those that are in flight.
-    fn enqueue(&mut self, id: AccountId, now: Moment) {
+    fn enqueue(&mut self, id: ShareId, now: Moment) {
         let max_wait = self.max_wait;
         while self.account(id).is_late(max_wait, now) {
             self.refuse_first(id, LEAST_RETRY_AFTER);
@@ -426,7 +427,7 @@ impl<T: PartialEq> Scheduler<T> {
         self.enqueue(place.account, now);
     }
 
-    fn refuse_first(&mut self, id: AccountId, retry_after: Duration) {
+    fn refuse_first(&mut self, id: ShareId, retry_after: Duration) {
         let waiting = self.account(id).pop();
         self.waiting_bytes -= waiting.size();
         (self.decisions).push(Decision::Refuse(waiting.call, waiting.payer, retry_after));

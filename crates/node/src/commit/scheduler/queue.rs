@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_limits::ShareId;
 use reprise_types::Moment;
 
-use super::account::AccountId;
 use super::usual_cost::UsualCost;
 use crate::limits::{CREDIT_BURST, MAX_HOLD_UP, MAX_USUAL_QUEUE_WAITS};
 
@@ -15,7 +15,7 @@ pub(super) struct Place {
     /// What the account will have used, once it has paid `extra`.
     pub rank: Duration,
     pub since: Moment,
-    pub account: AccountId,
+    pub account: ShareId,
     /// What its call costs beyond the usual.
     pub extra: Duration,
 }
@@ -116,7 +116,7 @@ impl Queue {
         now < self.looping_until
     }
 
-    pub(super) fn on_settled(&mut self, account: AccountId, cost: Option<Duration>) {
+    pub(super) fn on_settled(&mut self, account: ShareId, cost: Option<Duration>) {
         (self.is_untried, self.in_flight) = (false, self.in_flight - 1);
         if let Some(cost) = cost {
             self.usual_cost.add(account, cost);

@@ -6,17 +6,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::account::AccountId;
+use reprise_limits::ShareId;
+
 use crate::limits::{COST_SAMPLES, COSTLY_CALL, FIRST_USUAL_COST, LEAST_COST_SAMPLES};
 
 #[derive(Default)]
 pub(super) struct UsualCost {
     /// The latest first.
-    samples: VecDeque<(AccountId, Duration)>,
+    samples: VecDeque<(ShareId, Duration)>,
 }
 
 impl UsualCost {
-    pub(super) fn add(&mut self, account: AccountId, cost: Duration) {
+    pub(super) fn add(&mut self, account: ShareId, cost: Duration) {
         if let Some(latest) = self.samples.front_mut().filter(|it| it.0 == account) {
             latest.1 = cost;
             return;
