@@ -1,7 +1,7 @@
 //! The memory that all of a node's live queries share, whatever their worlds.
 
 use reprise_actor::limits::{SHARE_DIVISOR, reading_pool};
-use reprise_limits::{MemoryPool, Principal};
+use reprise_limits::MemoryPool;
 use reprise_query::{Lease, Memory, Watcher};
 
 use crate::limits::{
@@ -38,25 +38,22 @@ impl FeedPools {
 impl Memory for FeedPools {
     fn take(&self, watcher: Watcher, bytes: usize, is_modest: bool) -> Option<Lease> {
         let take_from = |pool: &MemoryPool| {
-            let mut permit = pool.open(principal_of(watcher));
+            let mut permit = pool.open(watcher.principal);
             (permit.try_resize(bytes)).then(|| Box::new(permit) as Lease)
         };
         let pools = [
             Some(&self.common),
             is_modest.then_some(&self.modest),
-            (!watcher.identity.is_guest()).then_some(&self.for_accounts),
+            (!watcher.identity().is_guest()).then_some(&self.for_accounts),
             Some(&self.reserve),
         ];
         pools.into_iter().flatten().find_map(take_from)
     }
 }
 
-pub(super) fn principal_of(watcher: Watcher) -> Principal {
-    Principal::new(watcher.identity, watcher.address)
-}
-
 #[cfg(test)]
 mod tests {
+    use reprise_limits::Principal;
     use reprise_types::Identity;
 
     use super::*;
@@ -66,8 +63,10 @@ mod tests {
     fn guest(number: u32) -> Watcher {
         Watcher {
             connection: number.into(),
-            identity: Identity::guest(number.into()),
-            address: Some(number.to_be_bytes().into()),
+            principal: Principal::new(
+                Identity::guest(number.into()),
+                Some(number.to_be_bytes().into()),
+            ),
         }
     }
 
@@ -100,8 +99,7 @@ mod tests {
     #[test]
     fn no_number_of_guests_takes_the_room_of_an_account() {
         let account = Watcher {
-            identity: Identity::account(1),
-            address: None,
+            principal: Identity::account(1).into(),
             ..guest(5000)
         };
         assert!(fits_after(5000, account, 24 << 20));

@@ -78,15 +78,15 @@ impl Feeds {
             comparisons: self.unindexed_comparisons(id),
             parties: payers.map(|it| it.accounts()[0]).collect(),
             audience: watchers().map(|it| it.accounts()[0]).collect(),
-            is_guests: watchers().all(|it| it.identity.is_guest()),
-            is_administrators: watchers().any(|it| it.identity.is_owner()),
+            is_guests: watchers().all(|it| it.identity().is_guest()),
+            is_administrators: watchers().any(|it| it.identity().is_owner()),
         }
     }
 }
 
 /// Takes from those who hold most, until there is room. No one loses anything unless that is enough.
 fn displace(mut held: Vec<Held>, newcomer: Watcher, wanted: usize) -> Option<Vec<FeedId>> {
-    let (party, is_guest) = (newcomer.accounts()[0], newcomer.identity.is_guest());
+    let (party, is_guest) = (newcomer.accounts()[0], newcomer.identity().is_guest());
     let sum = |held: &[Held], test: &dyn Fn(&Held) -> bool| -> usize {
         let chosen = held.iter().filter(|it| test(it));
         chosen.map(|it| it.comparisons).sum()

@@ -7,8 +7,8 @@
 //! is that player's [`Priority`], so those of the best are spared, up to half of the cost.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 
+use reprise_limits::{Principal, ShareId};
 use reprise_types::{Identity, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -22,9 +22,7 @@ pub struct Watcher {
     /// No two that are open have the same.
     pub connection: u64,
     /// The player.
-    pub identity: Identity,
-    /// Set if the player is to be counted together with the others of this address.
-    pub address: Option<IpAddr>,
+    pub principal: Principal,
 }
 
 /// Where the memory of feeds comes from.
@@ -64,8 +62,7 @@ struct Payer {
 /// What costs are added up by.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Account {
-    Address(IpAddr),
-    Player(Identity),
+    Share(ShareId),
     Connection(u64),
     /// A feed that was opened for no one in particular.
     Feed(FeedId),
@@ -89,13 +86,19 @@ pub(super) enum Scope {
 }
 
 impl Watcher {
+    /// The player's.
+    pub fn identity(self) -> Identity {
+        self.principal.identity()
+    }
+
     /// The wider first. An administrator's connections may each serve someone else.
     pub(super) fn accounts(self) -> [Account; 2] {
-        let own = match self.identity.is_owner() {
+        let own = match self.principal.is_administrator() {
             true => Account::Connection(self.connection),
-            false => Account::Player(self.identity),
+            false => Account::Share(ShareId::Identity(self.identity())),
         };
-        [self.address.map_or(own, Account::Address), own]
+        let address = self.principal.address().map(ShareId::Address);
+        [address.map_or(own, Account::Share), own]
     }
 }
 
@@ -107,7 +110,7 @@ impl Watchers {
     pub(super) fn add(&mut self, watcher: Watcher, feed: &mut Feed) {
         self.arrivals += 1;
         let priority = Priority {
-            is_guest: watcher.identity.is_guest(),
+            is_guest: watcher.identity().is_guest(),
             session: 0,
             arrival: self.arrivals,
         };
@@ -203,7 +206,7 @@ impl Watchers {
             parties(id).for_each(|it| *totals.entry(it).or_default() += share);
         }
         let mut connections = FxHashMap::<Account, usize>::default();
-        for (watcher, ..) in self.all.values().filter(|it| !it.0.identity.is_owner()) {
+        for (watcher, ..) in self.all.values().filter(|it| !it.0.identity().is_owner()) {
             *connections.entry(watcher.accounts()[0]).or_default() += 1;
         }
         let is_over = |it| (connections.get(&it)).is_some_and(|&count| totals[&it] > enough(count));

@@ -5,6 +5,7 @@ use std::sync::Mutex;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use reprise_limits::Principal;
 use reprise_query::{
     Budget, ChangeLog, Event, FeedId, Feeds, History, Lease, Memory, Passage, Watcher, merge_delta,
 };
@@ -72,8 +73,10 @@ fn giving_up_on_some_feeds_leaves_the_others_exact() {
                         (dice.random_range(0..8), watch.of(viewer, &story.world));
                     let watcher = Watcher {
                         connection,
-                        identity: Identity::guest(connection.into()),
-                        address: Some([192, 0, 2, connection as u8 % 3].into()),
+                        principal: Principal::new(
+                            Identity::guest(connection.into()),
+                            Some([192, 0, 2, connection as u8 % 3].into()),
+                        ),
                     };
                     if let Ok(feed) = feeds.open_for(watcher, watch.query.clone()) {
                         let view = story.expected(&watch, story.events.len());

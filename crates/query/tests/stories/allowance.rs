@@ -21,7 +21,7 @@ fn filled(count: u32, watcher: fn(u32) -> Watcher) -> Game {
 
 /// The feeds that gave way to a newcomer's query, or `None` if it was refused.
 fn displaced_by(game: &mut Game, newcomer: Watcher, number: u32) -> Option<Vec<FeedId>> {
-    let query = game.live(newcomer.identity, &unindexed(1000 + number));
+    let query = game.live(newcomer.identity(), &unindexed(1000 + number));
     let opened = game.feeds.open_for(newcomer, query);
     let displaced = game.feeds.take_displaced().unwrap_or_default();
     assert!(opened.is_ok() || displaced.is_empty());
@@ -58,7 +58,7 @@ fn guests_take_no_more_than_half_from_accounts_and_nothing_from_an_administrator
     assert_eq!(guests.count(), 64);
 
     let mut game = filled(1, |it| Watcher {
-        identity: Identity::OWNER,
+        principal: Identity::OWNER.into(),
         ..proxied(it)
     });
     assert_eq!(displaced_by(&mut game, account(0), 0), None);
@@ -75,7 +75,7 @@ fn queries_that_a_crowd_shares_do_not_give_way_to_one_guest() {
 #[test]
 fn a_hoarder_who_gives_way_does_not_take_along_one_whose_query_comes_to_theirs() {
     let owner = Watcher {
-        identity: Identity::OWNER,
+        principal: Identity::OWNER.into(),
         ..proxied(50)
     };
     for honest in [proxied(50), account(50), owner] {
@@ -99,7 +99,7 @@ fn a_query_that_another_came_to_first_still_counts_against_the_allowance() {
     let is_admitted = |&number: &u32| {
         let plain = unindexed(number);
         let [counting, plain] =
-            [plain.replace('*', "COUNT(*)"), plain].map(|it| game.live(guest.identity, &it));
+            [plain.replace('*', "COUNT(*)"), plain].map(|it| game.live(guest.identity(), &it));
         let counting = game.feeds.open_for(guest, counting).unwrap();
         tick(&mut game, 1);
         let plain = game.feeds.open_for(guest, plain);

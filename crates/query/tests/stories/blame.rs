@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use reprise_limits::Principal;
 use reprise_query::limits::MAX_UPDATES_WHEN_BEHIND;
 use reprise_query::{FeedChanges, FeedId, Feeds, Lease, Memory, Watcher};
 use reprise_types::{Identity, Type, Visibility};
@@ -16,13 +17,15 @@ pub(crate) const LEADERBOARD: &str = "SELECT * FROM monster ORDER BY x DESC LIMI
 pub(crate) fn guest(number: u32, address: u8) -> Watcher {
     Watcher {
         connection: number.into(),
-        identity: Identity::guest(number.into()),
-        address: Some(IpAddr::from([192, 0, 2, address])),
+        principal: Principal::new(
+            Identity::guest(number.into()),
+            Some(IpAddr::from([192, 0, 2, address])),
+        ),
     }
 }
 
 pub(crate) fn watch(game: &mut Game, watcher: Watcher, sql: &str) -> FeedId {
-    let query = game.live(watcher.identity, sql);
+    let query = game.live(watcher.identity(), sql);
     game.feeds.open_for(watcher, query).unwrap()
 }
 
@@ -212,7 +215,7 @@ fn a_restless_member_of_a_large_group_has_no_one_given_up_on() {
     let rule = Visibility::Rule(rule.to_owned());
     (schema.tables).push(table("purse", rule, &columns, &[&[0], &[1]]));
     let mut game = Game::with_schema(schema);
-    let name = |number| guest(number, 1).identity.to_string();
+    let name = |number| guest(number, 1).identity().to_string();
     (0..=1000).for_each(|it| game.put("member", json!([name(it), 1])));
     game.put("purse", json!([7, name(0)]));
     game.commit();

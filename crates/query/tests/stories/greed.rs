@@ -46,7 +46,7 @@ fn a_slow_machine_closes_none_of_an_honest_crowd() {
         (5000, |n| guest(n, (n % 20) as u8)),
         (1024, |_| account(1)),
         (5000, |n| Watcher {
-            identity: Identity::OWNER,
+            principal: Identity::OWNER.into(),
             ..proxied(n / 1000)
         }),
     ];

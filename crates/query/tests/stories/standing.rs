@@ -1,5 +1,6 @@
 //! Guests are free, but they cannot be accounts, or have come before those who were there first.
 
+use reprise_limits::Principal;
 use reprise_query::{FeedId, Watcher};
 use reprise_types::{Identity, SessionId};
 use serde_json::json;
@@ -11,14 +12,13 @@ use crate::game::{Game, told};
 pub(crate) fn proxied(number: u32) -> Watcher {
     Watcher {
         connection: number.into(),
-        identity: Identity::guest(number.into()),
-        address: None,
+        principal: Identity::guest(number.into()).into(),
     }
 }
 
 pub(crate) fn account(number: u32) -> Watcher {
     Watcher {
-        identity: Identity::account(u128::from(number) << 2),
+        principal: Identity::account(u128::from(number) << 2).into(),
         ..proxied(number)
     }
 }
@@ -70,7 +70,7 @@ fn nor_an_older_guest_who_comes_back_after_them_in_a_failover() {
 
 fn at_one_address(number: u32) -> Watcher {
     Watcher {
-        address: Some([192, 0, 2, 1].into()),
+        principal: Principal::new(Identity::guest(number.into()), Some([192, 0, 2, 1].into())),
         ..proxied(number)
     }
 }

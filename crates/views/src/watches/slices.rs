@@ -13,7 +13,6 @@ use reprise_types::Identity;
 use super::Watches;
 use crate::laps::work_of;
 use crate::limits::{CLOSED_BYTES_PER_SLICE, LAP_ROWS};
-use crate::memory::principal_of;
 
 #[derive(Default)]
 pub(super) struct Slices {
@@ -48,8 +47,7 @@ impl Early {
 pub(super) fn watcher_of(watch: &Watch) -> Watcher {
     Watcher {
         connection: watch.ticket.0,
-        identity: watch.viewer.identity(),
-        address: watch.viewer.address(),
+        principal: watch.viewer,
     }
 }
 
@@ -119,7 +117,7 @@ impl Watches {
     }
 
     pub(crate) fn release(&mut self, ticket: Ticket, feeds: &[FeedId]) {
-        let Some(principal) = self.feeds.watcher(ticket.0).map(principal_of) else {
+        let Some(principal) = self.feeds.watcher(ticket.0).map(|it| it.principal) else {
             return;
         };
         self.held[usize::from(ticket.gateway().0)] -= feeds.len();
