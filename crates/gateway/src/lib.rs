@@ -50,7 +50,7 @@ use self::connection::Connection;
 use self::heartbeat::Heartbeats;
 use self::leases::Leases;
 use self::planning::Planning;
-use self::requests::{Arrivals, PendingRequest, RequestPool};
+use self::requests::{Arrivals, PendingRequest, RequestPools};
 use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::unsent::InSockets;
@@ -78,7 +78,7 @@ pub struct Gateway {
     resumable: BTreeSet<Ticket>,
     pending_requests: BTreeMap<Ticket, PendingRequest>,
     shares: Vec<requests::Share>,
-    request_room: RequestPool,
+    request_pools: RequestPools,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
@@ -202,7 +202,7 @@ impl Gateway {
             resumable: BTreeSet::new(),
             pending_requests: BTreeMap::new(),
             shares: Vec::new(),
-            request_room: RequestPool::default(),
+            request_pools: RequestPools::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             planning: Planning::default(),

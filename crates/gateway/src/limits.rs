@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use reprise_limits::{Overdraft, PoolLimits, Share};
+
 /// A gateway's unanswered calls to one world.
 pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 /// The bytes of their arguments.
@@ -20,8 +22,11 @@ pub(crate) const FEW_CALLS: usize = 16;
 pub(crate) const SHED_DIVISOR: usize = 4;
 /// A gateway's unanswered HTTP requests and queries.
 pub(crate) const MAX_PENDING_REQUESTS: usize = 1 << 13;
-/// The memory of their plans, types and packed rows, beside the last one that was let in...
-pub(crate) const MAX_LARGE_REQUEST_BYTES: usize = 128 << 20;
+/// The memory of their plans, types and packed rows, of which a share may take more while it holds less than is free...
+pub(crate) const LARGE_REQUESTS: PoolLimits = PoolLimits {
+    overdraft: Overdraft::Anyone,
+    ..PoolLimits::new(128 << 20, Share::PartOfFree(1))
+};
 /// ...for those that take more than this.
 pub(crate) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// The memory of the plans of one connection's live queries.

@@ -24,7 +24,7 @@ impl Gateway {
         ticket: Ticket,
         pending: &PendingRequest,
     ) -> Stepped {
-        let packed = self.pack_call(world, ticket, pending);
+        let packed = self.pack_call(world, pending);
         let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
 
         // All HTTP calls count as one sender's, since a sender can make them on any gateway.
@@ -78,7 +78,7 @@ impl Gateway {
 
         // A repeat of the earlier attempt may be answered too, and may run if its module comes back.
         let ticket = self.issue_ticket(0);
-        let packed = match self.pack_call(world, ticket, &pending) {
+        let packed = match self.pack_call(world, &pending) {
             Err(error) if error.code != ErrorCode::Overloaded => {
                 Ok((Packing::NoLongerFit(brief(error)), Type::UNIT))
             }
@@ -93,7 +93,7 @@ impl Gateway {
         self.act_on(ticket, pending, stepped);
     }
 
-    fn pack_call(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Packed {
+    fn pack_call(&mut self, world: WorldId, pending: &PendingRequest) -> Packed {
         let RequestKind::Call {
             reducer: name,
             arguments,
@@ -110,7 +110,7 @@ impl Gateway {
             arguments: json::pack_arguments_text(reducer, arguments)?,
         };
         let bytes = call.arguments.len() + reducer.returns.footprint();
-        self.take_room(world, ticket, pending, bytes)?;
+        self.take_room(world, pending, bytes)?;
         let call = call.signed(self.routes.get(world).signatures[usize::from(id.0)]);
         Ok((Packing::Call(call), reducer.returns.clone()))
     }

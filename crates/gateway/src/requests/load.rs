@@ -20,7 +20,7 @@ impl Gateway {
         pending: &PendingRequest,
         sent: (&str, &[u8], bool),
     ) -> Stepped {
-        let packed = self.pack_import(world, ticket, pending, sent);
+        let packed = self.pack_import(world, pending, sent);
         let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
         self.propose_packed(world, ticket, pending, packed)
     }
@@ -28,7 +28,6 @@ impl Gateway {
     fn pack_import(
         &mut self,
         world: WorldId,
-        ticket: Ticket,
         pending: &PendingRequest,
         (name, rows, is_whole): (&str, &[u8], bool),
     ) -> Packed {
@@ -41,7 +40,7 @@ impl Gateway {
         let rows = json::pack_rows_text(&table.columns, rows, MAX_IMPORT_BYTES)?;
         let row_bytes = rows.iter().map(|row| size_of_val(row) + row.len());
         let column_bytes = table.columns.iter().map(Field::footprint);
-        self.take_room(world, ticket, pending, row_bytes.chain(column_bytes).sum())?;
+        self.take_room(world, pending, row_bytes.chain(column_bytes).sum())?;
         let import = Import {
             table: name.to_owned(),
             columns: reprise_world::import_columns(&table.columns),

@@ -21,6 +21,7 @@ mod shares;
 mod steps;
 mod tokens;
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ use reprise_actor::{
     Awaited, Done, Effect, FleetRequest, Proposal, Request, RequestKind, Reservation, Ticket,
 };
 use reprise_auth::{Bearer, Need};
+use reprise_limits::PoolPermit;
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::probe::planted;
@@ -40,7 +42,7 @@ use serde_json::Value as Json;
 
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
-pub(super) use self::pool::RequestPool;
+pub(super) use self::pool::RequestPools;
 pub(crate) use self::shares::Share;
 use self::steps::Stepped;
 use super::{Gateway, describe};
@@ -86,6 +88,8 @@ pub(super) struct PendingRequest {
     earlier_key: Option<u128>,
     /// What it has read for it, which stops if the request ends first.
     awaited: Awaited,
+    /// What it holds for its plan, types or packed rows, if that is much.
+    memory: Cell<Option<PoolPermit<pool::RequestShare>>>,
     wait: Wait,
 }
 
@@ -228,6 +232,7 @@ impl Gateway {
             offered: None,
             earlier_key: None,
             awaited: Awaited::new(&self.process.unsent, principal),
+            memory: Cell::default(),
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);

@@ -260,7 +260,7 @@ impl Gateway {
             .query_with(sql, arguments, viewer);
         self.planning.end(query.as_ref().ok().map(Query::footprint));
         let query = Box::new(query?);
-        self.take_room(world, ticket, pending, query.footprint())?;
+        self.take_room(world, pending, query.footprint())?;
         let catalog_version = self.routes.get(world).catalog_version;
         Ok(self.ask(
             world,
