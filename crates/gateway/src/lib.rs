@@ -77,7 +77,6 @@ pub struct Gateway {
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     pending_requests: BTreeMap<Ticket, PendingRequest>,
-    shares: Vec<requests::Share>,
     request_pools: RequestPools,
     tickets_issued: u64,
     schedule: Schedule,
@@ -201,7 +200,6 @@ impl Gateway {
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
             pending_requests: BTreeMap::new(),
-            shares: Vec::new(),
             request_pools: RequestPools::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),

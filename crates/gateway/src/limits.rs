@@ -97,7 +97,7 @@ pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
 pub(crate) const QUIET_DELAYS: u32 = 2;
 /// The memory of the inputs that one issued token's HTTP requests wait on...
-pub(crate) const MAX_TOKEN_INPUT_BYTES: usize = 64 << 20;
+pub(crate) const TOKEN_INPUTS: PoolLimits = PoolLimits::new(usize::MAX, Share::Fixed(64 << 20));
 /// ...not counting those that take no more than this.
 pub(crate) const SMALL_INPUT_BYTES: usize = 8 << 10;
 /// The changed reducers that a gateway remembers for clients who have not said that they know of them.

@@ -17,7 +17,6 @@ mod publish;
 mod quotas;
 mod reads;
 mod responses;
-mod shares;
 mod steps;
 mod tokens;
 
@@ -43,7 +42,6 @@ use serde_json::Value as Json;
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
 pub(super) use self::pool::RequestPools;
-pub(crate) use self::shares::Share;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_PENDING_REQUESTS, PUBLISH_TIMEOUT};
@@ -90,6 +88,8 @@ pub(super) struct PendingRequest {
     awaited: Awaited,
     /// What it holds for its plan, types or packed rows, if that is much.
     memory: Cell<Option<PoolPermit<pool::RequestShare>>>,
+    /// The same for the input that it waits on, if its caller has an issued token.
+    input_memory: Cell<Option<PoolPermit>>,
     wait: Wait,
 }
 
@@ -232,6 +232,7 @@ impl Gateway {
             offered: None,
             earlier_key: None,
             awaited: Awaited::new(&self.process.unsent, principal),
+            input_memory: Cell::default(),
             memory: Cell::default(),
             wait: Wait::Result,
         };

@@ -1,17 +1,22 @@
 //! The memory that requests take beyond their bodies. A few bytes can ask for a long rule to be planned,
 //! a wide type to be copied, or many fields to be filled in.
+//!
+//! An input too may take far more than the request that it came from, since a row takes dozens of bytes however
+//! short it is. So an issued token has only so much for the inputs that it waits on, though always enough for one.
 
 use reprise_actor::RequestKind;
-use reprise_limits::{MemoryPool, Principal};
-use reprise_types::{Error, ErrorCode, Identity, WorldId};
+use reprise_limits::{Class, MemoryPool, Principal};
+use reprise_types::input::Action;
+use reprise_types::{Error, ErrorCode, Identity, WorldId, wire};
 
 use super::PendingRequest;
 use crate::Gateway;
-use crate::limits::{LARGE_REQUESTS, SMALL_REQUEST_BYTES};
+use crate::limits::{LARGE_REQUESTS, SMALL_INPUT_BYTES, SMALL_REQUEST_BYTES, TOKEN_INPUTS};
 
 /// A gateway's memory for its pending requests.
 pub(crate) struct RequestPools {
     large: MemoryPool<RequestShare>,
+    token_inputs: MemoryPool,
 }
 
 /// Those who have one share between them. A guest can keep queries waiting at will, which must cost no one a call.
@@ -26,6 +31,7 @@ impl Default for RequestPools {
     fn default() -> Self {
         Self {
             large: MemoryPool::new(LARGE_REQUESTS),
+            token_inputs: MemoryPool::new(TOKEN_INPUTS),
         }
     }
 }
@@ -54,6 +60,29 @@ impl Gateway {
         Ok(())
     }
 
+    /// The same for the input that it is about to propose.
+    pub(super) fn take_share(
+        &self,
+        pending: &PendingRequest,
+        action: &Action,
+    ) -> Result<(), Error> {
+        let caller = Principal::from(pending.caller);
+        if caller.class() != Class::Token {
+            return Ok(());
+        }
+        let bytes = wire::Size::of(action).decoded_bytes();
+        if bytes <= SMALL_INPUT_BYTES {
+            return Ok(());
+        }
+        pending.input_memory.set(None);
+        let mut permit = self.request_pools.token_inputs.open(caller);
+        if !permit.try_resize(bytes) && !permit.resize_if_alone(bytes) {
+            return Err(self.overloaded("this token has too many large requests waiting"));
+        }
+        pending.input_memory.set(Some(permit));
+        Ok(())
+    }
+
     fn overloaded(&self, reason: &str) -> Error {
         let wait = self.process.config.tuning.input_retry;
         ErrorCode::Overloaded.because(reason).retry_after(wait)
@@ -62,8 +91,6 @@ impl Gateway {
 
 #[cfg(test)]
 mod tests {
-    use reprise_limits::Class;
-
     use super::*;
 
     #[test]

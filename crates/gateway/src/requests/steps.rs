@@ -305,7 +305,7 @@ impl Gateway {
             return self.any_voter(pending.world).map(Step::Redirect);
         }
         (self.routes.get(world)).check_room(0, 0, &self.process.config.tuning)?;
-        self.take_share(ticket, pending, &action)?;
+        self.take_share(pending, &action)?;
         let payer = self.payer(world, pending, &action);
 
         // Without the client's key, one of our own still makes our own retries safe.
