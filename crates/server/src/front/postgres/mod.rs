@@ -18,12 +18,12 @@ use pgwire::messages::startup::{
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
 };
+use reprise_limits::PoolPermit;
 use reprise_node::RequestKind;
 use reprise_types::{Error, ErrorCode};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
-use self::places::Place;
 pub(crate) use self::places::Places;
 use self::session::Session;
 use self::statement::Reader;
@@ -133,7 +133,7 @@ async fn sign_in<'a>(
     front: &'a Front,
     visit: &'a Visit,
     claim: Claim,
-) -> Result<(Reader<'a>, Option<Place<'a>>), Error> {
+) -> Result<(Reader<'a>, Option<PoolPermit>), Error> {
     let (world, password) = claim?;
     let (bearer, token) = front.identify(Ok(&password), visit)?;
     let reader = Reader {
