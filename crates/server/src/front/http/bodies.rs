@@ -5,12 +5,12 @@
 //! that has been arriving for longest makes room, so holding room by sending slowly gains nothing.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reprise_limits::{Class, MemoryPool, PoolLimits, PoolPermit, Share};
 use reprise_types::{Error, ErrorCode, Identity};
 use tokio::time::Instant;
 
@@ -20,26 +20,34 @@ use crate::limits::{
 };
 
 /// The large bodies that a node holds.
-#[derive(Default)]
 pub(super) struct Bodies {
-    book: Mutex<Book>,
+    of_players: MemoryPool,
+    of_administrators: MemoryPool,
+    arriving: Mutex<Arriving>,
     next_number: AtomicU64,
 }
 
-#[derive(Default)]
-struct Book {
-    /// The oldest first. The bytes are here, so that taking a body's room frees its memory too.
-    arriving: BTreeMap<u64, (Identity, Vec<u8>)>,
-    by_caller: BTreeMap<Identity, usize>,
-    of_players: usize,
-}
+/// By number, so the oldest is first. The bytes are here, so that taking a body's room frees its memory too.
+type Arriving = BTreeMap<u64, (PoolPermit, Vec<u8>)>;
 
 /// One request's body. Once it is whole, it is charged for until this is dropped.
 pub(super) struct Body {
     bodies: Arc<Bodies>,
     caller: Identity,
     number: u64,
-    whole_bytes: AtomicUsize,
+    whole: Mutex<PoolPermit>,
+}
+
+impl Default for Bodies {
+    fn default() -> Self {
+        let pool = |size, each| MemoryPool::new(PoolLimits::new(size, Share::Fixed(each)));
+        Self {
+            of_players: pool(ALL_PLAYERS_BODY_BYTES, PLAYER_BODY_BYTES),
+            of_administrators: pool(usize::MAX, ADMINISTRATOR_BODY_BYTES),
+            arriving: Mutex::default(),
+            next_number: AtomicU64::new(0),
+        }
+    }
 }
 
 impl Bodies {
@@ -48,49 +56,54 @@ impl Bodies {
             bodies: self.clone(),
             caller,
             number: self.next_number.fetch_add(1, Relaxed),
-            whole_bytes: AtomicUsize::new(0),
+            whole: Mutex::new(self.open(caller)),
         })
+    }
+
+    fn open(&self, caller: Identity) -> PoolPermit {
+        match caller.is_owner() {
+            true => self.of_administrators.open(caller.into()),
+            false => self.of_players.open(caller.into()),
+        }
     }
 }
 
 impl Body {
     /// Keeps the part that begins at `offset`, counted from the end of what is free of charge.
     fn keep(&self, offset: usize, part: &[u8]) -> Result<(), Error> {
-        let mut book = self.bodies.book.lock();
-        if offset == 0 {
-            book.arriving.insert(self.number, (self.caller, Vec::new()));
-        }
-        if book.arriving.contains_key(&self.number) && !book.make_room(self.caller, part.len()) {
-            book.abandon(self.number);
-        }
-        let (_, bytes) = book.arriving.get_mut(&self.number).ok_or_else(crowded)?;
+        let mut arriving = self.bodies.arriving.lock();
+        let (mut permit, mut bytes) = match offset {
+            0 => (self.bodies.open(self.caller), Vec::new()),
+            _ => arriving.remove(&self.number).ok_or_else(crowded)?,
+        };
+        make_room(&mut permit, part.len(), &mut arriving, self.number)?;
         bytes.extend_from_slice(part);
-        book.charge(self.caller, part.len());
+        arriving.insert(self.number, (permit, bytes));
         Ok(())
     }
 
     /// Takes the parts that were kept, of which there must be some.
     fn finish(&self) -> Result<Vec<u8>, Error> {
-        let taken = self.bodies.book.lock().arriving.remove(&self.number);
-        let (_, bytes) = taken.ok_or_else(crowded)?;
-        self.whole_bytes.store(bytes.len(), Relaxed);
+        let taken = self.bodies.arriving.lock().remove(&self.number);
+        let (permit, bytes) = taken.ok_or_else(crowded)?;
+        *self.whole.lock() = permit;
         Ok(bytes)
     }
 
     /// Charges for what the body has been decoded to, which may be dozens of times its size. A
     /// request that is its caller's only one always has room.
     pub(super) fn grow(&self, bytes: usize) -> Result<(), Error> {
-        if bytes <= SMALL_BODY_BYTES {
+        let mut whole = self.whole.lock();
+        let total = whole.bytes() + bytes;
+        if bytes <= SMALL_BODY_BYTES || whole.resize_if_alone(total) {
             return Ok(());
         }
-        let mut book = self.bodies.book.lock();
-        let held = *book.by_caller.get(&self.caller).unwrap_or(&0);
-        if held > self.whole_bytes.load(Relaxed) && !book.make_room(self.caller, bytes) {
-            return Err(crowded());
-        }
-        book.charge(self.caller, bytes);
-        self.whole_bytes.fetch_add(bytes, Relaxed);
-        Ok(())
+        make_room(
+            &mut whole,
+            bytes,
+            &mut self.bodies.arriving.lock(),
+            u64::MAX,
+        )
     }
 
     pub(super) fn caller(&self) -> Identity {
@@ -99,53 +112,32 @@ impl Body {
 
     /// Whether it is charged for.
     pub(super) fn is_large(&self) -> bool {
-        self.whole_bytes.load(Relaxed) > 0
+        self.whole.lock().bytes() > 0
     }
 }
 
 impl Drop for Body {
     fn drop(&mut self) {
-        let mut book = self.bodies.book.lock();
-        book.abandon(self.number);
-        book.refund(self.caller, *self.whole_bytes.get_mut());
+        self.bodies.arriving.lock().remove(&self.number);
     }
 }
 
-impl Book {
-    fn make_room(&mut self, caller: Identity, bytes: usize) -> bool {
-        let own = self.by_caller.get(&caller).unwrap_or(&0) + bytes;
-        if caller.is_owner() {
-            return caller == Identity::OWNER || own <= ADMINISTRATOR_BODY_BYTES;
-        }
-        while own <= PLAYER_BODY_BYTES && self.of_players + bytes > ALL_PLAYERS_BODY_BYTES {
-            match self.arriving.iter().find(|(_, (by, _))| !by.is_owner()) {
-                Some((&oldest, _)) => self.abandon(oldest),
-                None => return false,
-            }
-        }
-        own <= PLAYER_BODY_BYTES
+/// Adds `more` to a permit. If that is within a player's allowance, players' bodies that began before
+/// `number` are dropped until it fits.
+fn make_room(
+    permit: &mut PoolPermit,
+    more: usize,
+    arriving: &mut Arriving,
+    number: u64,
+) -> Result<(), Error> {
+    let is_players = |it: &PoolPermit| matches!(it.class(), Class::Account | Class::Guest);
+    while !permit.try_resize(permit.bytes() + more) {
+        let may_evict = is_players(permit) && permit.held_by_share() + more <= PLAYER_BODY_BYTES;
+        let mut older = arriving.range(..number).filter(|(_, it)| is_players(&it.0));
+        let (&oldest, _) = older.next().filter(|_| may_evict).ok_or_else(crowded)?;
+        arriving.remove(&oldest);
     }
-
-    fn abandon(&mut self, number: u64) {
-        if let Some((caller, bytes)) = self.arriving.remove(&number) {
-            self.refund(caller, bytes.len());
-        }
-    }
-
-    fn charge(&mut self, caller: Identity, bytes: usize) {
-        *self.by_caller.entry(caller).or_default() += bytes;
-        self.of_players += if caller.is_owner() { 0 } else { bytes };
-    }
-
-    fn refund(&mut self, caller: Identity, bytes: usize) {
-        if let Entry::Occupied(mut own) = self.by_caller.entry(caller) {
-            *own.get_mut() -= bytes;
-            if *own.get() == 0 {
-                own.remove();
-            }
-        }
-        self.of_players -= if caller.is_owner() { 0 } else { bytes };
-    }
+    Ok(())
 }
 
 /// Collects a body as it arrives. A small one never touches what the requests share.
@@ -255,7 +247,7 @@ mod tests {
                 .all(|(place, is_lost)| is_lost == (place == 0))
         );
 
-        let book = bodies.book.lock();
-        assert!(book.of_players == 0 && book.by_caller.is_empty() && book.arriving.is_empty());
+        let pools = [&bodies.of_players, &bodies.of_administrators];
+        assert!(pools.iter().all(|it| it.taken() == 0) && bodies.arriving.lock().is_empty());
     }
 }
