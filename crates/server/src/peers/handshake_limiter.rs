@@ -5,21 +5,29 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::time::Duration;
 
+use reprise_limits::RateLimiter;
 use reprise_types::{Moment, NodeId};
 
 use crate::front::address_limiter::subscriber;
 use crate::limits::{STRANGER_BURST, STRANGER_INTERVAL, STRANGER_SHARES};
 
-#[derive(Default)]
 pub(super) struct HandshakeLimiter {
     /// Where each node last proved itself from.
     known: BTreeMap<NodeId, IpAddr>,
-    /// When the handshakes that have been granted will have been paid for.
-    paid_at: Moment,
-    /// The same for each address that still owes. Only a handshake adds one, so they are few.
-    owing: BTreeMap<IpAddr, Moment>,
+    all: RateLimiter<()>,
+    by_address: RateLimiter<IpAddr>,
+}
+
+impl Default for HandshakeLimiter {
+    fn default() -> Self {
+        let burst = STRANGER_INTERVAL * STRANGER_BURST;
+        Self {
+            known: BTreeMap::new(),
+            all: RateLimiter::new(burst - STRANGER_INTERVAL),
+            by_address: RateLimiter::new(burst - STRANGER_INTERVAL * STRANGER_SHARES),
+        }
+    }
 }
 
 impl HandshakeLimiter {
@@ -33,14 +41,12 @@ impl HandshakeLimiter {
             return true;
         }
         let address = subscriber(address.to_canonical());
-        let own = self.owing.get(&address).copied().unwrap_or(now);
-        let span = STRANGER_INTERVAL * STRANGER_BURST;
-        let has_room = self.paid_at.max(own) < now + span;
+        let has_room =
+            self.all.wait((), now).is_zero() && self.by_address.wait(address, now).is_zero();
         if has_room {
-            let later = |paid_at: Moment, price: Duration| paid_at.max(now) + price;
-            self.paid_at = later(self.paid_at, STRANGER_INTERVAL);
-            self.owing.retain(|_, paid_at| *paid_at > now);
-            (self.owing).insert(address, later(own, STRANGER_INTERVAL * STRANGER_SHARES));
+            self.all.charge((), STRANGER_INTERVAL, now);
+            self.by_address
+                .charge(address, STRANGER_INTERVAL * STRANGER_SHARES, now);
         }
         has_room
     }
@@ -48,6 +54,8 @@ impl HandshakeLimiter {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
