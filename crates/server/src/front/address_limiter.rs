@@ -3,7 +3,6 @@
 //! It may have so many connections, and so many *arrivals* a second: a new connection, a request
 //! with no token, or one with a bad token. Each of those costs the node far more than its sender.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,6 +10,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use parking_lot::Mutex;
+use reprise_limits::{Meter, RateLimiter};
 use reprise_types::{Error, ErrorCode, Moment};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,41 +35,43 @@ pub(crate) struct AddressLimiter {
     /// A permit for each connection, so that the log is never short of a file.
     sockets: Arc<Semaphore>,
     most_sockets: usize,
-    book: Mutex<Book>,
+    arrivals: Arc<Mutex<RateLimiter<IpAddr>>>,
     refused: AtomicU64,
 }
 
-#[derive(Default)]
-struct Book {
-    /// Strangers choose the keys, so it keeps the hasher that they cannot predict.
-    tabs: HashMap<IpAddr, Arc<TokenBucket>>,
-    /// The number of tabs at which those that are settled are next dropped.
-    sweep_length: usize,
-}
-
-/// Each of an address's connections holds one reference to this.
-struct TokenBucket {
+/// The address that a connection comes from.
+struct Source {
     address: IpAddr,
-    cost: Duration,
-    paid_at: Mutex<Moment>,
+    arrivals: Arc<Mutex<RateLimiter<IpAddr>>>,
+    arrival_cost: Duration,
+    /// Each of the address's connections holds one, so that they can be counted.
+    meter: Meter,
 }
 
 /// Counts one connection, until it is dropped.
 pub(crate) struct Visit {
-    tab: Option<Arc<TokenBucket>>,
+    /// `None` if its address is trusted.
+    source: Option<Source>,
     _socket: OwnedSemaphorePermit,
     pub(crate) unread: Unread,
+}
+
+impl AddressLimits {
+    fn arrival_cost(&self) -> Duration {
+        Duration::from_secs(1) / self.arrivals_per_s
+    }
 }
 
 impl AddressLimiter {
     pub(crate) fn new(limits: AddressLimits, sockets: usize) -> Self {
         let most_sockets = sockets.min(Semaphore::MAX_PERMITS);
+        let tolerance = limits::ARRIVAL_BURST.saturating_sub(limits.arrival_cost());
         Self {
             limits,
             sockets: Arc::new(Semaphore::new(most_sockets)),
             most_sockets,
             refused: AtomicU64::new(0),
-            book: Mutex::default(),
+            arrivals: Arc::new(Mutex::new(RateLimiter::new(tolerance))),
         }
     }
 
@@ -105,45 +107,26 @@ impl AddressLimiter {
             return Some(Visit::new(None, _socket));
         }
 
-        let tab = self
-            .book
-            .lock()
-            .tab(subscriber(address), &self.limits, now)?;
-        let visit = Visit::new(Some(tab), _socket);
+        let address = subscriber(address);
+        let source = Source {
+            address,
+            arrivals: self.arrivals.clone(),
+            arrival_cost: self.limits.arrival_cost(),
+            meter: self.arrivals.lock().meter(address, now),
+        };
+        (source.meter.others() < self.limits.connections).then_some(())?;
+        let visit = Visit::new(Some(source), _socket);
         visit.check(now).ok()?;
         visit.charge(now);
         Some(visit)
     }
 }
 
-impl Book {
-    /// `None` if the address has all the connections that it may.
-    fn tab(
-        &mut self,
-        address: IpAddr,
-        limits: &AddressLimits,
-        now: Moment,
-    ) -> Option<Arc<TokenBucket>> {
-        if self.tabs.len() > self.sweep_length {
-            (self.tabs).retain(|_, tab| Arc::strong_count(tab) > 1 || *tab.paid_at.lock() > now);
-            self.sweep_length = self.tabs.len() * 2;
-        }
-        let tab = self.tabs.entry(address).or_insert_with(|| {
-            Arc::new(TokenBucket {
-                address,
-                cost: Duration::from_secs(1) / limits.arrivals_per_s,
-                paid_at: Mutex::new(now),
-            })
-        });
-        (Arc::strong_count(tab) <= limits.connections).then(|| tab.clone())
-    }
-}
-
 impl Visit {
-    fn new(tab: Option<Arc<TokenBucket>>, _socket: OwnedSemaphorePermit) -> Self {
+    fn new(source: Option<Source>, _socket: OwnedSemaphorePermit) -> Self {
         let unread = Unread::default();
         Self {
-            tab,
+            source,
             _socket,
             unread,
         }
@@ -151,7 +134,7 @@ impl Visit {
 
     /// Where it comes from, unless that address is trusted to speak for many.
     pub(crate) fn address(&self) -> Option<IpAddr> {
-        self.tab.as_ref().map(|tab| tab.address)
+        self.source.as_ref().map(|it| it.address)
     }
 
     /// Counts an arrival, if the address may have another.
@@ -162,8 +145,8 @@ impl Visit {
 
     /// Fails if the address has had its share of arrivals.
     pub(crate) fn check(&self, now: Moment) -> Result<(), Error> {
-        let owed = (self.tab.as_ref()).map(|tab| tab.paid_at.lock().since(now));
-        match owed.and_then(|owed| owed.checked_sub(limits::ARRIVAL_BURST)) {
+        let wait = (self.source.as_ref()).map(|it| it.arrivals.lock().wait(it.address, now));
+        match wait.filter(|it| !it.is_zero()) {
             None => Ok(()),
             Some(wait) => Err(ErrorCode::Throttled
                 .because("too many connections and sign-ins have come from this address")
@@ -173,9 +156,9 @@ impl Visit {
 
     /// Counts an arrival.
     pub(crate) fn charge(&self, now: Moment) {
-        if let Some(tab) = &self.tab {
-            let mut paid_at = tab.paid_at.lock();
-            *paid_at = now.max(*paid_at) + tab.cost;
+        if let Some(source) = &self.source {
+            let mut arrivals = source.arrivals.lock();
+            arrivals.charge(source.address, source.arrival_cost, now);
         }
     }
 }
