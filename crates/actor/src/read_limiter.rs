@@ -8,12 +8,10 @@
 //!
 //! Identities are free, so the guests of an address also have a debt together.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use reprise_limits::{Class, Principal, ShareId};
+use reprise_limits::{Class, Meter, Principal, RateLimiter, ShareId};
 use reprise_query::Budget;
 use reprise_types::probe::reached;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, WorldId};
@@ -33,22 +31,22 @@ pub struct ReadLimiter {
     shared: Arc<Mutex<(Debts, Offenders)>>,
 }
 
-#[derive(Default)]
 struct Debts {
-    debts: BTreeMap<ShareId, TokenBucket>,
-    /// The number of debts at which those that have been paid are next dropped.
-    sweep_length: usize,
+    reads: RateLimiter<ShareId>,
+    /// When a first view may next be loaded in spite of a debt.
+    first_views: RateLimiter<ShareId>,
     /// Held by each job that reads a frozen view for a player, so that they can be counted.
     jobs: Arc<()>,
 }
 
-#[derive(Default)]
-struct TokenBucket {
-    paid_at: Moment,
-    /// When a first view may next be loaded in spite of it.
-    next_first_view_at: Moment,
-    /// Rows that have been read since `paid_at` was worked out. Every read that is running holds it.
-    rows: Arc<AtomicU64>,
+impl Default for Debts {
+    fn default() -> Self {
+        Self {
+            reads: RateLimiter::new(READER_BURST),
+            first_views: RateLimiter::new(Duration::ZERO),
+            jobs: Arc::default(),
+        }
+    }
 }
 
 /// Leave to make one read.
@@ -59,9 +57,11 @@ pub struct Permit {
     /// Whether it is an administrator's who is not the cluster's owner.
     pub is_for_issued_token: bool,
     pub(crate) reader: Principal,
-    rows: Arc<AtomicU64>,
-    /// The same count for a guest's address.
-    address_rows: Option<Arc<AtomicU64>>,
+    rows_per_s: u64,
+    /// Every read of the player's that is running holds one.
+    meter: Meter,
+    /// The same for a guest's address.
+    address_meter: Option<Meter>,
     jobs: Arc<()>,
     recipient: Option<Recipient>,
 }
@@ -119,17 +119,11 @@ impl Debts {
         tuning: &Tuning,
         now: Moment,
     ) -> Result<Permit, Error> {
-        self.sweep(tuning, now);
         let is_owners = reader.is_administrator();
         let own = ShareId::Identity(reader.identity());
         let address = reader.address().map(ShareId::Address);
         let debtors = || address.into_iter().chain([own]);
-        let waits = debtors().map(|it| {
-            self.debts
-                .entry(it)
-                .or_default()
-                .wait(it, purpose, tuning, now)
-        });
+        let waits = debtors().map(|it| self.wait(it, purpose, now));
         let wait = waits.max().unwrap_or_default();
         if !is_owners && !wait.is_zero() {
             reached("node: a reader is throttled");
@@ -137,62 +131,33 @@ impl Debts {
             return Err(error.retry_after(wait + tuning.queue_delay));
         }
         for debtor in debtors().filter(|_| purpose == Purpose::FirstView) {
-            self.debts.entry(debtor).or_default().next_first_view_at = now + FIRST_VIEW_GAP;
+            self.first_views.bar(debtor, FIRST_VIEW_GAP, now);
         }
         Ok(Permit {
             is_owners,
             is_for_issued_token: reader.class() == Class::Token,
             reader,
-            rows: self.debts[&own].rows.clone(),
-            address_rows: address.map(|it| self.debts[&it].rows.clone()),
+            rows_per_s: tuning.reader_rows_per_s,
+            meter: self.reads.meter(own, now),
+            address_meter: address.map(|it| self.reads.meter(it, now)),
             jobs: self.jobs.clone(),
             recipient: None,
         })
     }
 
     fn penalise(&mut self, viewer: Identity, now: Moment) {
-        let debt = self.debts.entry(ShareId::Identity(viewer)).or_default();
-        debt.paid_at = debt.paid_at.max(now + READER_BURST + OVERRUN_PENALTY);
-        debt.next_first_view_at = now + OVERRUN_PENALTY;
+        let debtor = ShareId::Identity(viewer);
+        self.reads.bar(debtor, OVERRUN_PENALTY, now);
+        self.first_views.bar(debtor, OVERRUN_PENALTY, now);
     }
 
-    fn sweep(&mut self, tuning: &Tuning, now: Moment) {
-        if self.debts.len() > self.sweep_length {
-            self.debts.retain(|&debtor, debt| {
-                Arc::strong_count(&debt.rows) > 1 || !debt.reckon(debtor, tuning, now).is_zero()
-            });
-            self.sweep_length = self.debts.len() * 2;
-        }
-    }
-}
-
-impl TokenBucket {
     /// How long it is until a read may begin.
-    fn wait(
-        &mut self,
-        debtor: ShareId,
-        purpose: Purpose,
-        tuning: &Tuning,
-        now: Moment,
-    ) -> Duration {
-        let wait = self
-            .reckon(debtor, tuning, now)
-            .saturating_sub(READER_BURST);
+    fn wait(&mut self, debtor: ShareId, purpose: Purpose, now: Moment) -> Duration {
+        let wait = self.reads.wait(debtor, now);
         match purpose {
-            Purpose::FirstView => wait.min(self.next_first_view_at.since(now)),
+            Purpose::FirstView => wait.min(self.first_views.wait(debtor, now)),
             Purpose::Other => wait,
         }
-    }
-
-    /// How long it will take to pay off.
-    fn reckon(&mut self, debtor: ShareId, tuning: &Tuning, now: Moment) -> Duration {
-        let rows_per_s = match debtor {
-            ShareId::Address(_) => tuning.reader_rows_per_s.saturating_mul(READERS_PER_ADDRESS),
-            ShareId::Identity(_) => tuning.reader_rows_per_s,
-        };
-        let micros = self.rows.swap(0, Relaxed).saturating_mul(1_000_000) / rows_per_s;
-        self.paid_at = now.max(self.paid_at + Duration::from_micros(micros));
-        self.paid_at.since(now)
     }
 }
 
@@ -226,15 +191,17 @@ impl Permit {
 
     /// Charges for work that is worth this many rows.
     pub fn charge(&self, rows: usize) {
-        for count in self.address_rows.iter().chain([&self.rows]) {
-            count.fetch_add(rows as u64, Relaxed);
+        let nanos = (rows as u64).saturating_mul(1_000_000_000) / self.rows_per_s;
+        self.meter.charge(Duration::from_nanos(nanos));
+        if let Some(meter) = &self.address_meter {
+            meter.charge(Duration::from_nanos(nanos / READERS_PER_ADDRESS));
         }
     }
 
     /// Fails if the guests of its address have their share of large reads running.
     pub fn check_address(&self) -> Result<(), Error> {
         let free = MAX_QUERY_JOBS.saturating_sub(others(&self.jobs));
-        match self.address_rows.as_ref().map_or(0, others) * ADDRESS_JOBS_DIVISOR > free {
+        match self.address_meter.as_ref().map_or(0, Meter::others) * ADDRESS_JOBS_DIVISOR > free {
             true => Err(ErrorCode::Throttled
                 .because("too many large queries from your address are running")),
             false => Ok(()),
@@ -244,7 +211,7 @@ impl Permit {
     /// Whether the read may move to a job. No number of players can leave the owner without one.
     pub(crate) fn check_room_for_job(&self) -> Result<(), Error> {
         self.check_address()?;
-        let (own, all) = (others(&self.rows), others(&self.jobs));
+        let (own, all) = (self.meter.others(), others(&self.jobs));
         if !self.is_owners && own >= MAX_READER_JOBS {
             Err(ErrorCode::Throttled.because("too many of your large queries are running"))
         } else if MAX_QUERY_JOBS <= if self.is_owners { own } else { all } {
