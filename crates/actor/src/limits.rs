@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use reprise_limits::{Overdraft, PoolLimits, Share};
 
-/// No retry waits longer than this, however many have gone before.
-pub const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
-
 /// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Checksum, Payer, Proposal, Tuning};
+use reprise_limits::Retry;
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::probe::reached;
@@ -29,9 +29,8 @@ pub(super) struct Calls {
     acknowledged: Sequence,
     /// Until when it counts as a deep pipeline. One run of answers can leave it with none in flight.
     deep_until: Moment,
-    /// When a call was last proposed or answered, and how long to wait from then.
-    stirred_at: Moment,
-    retries: u32,
+    /// When a call was last proposed or answered.
+    retry: Retry,
 }
 
 struct Unanswered {
@@ -57,8 +56,7 @@ impl Calls {
             unanswered: VecDeque::new(),
             acknowledged: Sequence(0),
             deep_until: Moment::default(),
-            stirred_at: Moment::default(),
-            retries: 0,
+            retry: Retry::default(),
         }
     }
 
@@ -126,7 +124,7 @@ impl Calls {
         }
 
         if self.unanswered.is_empty() {
-            self.stirred_at = now;
+            self.retry.restart(now);
         }
         route.in_flight.add(bytes);
         self.unanswered_bytes += bytes;
@@ -184,13 +182,12 @@ impl Calls {
             self.newcomer_since = now;
         }
         route.on_answer(now.since(call.admitted_at));
-        (self.stirred_at, self.retries) = (now, 0);
+        self.retry.restart(now);
         sequence > self.acknowledged
     }
 
-    pub(super) fn is_overdue(&self, retry: Duration, now: Moment) -> bool {
-        let wait = MAX_RETRY_WAIT.min(retry * (1 << self.retries.min(8)));
-        now >= self.stirred_at + wait
+    pub(super) fn is_overdue(&self, first_wait: Duration, now: Moment) -> bool {
+        self.retry.is_due(self.retry.backoff(first_wait), now)
     }
 
     /// Whether a call that [`admit`](Self::admit) did not take should wait, and not be refused.
@@ -214,7 +211,7 @@ impl Calls {
             route
                 .proposals
                 .extend((0..self.unanswered.len()).map(|place| self.input(place)));
-            (self.stirred_at, self.retries) = (now, self.retries + 1);
+            self.retry.on_attempt(now);
         }
     }
 

@@ -10,7 +10,7 @@ use rand::Rng;
 use reprise_actor::{DirectorySnapshot, Payer, Proposal, ToReplicator, unknown_world};
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
-use reprise_limits::Principal;
+use reprise_limits::{Principal, Retry};
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
@@ -36,7 +36,7 @@ pub(super) struct Greeting {
     may_call: bool,
     /// Set once the claim is on its way.
     world: Option<WorldId>,
-    pub proposed_at: Moment,
+    pub retry: Retry,
 }
 
 impl Greeting {
@@ -49,7 +49,7 @@ impl Greeting {
             bearer: None,
             may_call: false,
             world: None,
-            proposed_at: now,
+            retry: Retry::default(),
         }
     }
 
@@ -161,7 +161,8 @@ impl Gateway {
             let error = ErrorCode::Overloaded.because(problem);
             return self.close(slot, error.retry_after(EXPIRY_STEP));
         }
-        (greeting.world, greeting.proposed_at) = (Some(world), self.now);
+        greeting.world = Some(world);
+        greeting.retry.restart(self.now);
         greeting.propose(route);
     }
 

@@ -74,9 +74,9 @@ impl Gateway {
                 Stage::Greeting(greeting) => {
                     is_waiting = true;
                     if let Some(world) = greeting.world()
-                        && now >= greeting.proposed_at + tuning.input_retry
+                        && greeting.retry.is_due(tuning.input_retry, now)
                     {
-                        greeting.proposed_at = now;
+                        greeting.retry.on_attempt(now);
                         greeting.propose(self.routes.get(world));
                     }
                 }

@@ -8,8 +8,8 @@
 
 use std::io;
 
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
+use reprise_limits::MAX_RETRY_WAIT;
 use reprise_replication::Group;
 use reprise_snapshot::{self as snapshot, aside};
 use reprise_types::Moment;

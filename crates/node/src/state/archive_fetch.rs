@@ -12,9 +12,9 @@
 
 use std::sync::Arc;
 
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Effect, Pending, Report};
 use reprise_archive::{Archive, Origin};
+use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{Proof, Receiver, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;

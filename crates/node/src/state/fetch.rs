@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
+use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{Need, Proof, Receiver, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};

@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::survey::Gap;
 use reprise_actor::{Pending, Report};
+use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{
     self as snapshot, Label, Load, Proof, ShardRead, Snapshot, SnapshotError, aside,
 };

@@ -1,8 +1,8 @@
 //! Taking snapshots: when, how fast, and reading each back before it counts.
 
 use rand::Rng;
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
+use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{
     self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
 };

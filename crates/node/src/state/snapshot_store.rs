@@ -4,8 +4,8 @@
 //! out, and has been read back. Once the disk records that too, it is the *anchor*: the log may be
 //! trimmed up to it, and older ones removed. Any other snapshot stays unproven for good.
 
-use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Progress, Report};
+use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
