@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use reprise_limits::Retry;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId};
 
@@ -27,7 +28,7 @@ const ABANDON_TIMEOUTS: u32 = 6;
 pub(crate) struct ApplyLag {
     /// The voters that are behind.
     behind: BTreeMap<NodeId, Lag>,
-    tell_at: Moment,
+    telling: Retry,
     /// The fewest entries that this copy has had left to run since it fell behind.
     least_backlog: Option<u64>,
 }
@@ -57,8 +58,7 @@ impl ApplyLag {
         if !is_behind(delivery, TELL_TIMEOUTS, context) {
             self.behind.remove(&node);
             self.least_backlog = None;
-        } else if context.votes() && context.has_come(self.tell_at) {
-            self.tell_at = context.wake_after(context.tuning().ping_interval);
+        } else if context.votes() && self.telling.fire(context.tuning().ping_interval, context) {
             let is_swamped = delivery.fresh_backlog() >= LEAST_SWAMPING_ENTRIES;
             self.on_lagging(node, is_swamped, context);
 

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::{Ticket, ToExecutor};
+use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{BootId, LogIndex, Moment, wire};
@@ -28,7 +29,7 @@ pub(crate) struct Reads {
     /// Each reader, with the entry that it must see.
     granted: VecDeque<(LogIndex, Reader)>,
     round: u64,
-    ask_at: Moment,
+    asking: Retry,
     /// When the last round began, unless it has been answered.
     unanswered_since: Option<Moment>,
     catch_up: CatchUpState,
@@ -112,18 +113,19 @@ impl Reads {
     }
 
     pub(crate) fn ask(&mut self, group: &mut Group, context: &mut Context<'_>) {
-        if self.waiting.is_empty() || group.primary().is_none() || !context.has_come(self.ask_at) {
+        if self.waiting.is_empty()
+            || group.primary().is_none()
+            || !self.asking.fire(context.tuning().peer_retry, context)
+        {
             return;
         }
         if (self.unanswered_since).is_some_and(|since| context.now() < since + group.lag(context)) {
-            self.ask_at = context.wake_after(context.tuning().peer_retry);
             return;
         }
         self.unanswered_since = Some(context.now());
         // Every round has a name of its own: Raft takes an answer to one for an answer to all
         // before it, which a late answer to a name that was used twice would not be.
         self.round += 1;
-        self.ask_at = context.wake_after(context.tuning().peer_retry);
         group.read_index(wire::encode(&(context.host.process.boot, self.round)));
 
         if planted("read-from-deposed-primary") && group.is_primary() {
@@ -150,7 +152,8 @@ impl Reads {
         }
         // If each answer began a round, all that had ever been repeated would stay under way for good.
         if round >= self.round {
-            (self.ask_at, self.unanswered_since) = (context.now(), None);
+            self.asking.reset();
+            self.unanswered_since = None;
         }
         if !self.waiting.is_empty() {
             context.again();

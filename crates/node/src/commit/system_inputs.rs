@@ -2,6 +2,7 @@
 //! upgrades and hash checks.
 
 use reprise_actor::Progress;
+use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
@@ -22,7 +23,7 @@ pub(crate) struct SystemInputs {
     /// The primary's last system inputs. Until they have run, what the executor says is stale.
     logged: (Epoch, LogIndex),
     reign_began: Moment,
-    next_round_at: Moment,
+    rounds: Retry,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
@@ -89,18 +90,14 @@ impl SystemInputs {
             Some(checked) => group.is_primary() && checked < progress.position,
             None => progress.position > Position(0) && progress.index >= group.commit(),
         };
-        let is_due = is_wanted && context.has_come(self.next_round_at);
-        if is_due {
-            // A copy attests no oftener than this. With more rounds, two could pick different ones for ever.
-            let least = context.tuning().peer_retry;
-            let interval = match context.world {
-                // No copy of a new world is made until the directory has had a round.
-                WorldId::DIRECTORY => least,
-                _ => context.tuning().check_interval.max(least),
-            };
-            self.next_round_at = context.wake_after(interval);
-        }
-        is_due
+        // A copy attests no oftener than this. With more rounds, two could pick different ones for ever.
+        let least = context.tuning().peer_retry;
+        let interval = match context.world {
+            // No copy of a new world is made until the directory has had a round.
+            WorldId::DIRECTORY => least,
+            _ => context.tuning().check_interval.max(least),
+        };
+        is_wanted && self.rounds.fire(interval, context)
     }
 
     fn attestation(&mut self, progress: &Progress, context: &mut Context<'_>) -> Option<Check> {

@@ -4,6 +4,7 @@
 //! None of this bears on safety. A copy that meets the first step unprepared compiles on the spot.
 
 use reprise_actor::{Pending, Progress, Tuning};
+use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
@@ -25,7 +26,7 @@ pub(crate) struct Upgrade {
     /// Keeps the module compiled.
     compiled: Option<Box<dyn Send>>,
     /// When to say so again, if that is not seen in the log.
-    tell_at: Moment,
+    telling: Retry,
     /// The primary's last step, and when the next may follow it.
     stepped: (Epoch, LogIndex),
     step_at: Moment,
@@ -87,7 +88,7 @@ impl Upgrade {
                 Box::new(candidate.compile(&runtime)) as _
             }),
             compiled: None,
-            tell_at: context.now(),
+            telling: Retry::default(),
             stepped: Default::default(),
             step_at: context.now(),
             room: UpgradeMemory::default(),
@@ -97,9 +98,11 @@ impl Upgrade {
     fn tell(&mut self, standing: &Standing, intake: &mut Intake, context: &mut Context<'_>) {
         let (upgrade, node) = (self.began, context.config().node);
         let is_owed = matches!(&standing.stage, Stage::Compiling(nodes) if !nodes.contains(&node));
-        if is_owed && self.compiled.is_some() && context.has_come(self.tell_at) {
+        if is_owed
+            && self.compiled.is_some()
+            && self.telling.fire(context.tuning().input_retry, context)
+        {
             intake.add(vec![Input::Compiled { upgrade, node }.into()], Vec::new());
-            self.tell_at = context.wake_after(context.tuning().input_retry);
         }
     }
 

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 
 use reprise_actor::{Done, Effect, Ending, Now, Progress, Ticket};
 use reprise_directory::calls;
+use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
@@ -118,7 +119,7 @@ pub(crate) struct Finisher {
     /// What the archive was owed when the first of them asked.
     owed: Option<LogIndex>,
     proposed_in: Option<Epoch>,
-    tell_directory_at: Moment,
+    telling_directory: Retry,
     /// When a replica stops leaving that to the primary.
     step_in_at: Option<Moment>,
 }
@@ -191,13 +192,14 @@ impl Finisher {
             let is_complete = last.is_some_and(|it| is_archived(it, archiver, context).is_ok());
             if is_complete
                 && self.is_in_charge(group, context)
-                && context.has_come(self.tell_directory_at)
+                && self
+                    .telling_directory
+                    .fire(context.tuning().input_retry, context)
             {
                 reached("node: a world finishes its own deletion");
                 context
                     .host
                     .call_directory(calls::delete_world(context.world, reach));
-                self.tell_directory_at = context.wake_after(context.tuning().input_retry);
             }
             return;
         }

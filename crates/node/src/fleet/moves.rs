@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use rand::seq::IteratorRandom;
 use reprise_directory::{self as directory, Duty, Placement, calls};
+use reprise_limits::Retry;
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, VoterId};
 use reprise_types::probe::reached;
@@ -28,11 +29,11 @@ pub(crate) struct Moves {
     placement: Option<Placement>,
     /// The order that each volunteer has seen, and until when its offer stands.
     offers: BTreeMap<NodeId, (u64, Moment)>,
-    offer_at: Moment,
+    offering: Retry,
     /// When a joiner that still has no primary asks for another.
     nominate_at: Option<Moment>,
     /// The configuration that the directory was last told of, and when to tell it again.
-    reported: (EntryId, Moment),
+    reported: (EntryId, Retry),
 }
 
 impl Moves {
@@ -69,10 +70,9 @@ impl Moves {
             .or(needs_no_order(context).then_some(0));
         if let Some(order) = order
             && !context.votes()
-            && context.has_come(self.offer_at)
+            && self.offering.fire(context.tuning().peer_retry, context)
         {
             context.send(primary, Message::Volunteer { order, serves });
-            self.offer_at = context.wake_after(context.tuning().peer_retry);
         }
     }
 
@@ -163,11 +163,13 @@ impl Moves {
 
     fn report(&mut self, present: &Configuration, context: &mut Context<'_>) {
         let is_news = (self.placement.as_ref()).is_some_and(|it| it.seating.at() < present.at);
-        if is_news && (self.reported.0 != present.at || context.has_come(self.reported.1)) {
+        if is_news && self.reported.0 != present.at {
+            self.reported = (present.at, Retry::default());
+        }
+        if is_news && self.reported.1.fire(context.tuning().input_retry, context) {
             context
                 .host
                 .call_directory(calls::seat(context.world, present));
-            self.reported = (present.at, context.wake_after(context.tuning().input_retry));
         }
     }
 

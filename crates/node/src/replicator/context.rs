@@ -11,6 +11,7 @@ use reprise_actor::{
     Tuning,
 };
 use reprise_directory as directory;
+use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::{Configuration, EntryId};
@@ -127,6 +128,16 @@ pub(crate) struct Context<'a> {
     pub clocks: Now,
     /// The earliest that any part of the copy has asked to be woken.
     pub alarm: Option<Moment>,
+}
+
+impl Alarm for Context<'_> {
+    fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        Context::wake_at(self, moment);
+    }
 }
 
 impl Context<'_> {

@@ -33,6 +33,7 @@ mod transfer;
 
 use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Report};
+use reprise_limits::Retry;
 use reprise_replication::rules::era;
 use reprise_replication::{Group, History, Log};
 use reprise_snapshot::{Label, Proof, Snapshot, SnapshotError};
@@ -78,7 +79,7 @@ pub(crate) struct StateManager {
     suspicion: Option<Divergence>,
     /// The write of the latest entries to be put back in the log, until it is durable.
     fetched_entries: Option<u64>,
-    fetch_entries_at: Moment,
+    asking_for_entries: Retry,
 }
 
 /// What a copy that needs a state has to go by.
@@ -146,7 +147,7 @@ impl StateManager {
             is_outdated: false,
             suspicion: None,
             fetched_entries: None,
-            fetch_entries_at: Moment::default(),
+            asking_for_entries: Retry::default(),
         }
     }
 
@@ -253,11 +254,14 @@ impl StateManager {
     pub(crate) fn fetch_entries_for_peers(&mut self, base: EntryId, context: &mut Context<'_>) {
         let is_needed =
             self.restore.is_none() && self.is_fetching_entries() && base.index > LogIndex(0);
-        if is_needed && context.has_come(self.fetch_entries_at) {
+        if is_needed
+            && self
+                .asking_for_entries
+                .fire(context.tuning().peer_retry, context)
+        {
             reached("node: a primary recalls entries for a peer's sake");
             (context.other_voters())
                 .for_each(|voter| context.send(voter, Message::FetchEntries { base }));
-            self.fetch_entries_at = context.wake_after(context.tuning().peer_retry);
         }
     }
 

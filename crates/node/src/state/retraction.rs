@@ -6,9 +6,10 @@
 //! A doubt that is owed is noted in an empty file, so that the next process asks for it if this one ends.
 
 use reprise_actor::{Fault, Pending, ToGateway};
+use reprise_limits::Retry;
 use reprise_types::input::Input;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Epoch, LogIndex, Moment, Position, WorldId};
+use reprise_types::{Epoch, LogIndex, Position, WorldId};
 use reprise_wal::Folder;
 
 use crate::commit::delivery::Delivery;
@@ -21,7 +22,7 @@ pub(crate) struct Retraction {
     /// Each primary is asked at once. Only a copy that serves again can tell that it must ask again.
     is_urgent: bool,
     asked_in: Epoch,
-    retry_at: Moment,
+    retry: Retry,
     /// Whether the file is there, once that is known.
     is_noted: Option<bool>,
     noting: Option<Pending<bool>>,
@@ -95,12 +96,15 @@ impl Retraction {
         context: &mut Context<'_>,
     ) -> Option<Input> {
         self.owed_after?;
-        let is_due = self.is_urgent && self.asked_in < epoch
-            || is_serving && context.has_come(self.retry_at);
+        let is_urgent = self.is_urgent && self.asked_in < epoch;
+        if is_urgent {
+            self.retry.reset();
+        }
+        let wait = context.tuning().input_retry;
+        let is_due = (is_urgent || is_serving) && self.retry.fire(wait, context);
         is_due.then(|| {
             reached("node: a copy that was wrong has a doubt logged");
             self.asked_in = epoch;
-            self.retry_at = context.wake_after(context.tuning().input_retry);
             Input::InvalidateViews
         })
     }
