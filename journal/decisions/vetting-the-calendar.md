@@ -27,10 +27,11 @@ These were weighed on paper, and the last was built.
   had its return withheld. The baseline is now the greatest lead of the hour before. That also stops a staircase of 59-second steps.
 - **One node that is put right needs no operator.** If most of the nodes that it links to already read the new time, it accepts the leap.
 - **A process that has just started has no evidence,** and a machine's clock is most often wrong just then. So a calendar steps a world by over a minute only
-  once its process is five seconds old. One voter of that age within reach is enough, so a rolling restart never waits.
-- **What to do in those five seconds.** Running on at the old time costs no delay, but a timer set for ten minutes would fire five seconds later, as the
+  once its process is four seconds old. One voter of that age within reach is enough, so a rolling restart never waits. It was five at first, which is just
+  how long an HTTP request waits, so the first write after an outage might have timed out.
+- **What to do in those four seconds.** Running on at the old time costs no delay, but a timer set for ten minutes would fire four seconds later, as the
   outage is taken in. That is a wrong result after every real outage, to guard against a rare one. So the primary logs nothing until then. The price is that after
-  a restart of *all* its voters, a world whose last entry is over a minute old takes its first write up to five seconds after they start. The directory does not wait, since
+  a restart of *all* its voters, a world whose last entry is over a minute old takes its first write up to four seconds after they start. The directory does not wait, since
   its rules read no time and everything waits for it.
 - **A sleeping machine is a real outage.** `Instant` does not count a suspension on Linux, so a laptop would have woken to an alarm. The steady clock is now
   `CLOCK_BOOTTIME`, which is also what the simulator's frozen machines have always had.
@@ -40,7 +41,7 @@ These were weighed on paper, and the last was built.
 
 ## What remains
 
-Calendars that are wrong for more than five seconds as a world's voters start cannot be told from an outage, and nor can those under which a cluster is
+Calendars that are wrong for more than four seconds as a world's voters start cannot be told from an outage, and nor can those under which a cluster is
 founded. That needs all the voters within reach, or two of them for a minute. A restart therefore also accepts a leap. An error of under a minute is followed, and
 the world loses it again at 5%.
 

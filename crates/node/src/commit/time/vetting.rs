@@ -20,7 +20,8 @@ pub(crate) const MAX_STEP: Duration = Duration::from_secs(60);
 /// A calendar that has stepped back may return to where it was for at least this long.
 const STEP_WINDOW: Duration = Duration::from_secs(3600);
 /// A calendar that is wrong as its process starts does no harm if it is put right within this time.
-const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// It is less than a request waits, so a write that comes as a cluster starts is late, and does not fail.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 /// How far a node trusts its own calendar. Its pings carry this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,7 +168,7 @@ mod tests {
 
         fn settled(error_s: i64) -> Self {
             let mut node = Self::start(error_s);
-            node.run(5, error_s);
+            node.run(4, error_s);
             node
         }
 
@@ -249,7 +250,7 @@ mod tests {
     #[test]
     fn a_calendar_that_was_wrong_as_it_started_is_not_settled_and_leaves_no_trace() {
         let mut node = Node::start(DAY);
-        node.run(4, DAY);
+        node.run(3, DAY);
         assert!(!node.calendar.is_settled());
         assert_eq!(node.run(1, 0), 0);
         assert!(node.calendar.is_settled());
