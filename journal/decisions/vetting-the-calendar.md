@@ -38,6 +38,12 @@ These were weighed on paper, and the last was built.
   that. So the command cannot bless a wrong clock by mistake, and a late request cannot bless a later leap.
 - Passes are still judged by the raw calendars. After a real correction, an expired token should be refused at once.
 
+## One wrong clock and a cut
+
+A second reading found one more way to step. A node that starts with a wrong clock has no leap to withhold. While its peers are within reach, theirs hold the
+world back. But as a primary that is cut off it read only its own, which was then "every calendar within reach", and it kept that reading if it still led when the
+link came back. So a step of over a minute now also needs the calendars of a majority. A primary without one commits nothing, so it loses nothing by waiting.
+
 ## What remains
 
 Calendars that are wrong for more than five seconds as a world's voters start cannot be told from an outage, and nor can those under which a cluster is

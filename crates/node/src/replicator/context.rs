@@ -137,10 +137,11 @@ impl Context<'_> {
     /// This node's calendar, and those of the other voters that are within reach.
     pub(crate) fn calendars(&self) -> Calendars {
         let read = |peer| self.host.peers.vetted_calendar(peer, self.now());
-        Calendars::of(
-            self.host.calendar.read(self.clocks),
-            self.other_voters().filter_map(read),
-        )
+        let own = self.host.calendar.read(self.clocks);
+        Calendars {
+            is_majority: self.reaches_majority(),
+            ..Calendars::of(own, self.other_voters().filter_map(read))
+        }
     }
 
     pub(crate) fn world_clock(&mut self) -> &mut WorldClock {

@@ -32,6 +32,8 @@ pub(crate) struct Calendars {
     pub median: Timestamp,
     /// Whether any of them is settled. If none is, they may all be wrong for only a moment.
     pub is_settled: bool,
+    /// Whether they are those of a majority of the voters. A primary that is cut off reads only its own.
+    pub is_majority: bool,
 }
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ impl Calendars {
             earliest: readings[0].time,
             median: readings[middle].time,
             is_settled: latest_settled.is_some(),
+            is_majority: true,
         }
     }
 
@@ -89,11 +92,13 @@ impl WorldClock {
             return calendars.median;
         }
         let mut time = self.slewed(calendars.median, now);
-        if !calendars.is_too_soon_to_step(time) {
+        // What a primary reads while it is cut off is logged if it still leads afterwards.
+        let may_step = calendars.is_majority || calendars.median.since(time) <= MAX_STEP;
+        if may_step && !calendars.is_too_soon_to_step(time) {
             time = time.max(calendars.earliest);
         }
 
-        let is_behind = calendars.median.since(time) > LEAST_STEP;
+        let is_behind = may_step && calendars.median.since(time) > LEAST_STEP;
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         if (self
             .behind_since
@@ -135,6 +140,7 @@ mod tests {
         clock: WorldClock,
         now: Moment,
         is_settled: bool,
+        is_majority: bool,
     }
 
     impl Primary {
@@ -145,6 +151,7 @@ mod tests {
                 clock,
                 now,
                 is_settled: true,
+                is_majority: true,
             }
         }
 
@@ -159,7 +166,8 @@ mod tests {
                     time: Timestamp(truth.0 + it * 1_000_000),
                     is_settled: self.is_settled,
                 });
-                let calendars = Calendars::of(readings.next().unwrap(), readings);
+                let mut calendars = Calendars::of(readings.next().unwrap(), readings);
+                calendars.is_majority = self.is_majority;
                 let time = self.clock.read(calendars, self.now);
                 assert!(time.since(before) >= SECOND * 95 / 100, "time stood still");
                 ahead = (time.0 - truth.0) / 1000;
@@ -173,6 +181,16 @@ mod tests {
         let mut primary = Primary::new();
         assert_eq!(primary.run(2, &[DAY, DAY, 0]), 100);
         assert_eq!(primary.run(5, &[0, 0, 0]), 10);
+    }
+
+    #[test]
+    fn a_primary_that_is_cut_off_does_not_step_to_its_own_wrong_calendar() {
+        let mut primary = Primary::new();
+        primary.is_majority = false;
+        assert_eq!(primary.run(100, &[DAY]), 5000);
+
+        primary.is_majority = true;
+        assert_eq!(primary.run(200, &[DAY, 0, 0]), 10);
     }
 
     #[test]
