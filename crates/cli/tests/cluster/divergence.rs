@@ -125,6 +125,28 @@ fn a_view_whose_live_query_has_been_corrupted_is_loaded_again() {
     wait_to_see(&watcher, "missed");
 }
 
+/// A world that is not played is first audited later than a test will wait.
+#[test]
+fn a_flipped_bit_in_a_cold_row_of_a_played_world_is_caught_and_healed() {
+    // This picks a letter in the text of the only note.
+    const FLIP: &str = "flip:24";
+    let stage = Stage::sabotaged(&["split"], |node| [FLIP, "", ""][node].to_owned());
+    let letter = json!({"recipient": "0".repeat(32), "text": format!("{{{FLIP}}}")});
+
+    stage.run("post", letter);
+    let began = Instant::now();
+    let found = "the audit found memory corrupted";
+    wait_for_report(&stage, 0, found);
+    println!("caught after {:?}", began.elapsed());
+
+    let log = stage.log(0).unwrap();
+    assert_says(log.lines().find(|it| it.contains(found)).unwrap(), "note");
+    stage.settle();
+    for node in NODES {
+        assert_eq!(stage.notes(node), ["before"]);
+    }
+}
+
 /// The client would put its rows right in the end by itself, so it must also have been made to.
 fn wait_to_see(watcher: &Player, text: &str) {
     wait_for_reload(watcher);

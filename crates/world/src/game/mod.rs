@@ -303,7 +303,7 @@ impl Game {
         let finished = match &mut self.rules {
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
-                let altered = sabotage::strike(arguments);
+                let altered = sabotage::strike(arguments, &mut self.store);
                 #[cfg(debug_assertions)]
                 let arguments = altered.as_deref().unwrap_or(arguments);
 

@@ -2,17 +2,20 @@
 //! of this.
 //!
 //! `REPRISE_SABOTAGE` gives a process some words, such as `abort,split:a`. A call whose arguments
-//! hold one of them in braces, as in `{abort}`, then sets off the fault.
+//! hold one of them in braces, as in `{abort}`, then sets off the fault. The word `flip:N` flips
+//! the stored bit that N picks; see [`Store::flip_bit`].
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+
+use reprise_store::Store;
 
 static WORDS: LazyLock<String> =
     LazyLock::new(|| std::env::var("REPRISE_SABOTAGE").unwrap_or_default());
 static HAS_SPLIT: AtomicBool = AtomicBool::new(false);
 
 /// Returns the arguments to run with, if they are not the logged ones.
-pub(super) fn strike(arguments: &[u8]) -> Option<Vec<u8>> {
+pub(super) fn strike(arguments: &[u8], store: &mut Store) -> Option<Vec<u8>> {
     let (word, at) = WORDS.split_terminator(',').find_map(|word| {
         let trigger = format!("{{{word}}}");
         let mut windows = arguments.windows(trigger.len());
@@ -24,6 +27,10 @@ pub(super) fn strike(arguments: &[u8]) -> Option<Vec<u8>> {
         "overflow" => Some(vec![recurse(0)]),
         // Only once, as with a stray bit, so that a replay gets it right.
         _ if HAS_SPLIT.swap(true, Ordering::Relaxed) => None,
+        _ if word.starts_with("flip:") => {
+            store.flip_bit(word["flip:".len()..].parse().ok()?);
+            None
+        }
         _ => {
             let mut altered = arguments.to_vec();
             altered[at] = *word.as_bytes().last()?;
