@@ -12,6 +12,7 @@ mod crash_record;
 mod directory_snapshot;
 mod divergence;
 mod effect;
+mod idempotency_key;
 pub mod limits;
 pub mod metrics;
 mod offenders;
@@ -43,6 +44,7 @@ pub use crash_record::{CrashRecord, Reach, quarantine_reason, quarantines};
 pub use directory_snapshot::{DirectorySnapshot, UnauditedDirectory, unknown_world};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
+pub use idempotency_key::{date_of_key, dated_key};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Crowding, LostDisks, Process, empty_world};
@@ -57,7 +59,8 @@ pub use report::{
     WORLD_HAS_TWO_HISTORIES,
 };
 pub use request::{
-    FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
+    FleetRequest, ImportOptions, Publication, RecoveryRequest, Request, RequestKind, TokenRequest,
+    Until,
 };
 pub use status::{ArchiveStatus, ENDED, Ending, OUT_OF_ROOM, Role, Status};
 pub use tally::{Tallied, Tally};
