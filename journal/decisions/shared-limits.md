@@ -45,3 +45,9 @@ The move had dropped a line: an urgent repeat of a retraction no longer counted 
 - The scheduler's `Payer` and prices are to be replaced as a whole.
 - A snapshot's fetch, the trace of a forwarded input, attestations and the repeats of HTTP requests work their waits out from the last attempt or from a link's lag.
   They should go when a dropped message is reported, and not be fitted to `Retry` first.
+
+## The address limiter's lock
+
+Each address had a lock of its own, and now all share one, which each HTTP request from an untrusted address takes. With 20,000 addresses, in a development
+build on an overloaded machine, a check took 172 ns. Eight threads that did nothing else made two million checks a second between them. A node answers far fewer
+requests than that, so the lock was kept. A socket's calls do not take it.
