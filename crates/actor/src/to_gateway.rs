@@ -136,6 +136,7 @@ pub enum Done {
     Surveyed(Box<crate::survey::Inventory>),
     /// The leap of the calendar that had been withheld.
     ClockAccepted(Result<std::time::Duration, Error>),
+    Founded(Result<(), Error>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
     Ending(crate::Ending, Position),

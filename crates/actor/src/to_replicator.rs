@@ -100,6 +100,8 @@ pub enum ToReplicator {
     Survey(Ticket),
     /// An operator says that it is about this time, and that this node's calendar is right if it agrees.
     AcceptClock(Ticket, Timestamp),
+    /// The operator's order to found the cluster.
+    Init { ticket: Ticket, replace: bool },
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.

@@ -330,6 +330,9 @@ impl Gateway {
                 let answer = leap.map(|it| serde_json::json!({"leap_s": it.as_secs()}));
                 self.respond(pending.requester, answer);
             }
+            (Done::Founded(it), _) => {
+                self.respond(pending.requester, it.map(|()| serde_json::json!({})))
+            }
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(pending.requester, answer);

@@ -3,7 +3,8 @@
 //!
 //! The primary sends the log as it grows, and now and then a snapshot. But no copy relies on that:
 //! each looks for itself before it drops an entry, and sends what it finds missing. So a failover
-//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it.
+//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it:
+//! a disk that is full drops its unsent entries at once, and they are sent from memory.
 //!
 //! One life in the archive holds one history. Each era has its own, and a primary that finds another history
 //! in it, as after every disk has been put back from an image, begins the next.
@@ -242,8 +243,9 @@ impl Archiver {
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
         let held = if is_counted { copy.log.bytes() } else { 0 };
         let total = self.share.set(held, &context.host.backlog);
-        if is_counted && total > settings.backlog_bytes || is_held && context.host.writes.is_full()
-        {
+        let is_full = is_held && context.host.writes.is_full();
+        let skips = is_full && planted("full-disk-skips-the-archive");
+        if is_counted && total > settings.backlog_bytes || skips {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
@@ -253,7 +255,10 @@ impl Archiver {
             let world = context.world;
             context.report(Report::Archive { world, news });
         }
-        context.host.is_leaving || !context.votes() || is_held && total > settings.backlog_bytes / 4
+        let is_only_in_memory = is_held && copy.log.stored_base() > self.settled(copy);
+        let is_at_risk = is_full || is_only_in_memory;
+        let is_short_of_room = is_held && total > settings.backlog_bytes / 4;
+        context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
     }
 
     /// An entry may just miss one round, and so wait for two.
