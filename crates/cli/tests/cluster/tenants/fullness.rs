@@ -205,11 +205,11 @@ fn an_upgrade_makes_no_indexes_of_visible_rows_that_its_nodes_have_no_room_for()
     stage.settle();
 }
 
-/// The first rule has no copies, and those of the second take 3 MB of the 7 that are left.
+/// The first rule has no copies, and those of the second take at most 7 MB of the 15 that are left.
 #[test]
-fn an_upgrade_needs_room_only_for_the_rows_that_its_rule_shows_to_everyone() {
-    for rule in ["id IN (SELECT id FROM note)", "id < 2000"] {
-        let stage = with_notes(4);
+fn an_upgrade_needs_room_only_for_the_copies_that_its_rule_could_call_for() {
+    for (megabytes, rule) in [(4, "id IN (SELECT id FROM note)"), (2, "id < 2000")] {
+        let stage = with_notes(megabytes);
         publish_notes(&stage, 3, 0).success().unwrap();
 
         let answer = publish_notes_as(&stage, Visibility::Rule(rule.into()), 3, 0);
@@ -217,6 +217,18 @@ fn an_upgrade_needs_room_only_for_the_rows_that_its_rule_shows_to_everyone() {
         answer.success().unwrap();
         stage.settle();
     }
+}
+
+/// Every row is hidden, but writes that no cap refuses could then make 13 MB of copies.
+#[test]
+fn an_upgrade_needs_room_for_the_rows_that_its_rule_hides_for_now() {
+    let stage = with_notes(4);
+    publish_notes(&stage, 3, 0).success().unwrap();
+
+    let answer = publish_notes_as(&stage, Visibility::Rule("id > 9000".into()), 3, 0);
+
+    assert_says(answer.body, "nearly full");
+    stage.settle();
 }
 
 /// Neither makes new copies, so an operator can always mend the code, or hide what a rule should not have shown.
@@ -246,9 +258,8 @@ fn full_nodes_take_new_code_under_the_same_rule_and_let_its_table_be_made_privat
     stage.settle();
 }
 
-/// N94. The world takes 17 MB, and the copies of its indexes would take 13 more.
+/// The world would take 17 MB, and the copies of its indexes 13 more.
 #[test]
-#[should_panic = "every row became visible"]
 fn rows_do_not_become_visible_beyond_the_room_that_their_nodes_have() {
     let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
     let rule = Visibility::Rule("more_0 <> 0".into());
@@ -264,5 +275,41 @@ fn rows_do_not_become_visible_beyond_the_room_that_their_nodes_have() {
     let refusal = (0..32).map(write).find(|it| it.status != 200);
 
     let refusal = refusal.expect("every row became visible");
+    assert_says(refusal.body, "nearly full");
+}
+
+/// The rows would take 17 MB, and the copies of their indexes 13 more once the world opened.
+#[test]
+fn a_restore_is_refused_once_its_indexes_of_visible_rows_would_not_fit() {
+    use reprise_types::input::Restoration;
+    use reprise_types::{Data, TableId, wire};
+
+    let stage = Stage::start("bank", &["bank"], &["--memory-mb=32"]);
+    let send = |step| {
+        ask(
+            &stage,
+            &stage.token,
+            "POST worlds/notes/restore",
+            &wire::encode(&step),
+        )
+    };
+    let begin = Restoration::Begin {
+        module: module_with(&notes(Visibility::Rule("id <> 0".into()), 3, 0), "").into(),
+        metering: reprise_sandbox::METERING_VERSION,
+        ceiling_us: reprise_sandbox::DEFAULT_CEILING_US,
+    };
+    send(begin).success().unwrap();
+    let write = |step: u32| {
+        let row = |it| (step * 500 + it, "a".repeat(500)).to_packed().into();
+        let (table, rows) = (TableId(0), (0..500).map(row).collect());
+        send(Restoration::Rows { table, rows })
+    };
+
+    // The last step is repeated, since a cap takes a moment to be logged.
+    let mut steps = (0..16).chain(std::iter::repeat(16));
+    let refusal = find("a refusal", || {
+        Some(write(steps.next()?)).filter(|it| it.status != 200)
+    });
+
     assert_says(refusal.body, "nearly full");
 }
