@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # Builds, tests and shows Reprise, first installing whatever this machine lacks.
 set -euo pipefail
+shopt -s inherit_errexit
 cd "$(dirname "$0")"
 target=${CARGO_TARGET_DIR:-target}
+tools=$(realpath -m "$target/tools")
 
 usage() {
     cat <<'END'
@@ -10,7 +12,9 @@ Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
   check [BASE]  In about a minute, check what has changed since main, or since BASE
-  test          Check formatting and lints, and run every test
+  test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
+  nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, slow, model,
+                known-bugs, fuzz, advisories
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
@@ -23,7 +27,10 @@ Usage: ./x COMMAND
 END
 }
 
-have() { command -v "$1" >/dev/null; }
+have() {
+    local program
+    for program; do command -v "$program" >/dev/null || return; done
+}
 
 fail() {
     echo "x: $*" >&2
@@ -72,7 +79,7 @@ debian_has_recent_rust() {
 
 # The WebAssembly target is not here: the first build of a module sees to it (crates/builder).
 prepare() {
-    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH"
+    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH:/usr/sbin:$tools/usr/bin"
     have cc || install_packages build-essential
     rust_is_recent || install_rust
 }
@@ -87,22 +94,19 @@ prepare_lints() {
 }
 
 prepare_npm() {
-    have node && have npm || install_packages nodejs npm
+    have node npm || install_packages nodejs npm
     [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }
 
 # What the TypeScript and C# clients, and the pages, are checked and tested with.
 prepare_clients() {
     prepare_npm
-    have mcs && have monodis && have cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
+    have mcs monodis cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
     have chromium || install_packages chromium fonts-dejavu-core
 }
 
 # Installing Debian's package would start a Prometheus server, so only the one tool is taken from it.
 prepare_promtool() {
-    local tools
-    tools=$(realpath -m "$target/tools")
-    PATH="$PATH:$tools/usr/bin"
     have promtool && return
     have apt-get || fail "install Prometheus's promtool, and try again"
     as_root apt-get update -qq
@@ -111,25 +115,33 @@ prepare_promtool() {
     dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -xC "$tools" ./usr/bin/promtool
 }
 
+prepare_python() {
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
+    [ -x "$1/bin/pip" ] || python3 -m venv "$1"
+    "$1/bin/pip" install --quiet --disable-pip-version-check "${@:2}"
+}
+
 # The S3 server that backups are tested against.
 prepare_s3() {
-    local home=$target/s3
-    [ -x "$home/bin/flask" ] && return
-    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
-    python3 -m venv "$home"
-    "$home/bin/pip" install --quiet 'moto[s3]>=5.1,<6' flask flask-cors
+    [ -x "$target/s3/bin/flask" ] || prepare_python "$target/s3" 'moto[s3]>=5.1,<6' flask flask-cors
+}
+
+prepare_script_lints() {
+    have shellcheck || install_packages shellcheck
+    [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
 }
 
 # A real object store, from conda-forge. Rattler is that channel's installer as a Python library.
 prepare_seaweedfs() {
     [ -x "$target/seaweedfs/bin/weed" ] && return
-    prepare_s3
-    "$target/s3/bin/pip" install --quiet 'py-rattler>=0.20,<1'
+    prepare_python "$target/s3" 'py-rattler>=0.20,<1'
     "$target/s3/bin/python" - "$target/seaweedfs" <<'END'
-import asyncio, sys, rattler
+import asyncio, os, sys, rattler
 system = rattler.VirtualPackage.detect()
 packages = asyncio.run(rattler.solve(["conda-forge"], ["seaweedfs>=4,<5"], virtual_packages=system))
 asyncio.run(rattler.install(packages, sys.argv[1], show_progress=False))
+# Rattler's threads can abort an interpreter that is shutting down.
+os._exit(0)
 END
 }
 
@@ -138,12 +150,17 @@ prepare_known_bugs() {
     have python3 || install_packages python3
     have psql || install_packages postgresql-client
     have wat2wasm || install_packages wabt
-    PATH="$PATH:/usr/sbin"
-    have ip && have nft || install_packages iproute2 nftables
+    have ip nft || install_packages iproute2 nftables
 }
 
+# Its newest release may need a newer Rust than Reprise does.
 prepare_nextest() {
-    cargo nextest --version &>/dev/null || cargo install --locked cargo-nextest
+    cargo nextest show-config version &>/dev/null || cargo install --locked cargo-nextest@0.9.143
+}
+
+# It runs for a second or two, so it is not worth optimising.
+prepare_deny() {
+    have cargo-deny || cargo install --quiet --locked --debug cargo-deny@0.19.0
 }
 
 # The files that differ from where this branch left BASE, whether or not they are committed.
@@ -162,11 +179,12 @@ packages_of_files() {
         | unique[]'
 }
 
-# The test programs that start no real node. Choosing packages instead would change the features of
-# third-party crates, and build those again.
+# The test programs of these packages that start no real node. Choosing packages instead would change the
+# features of third-party crates, and build those again.
 quick_targets() {
-    cargo metadata --no-deps --format-version 1 |
-        jq --raw-output '[.packages[].targets[] | select(.kind == ["test"]).name] - ["cluster"] | unique[] | "--test=" + .'
+    cargo metadata --no-deps --format-version 1 | jq --raw-output --args '
+        [.packages[] | select(.name | IN($ARGS.positional[])).targets[] | select(.kind == ["test"]).name]
+        - ["cluster"] | unique[] | "--test=" + .' "$@"
 }
 
 # What `check` runs whatever has changed: twenty seeds, the recorded old data, which is the only test
@@ -179,19 +197,20 @@ always_checked='test(=the_first_seeds_keep_every_promise) | package(reprise-cli)
 never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_promise) | binary_id(reprise-model::bounded)'
 
 check() {
-    local files packages
-    have jq || install_packages jq
+    local files package packages
+    have git jq || install_packages git jq
     prepare_lints
     prepare_nextest
     files=$(changed_files "${1:-main}")
     packages=$(packages_of_files <<<"$files")
-    echo "Changed: $(xargs <<<"${packages:-no package}")"
+    readarray -t packages < <(printf '%s' "$packages")
+    echo "Changed: ${packages[*]:-no package}"
 
     checked_tests=$always_checked
-    for package in $packages; do
+    for package in "${packages[@]}"; do
         checked_tests+=" | package(=$package)"
     done
-    mapfile -t checked_targets < <(quick_targets)
+    readarray -t checked_targets < <(quick_targets "${packages[@]}" reprise-{cli,replication,sim,world})
     checked_targets+=(--locked --workspace --lib --bins)
 
     cargo fmt --all --check
@@ -207,27 +226,29 @@ run_checked_tests() {
     cargo nextest run --cargo-quiet "${checked_targets[@]}" --filterset "($checked_tests) - ($never_checked)"
 }
 
+# The tests come last and alone, so that they have the cores and the last word.
 test_all() {
     prepare_lints
+    prepare_fuzz_targets
+    echo "Building and linting, which takes some minutes the first time."
+    side_by_side build_tests prepare_test_tools prepare_cargo_tools check_fuzz_targets
+    side_by_side build_modules check_rust check_other_sources check_dependencies
+    REPRISE_MODULES=$test_modules cargo nextest run --cargo-quiet --locked --workspace --profile test "$@"
+}
+
+prepare_test_tools() {
+    have curl git ps || install_packages curl git procps
     prepare_promtool
     prepare_clients
     prepare_s3
     prepare_seaweedfs
-    prepare_fuzz_targets
     prepare_known_bugs
-    tests/known-bugs/run --check
+    prepare_script_lints
+}
 
-    echo "Linting and building, which takes some minutes the first time."
-    side_by_side check_format check_lints check_fuzz_targets check_fuzz_seeds build_tests build_planted
-    cargo test --locked --workspace --no-fail-fast "$@"
-    same_trace
-    planted
-    "$target/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
-    "$target/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
-    "$target/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
-    "$target/debug/reprise-chaos" --seconds 45 --seed 1 --rate 300 --machines --only machines
-    "$target/debug/reprise-chaos" --seconds 15 --seed 1 --lives --only "late requests"
-    tests/known-bugs/run --minutes 8
+prepare_cargo_tools() {
+    prepare_nextest
+    prepare_deny
 }
 
 # No one build keeps every core busy. A pipeline fails if any part does, and Ctrl-C ends them all.
@@ -235,9 +256,21 @@ side_by_side() {
     [ $# = 0 ] || "$1" >&2 | side_by_side "${@:2}"
 }
 
-check_format() {
-    npm run --silent check
+check_rust() {
     cargo fmt --all --check
+    cargo test --quiet --locked --workspace --doc --no-fail-fast | { grep -vE '^$|^running 0|ok. 0 passed' || true; }
+    check_lints
+}
+
+check_other_sources() {
+    npm run --silent check
+    find . \( -name target -o -name node_modules -o -name '.?*' \) -prune -o -name '*.sh' -print0 | xargs -0 shellcheck x .ci/run
+    "$tools/ruff/bin/ruff" check --quiet --no-cache
+    tests/known-bugs/run --check
+}
+
+check_dependencies() {
+    cargo deny --locked check --hide-inclusion-graph licenses bans sources
 }
 
 check_lints() {
@@ -246,6 +279,17 @@ check_lints() {
 
 build_tests() {
     cargo build --locked --workspace --all-targets
+}
+
+# Every test has a process of its own, and would otherwise wait for its turn to ask Cargo for its module.
+test_modules=$(realpath -m "$target/test-modules")
+
+build_modules() {
+    local folder
+    rm -rf "$test_modules"
+    for folder in examples/*/ tests/modules/*/; do
+        "$target/debug/reprise" build "$folder" --out "$test_modules/$(basename "$folder").wasm" >/dev/null
+    done
 }
 
 build_planted() {
@@ -263,12 +307,6 @@ check_fuzz_targets() {
     cargo clippy --quiet --manifest-path fuzz/Cargo.toml --all-targets --target-dir "$target/fuzz-lints" -- -D warnings
 }
 
-# The first step of `fuzz`, which notices when a target has fallen behind a format. Unoptimised, it builds quickly.
-check_fuzz_seeds() {
-    cargo run --quiet --manifest-path fuzz/Cargo.toml --example seeds --target-dir "$target/fuzz-seeds" \
-        --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0'
-}
-
 # The same seeds must leave the same trace in another process, built another way.
 same_trace() {
     local seeds=(sim --seeds 0..40) plain optimised
@@ -276,6 +314,62 @@ same_trace() {
     optimised=$(planted "${seeds[@]}")
     [ "${plain##* }" = "${optimised##* }" ] || fail "the simulator's traces differ: $plain $optimised"
 }
+
+# One part's failure does not keep the others from running.
+nightly() {
+    local part parts=("$@") failed=()
+    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories)
+    for part in "${parts[@]}"; do
+        declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
+    done
+    for part in "${parts[@]}"; do
+        echo "== nightly: $part"
+        # A subshell that is tested by `if` or `||` would go on after a failed command.
+        set +e
+        (set -e; "nightly_${part//-/_}")
+        # shellcheck disable=SC2181
+        [ $? = 0 ] || failed+=("$part")
+        set -e
+    done
+    [ ${#failed[@]} = 0 ] || fail "these parts of nightly failed: ${failed[*]}"
+    echo "No part of nightly failed: ${parts[*]}"
+}
+
+# Each run has seeds that no earlier one had. A failure prints the command that repeats it.
+nightly_seeds() {
+    local first=$(($(date +%s) * 1000))
+    prepare_nextest
+    build_tests
+    same_trace
+    SCENARIO_SEEDS=${SCENARIO_SEEDS:-40} cargo nextest run --locked --workspace --test seeds every_directed_scenario
+    planted sim --seeds "$first..$((first + ${NIGHTLY_SEEDS:-20000}))"
+}
+
+nightly_chaos() {
+    local kind status=0
+    prepare_known_bugs
+    build --bin reprise-chaos
+    for kind in "" --fleet --operator --machines --lives; do
+        "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
+    done
+    return $status
+}
+
+nightly_slow() {
+    prepare_nextest
+    cargo nextest run --locked --workspace --profile slow
+}
+
+# This fetches the RustSec database from GitHub, and fails if it cannot.
+nightly_advisories() {
+    prepare_deny
+    cargo deny --locked check advisories
+}
+
+nightly_fuzz() { fuzz all "${NIGHTLY_FUZZ_SECONDS:-60}"; }
+nightly_known_bugs() { known_bugs; }
+nightly_model() { model; }
+nightly_planted() { planted; }
 
 planted() {
     build_planted
@@ -321,22 +415,19 @@ mutants() {
 
 prepare_fuzzing() {
     prepare_fuzz_targets
-    if ! cargo +nightly --version &>/dev/null; then
-        have rustup || fail "fuzzing needs a nightly Rust: see https://rustup.rs"
-        rustup toolchain install nightly --profile minimal
-    fi
     have cargo-fuzz || cargo install --locked cargo-fuzz
 }
 
 # Any sanitizer lets libFuzzer see allocations, and this one slows nothing down. Its search for leaks
 # is turned off by the variable, since libFuzzer's own flag for that turns off the limit too.
+# RUSTC_BOOTSTRAP lets the compiler that builds the product use a sanitizer, so no second one is needed.
 fuzz() {
     local targets=${1:-all} seconds=${2:-60} name
     prepare_fuzzing
     cargo run --manifest-path fuzz/Cargo.toml --example seeds
     [ "$targets" = all ] && targets=$(cargo fuzz list)
     for name in $targets; do
-        LSAN_OPTIONS=detect_leaks=0 cargo +nightly fuzz run --sanitizer leak --codegen-units 16 "$name" -- \
+        RUSTC_BOOTSTRAP=1 LSAN_OPTIONS=detect_leaks=0 cargo fuzz run --sanitizer leak --codegen-units 16 "$name" -- \
             -max_total_time="$seconds" -max_len=20000 -len_control=20 -timeout=30 \
             -malloc_limit_mb=64 -print_final_stats=1
     done
@@ -348,6 +439,7 @@ case $command in
     build) prepare; build "$@" ;;
     check) prepare; check "$@" ;;
     test) prepare; test_all "$@" ;;
+    nightly) prepare; nightly "$@" ;;
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
     sim-modules) prepare; sim_modules ;;

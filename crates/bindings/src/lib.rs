@@ -17,6 +17,9 @@ use serde::Serialize;
 use crate::model::Model;
 use crate::names::TypeNames;
 
+/// The first line of each file of the C# client, as releases wrote it before those files had a header.
+const HEADERLESS: &str = include_str!("headerless.txt");
+
 /// A language that has a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language<'a> {
@@ -72,6 +75,12 @@ trait Dialect {
     /// What something that the module calls `name` is called in this role.
     fn identifier(&self, name: &str, role: Role) -> String;
 
+    /// What a table, a reducer or a look-up is called if its usual identifier would be another's too.
+    /// This keeps more of the module's spelling.
+    fn literal_identifier(&self, name: &str) -> String {
+        self.identifier(name, Role::Variant)
+    }
+
     fn type_name(&self, ty: &Type, names: &TypeNames) -> String;
 
     /// The same, as it is written inside an enum.
@@ -98,6 +107,17 @@ enum Role {
 }
 
 impl File {
+    /// Whether `existing` is this file as it was generated earlier, so that replacing it loses nothing.
+    /// It is told by its first line, which names the generator.
+    pub fn may_replace(&self, existing: &[u8]) -> bool {
+        let existing = String::from_utf8_lossy(existing);
+        let Some(first) = existing.trim_start_matches('\u{feff}').lines().next() else {
+            return true;
+        };
+        let mut own = (self.text.lines().take(1)).chain(HEADERLESS.lines());
+        own.any(|line| line == first)
+    }
+
     fn fixed(path: &str, text: &str) -> Self {
         let (path, text) = (path.to_owned(), text.to_owned());
         Self { path, text }

@@ -22,6 +22,7 @@ mod deleted;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;
+mod failed_timers;
 mod failover;
 mod fleet;
 mod folders;
@@ -75,6 +76,7 @@ mod tutorial;
 mod unindexed;
 mod unversioned;
 mod upgrades;
+mod users_files;
 mod verify;
 mod views;
 mod visibility;

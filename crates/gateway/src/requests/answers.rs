@@ -1,19 +1,28 @@
 //! What a request does once a world has answered its input.
 
 use reprise_actor::{Effect, RequestKind, Ticket};
-use reprise_types::{Answer, ErrorCode, Outcome, Type, WorldId};
+use reprise_types::json::from_unreadable_result;
+use reprise_types::{Answer, Error, ErrorCode, Outcome, Type, WorldId};
 
 use super::{PendingRequest, Requester, Wait};
 use crate::{Gateway, describe};
 
+/// A refusal of one copy of a request, while another copy may still run.
+fn in_doubt(mut error: Error) -> Error {
+    let message = format!("{}; retry with the same idempotency key", error.message);
+    (error.code, error.message) = (ErrorCode::Unknown, message);
+    error
+}
+
 impl Gateway {
-    /// An answer from a receipt comes with the type of its result.
+    /// An answer from a receipt comes with the type of its result, or with `Some(None)` if the world no longer
+    /// knows that.
     pub(crate) fn on_request_answered(
         &mut self,
         from: WorldId,
         ticket: Ticket,
         answer: &Answer,
-        recalled: Option<&Type>,
+        recalled: Option<Option<&Type>>,
     ) {
         let Some(mut pending) = self.take_awaiting(from, ticket) else {
             return;
@@ -44,7 +53,10 @@ impl Gateway {
             .on_answer(self.now.since(*proposed_at));
         // Only a call has a value, whatever a receipt that came with a restore may say.
         let is_call = matches!(pending.kind, RequestKind::Call { .. });
-        let returns = recalled.filter(|_| is_call).unwrap_or(returns);
+        if let (true, Some(None), Answer::Ran(it)) = (is_call, recalled, answer) {
+            return self.respond(pending.requester, Ok(from_unreadable_result(it.position)));
+        }
+        let returns = recalled.flatten().filter(|_| is_call).unwrap_or(returns);
         if is_call && matches!(answer, Answer::Refused(it) if it.code == ErrorCode::OutdatedClient)
         {
             return self.call_again(from, pending);
@@ -69,13 +81,11 @@ impl Gateway {
         }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
-            (Err(mut error), _)
+            (Err(error), _)
                 if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
                     && *is_repeated =>
             {
-                let message = format!("{}; retry with the same idempotency key", error.message);
-                (error.code, error.message) = (ErrorCode::Unknown, message);
-                self.fail(pending.requester, error);
+                self.fail(pending.requester, in_doubt(error));
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, pending),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {

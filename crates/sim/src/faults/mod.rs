@@ -8,7 +8,9 @@ mod binaries;
 mod clocks;
 mod flips;
 mod fullness;
+mod growth;
 mod harm;
+mod held_publishes;
 mod kinds;
 mod lasting;
 mod links;
@@ -25,7 +27,7 @@ mod scenarios;
 mod snapshot_rot;
 mod twins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_types::input::Input;
@@ -42,6 +44,7 @@ pub use self::scenarios::{SCENARIOS, Scenario};
 pub(crate) use self::snapshot_rot::Rot;
 pub(crate) use self::twins::Twin;
 use crate::checks::Checked;
+use crate::clock::Clock;
 use crate::cluster::Ending;
 use crate::dice::Dice;
 use crate::simulation::{Event, Simulation};
@@ -106,6 +109,8 @@ pub(crate) struct Storm {
     pub(crate) ends: Moment,
     /// The fault that never heals, and the nodes that it touches.
     lasting: Option<Fault>,
+    /// When nothing was left owing but a publish that needs an operator.
+    pub(crate) publish_held_at: Option<Moment>,
     casualties: Vec<NodeId>,
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
@@ -116,6 +121,10 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
+    /// Whether a cluster with fewer than three founders has come to have three voters for every world.
+    has_grown: bool,
+    /// The clock of a node that was a world's only voter, without the errors that it has had since.
+    former_lone_clocks: BTreeMap<(WorldId, NodeId), Clock>,
     /// Whether a node that may vote has had too little memory.
     has_filled_a_voter: bool,
     /// Inputs as they were once a bit had flipped in them.
@@ -143,12 +152,15 @@ impl Storm {
             holed: BTreeSet::new(),
             ends: Moment(0) + dice.millis(4000..=20_000),
             lasting: None,
+            publish_held_at: None,
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
+            has_grown: false,
+            former_lone_clocks: BTreeMap::new(),
             has_filled_a_voter: false,
             flipped_inputs: Vec::new(),
             spoils_publishes: None,
@@ -211,6 +223,7 @@ impl Simulation {
     }
 
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
+        self.review_growth();
         match event {
             FaultEvent::Calm => {
                 self.end_flipped_processes();
@@ -289,7 +302,7 @@ impl Simulation {
     fn inflict(&mut self, fault: Fault, node: NodeId, until: Moment) {
         let outcome = match fault {
             _ if !self.settings.has_machine(node) => None,
-            _ if fault.is_loss() && !self.storm.holed.is_empty() => None,
+            _ if fault.is_loss() && (self.is_growing() || !self.storm.holed.is_empty()) => None,
             Fault::Stop(ending) => self.take_down(node, ending, until),
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
             Fault::Absence => self.take_down(node, Ending::Crash, until),

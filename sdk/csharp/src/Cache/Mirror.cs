@@ -9,6 +9,7 @@ namespace Reprise
     /// <summary>What the cache needs of a table, whatever the class of its rows.</summary>
     internal abstract class Mirror
     {
+        /// <summary>Null for a result, which shows every column that its query has.</summary>
         public Shape Shape;
 
         /// <summary>Notes whether a query now has a row. True if this is the update's first word of it.</summary>
@@ -27,6 +28,8 @@ namespace Reprise
             public bool IsTouched;
             public Slice Packed;
             public TRow Row;
+            /// <summary>What unpacked the row. After a rename, a result reads the same bytes as another row.</summary>
+            public Func<Reader, TRow> Read;
         }
 
         public Func<Reader, TRow> Read;
@@ -66,10 +69,12 @@ namespace Reprise
             var holder = entry.Holders.FirstOrDefault();
             if (holder == null) entries.Remove(key);
 
-            var packed = holder?.Layout.Project(holder.Rows[key]) ?? default(Slice);
-            if (packed.Equals(entry.Packed)) return;
+            var layout = Shape == null ? holder?.WholeLayout : holder?.Layout;
+            var packed = layout?.Project(holder.Rows[key]) ?? default(Slice);
+            if (packed.Equals(entry.Packed) && (holder == null || entry.Read == Read)) return;
             var before = entry.Row;
             entry.Packed = packed;
+            entry.Read = Read;
             entry.Row = holder == null ? null : Read(new Reader(packed));
             foreach (var index in indexes.Values) index.Replace(before, entry.Row);
             Changed(before, entry.Row);
@@ -87,7 +92,7 @@ namespace Reprise
         public RowIndex(Func<Writer, TRow, Writer> writeKey) { this.writeKey = writeKey; }
 
         public IReadOnlyList<TRow> Get(Writer key) =>
-            !key.HasBrokenText && groups.TryGetValue(new Slice(key.ToArray()), out var group)
+            key.Problem == null && groups.TryGetValue(new Slice(key.ToArray()), out var group)
                 ? group.ToArray()
                 : new TRow[0];
 
