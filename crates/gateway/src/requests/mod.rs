@@ -306,11 +306,8 @@ impl Gateway {
             }
             (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
             (Done::Inspected(position, hashes, room), _) => {
-                let status = self.describe_copy(
-                    pending.world,
-                    pending.caller,
-                    Some((position, hashes, room)),
-                );
+                let state = Some((position, hashes, room));
+                let status = self.describe_copy(pending.world, pending.caller, state);
                 self.respond(pending.requester, Ok(status));
             }
             (
@@ -321,10 +318,8 @@ impl Gateway {
                 },
                 _,
             ) => {
-                self.respond(
-                    pending.requester,
-                    Ok(describe::logs(since, position, &lines)),
-                );
+                let logs = describe::logs(since, position, &lines);
+                self.respond(pending.requester, Ok(logs));
             }
             (Done::FailedTimers(page), _) => {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
