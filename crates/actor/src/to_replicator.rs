@@ -98,6 +98,8 @@ pub enum ToReplicator {
     Listed(DirectorySnapshot),
     /// An operator asks what this node holds.
     Survey(Ticket),
+    /// An operator says that it is about this time, and that this node's calendar is right if it agrees.
+    AcceptClock(Ticket, Timestamp),
     /// The operator's order to found the cluster.
     Init { ticket: Ticket, replace: bool },
 }

@@ -5,6 +5,7 @@ mod api;
 mod backup;
 mod build;
 mod call;
+mod clocks;
 mod cluster;
 mod completions;
 mod fleet;

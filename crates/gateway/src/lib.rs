@@ -51,7 +51,7 @@ use self::connection::Connection;
 use self::heartbeat::Heartbeats;
 use self::leases::Leases;
 use self::planning::Planning;
-use self::requests::{Arrivals, PendingRequest, RequestPool};
+use self::requests::{Arrivals, PendingRequest, RequestPools};
 use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::unsent::InSockets;
@@ -78,8 +78,7 @@ pub struct Gateway {
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     pending_requests: BTreeMap<Ticket, PendingRequest>,
-    shares: Vec<requests::Share>,
-    request_room: RequestPool,
+    request_pools: RequestPools,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
@@ -202,8 +201,7 @@ impl Gateway {
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
             pending_requests: BTreeMap::new(),
-            shares: Vec::new(),
-            request_room: RequestPool::default(),
+            request_pools: RequestPools::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             planning: Planning::default(),

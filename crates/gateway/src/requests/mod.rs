@@ -19,10 +19,10 @@ mod publish;
 mod quotas;
 mod reads;
 mod responses;
-mod shares;
 mod steps;
 mod tokens;
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -30,6 +30,7 @@ use reprise_actor::{
     Awaited, Done, Effect, FleetRequest, Proposal, Request, RequestKind, Reservation, Ticket,
 };
 use reprise_auth::{Bearer, Need};
+use reprise_limits::PoolPermit;
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::probe::planted;
@@ -42,8 +43,7 @@ use serde_json::Value as Json;
 
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
-pub(super) use self::pool::RequestPool;
-pub(crate) use self::shares::Share;
+pub(super) use self::pool::RequestPools;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_PENDING_REQUESTS, PUBLISH_TIMEOUT};
@@ -88,6 +88,10 @@ pub(super) struct PendingRequest {
     earlier_key: Option<u128>,
     /// What it has read for it, which stops if the request ends first.
     awaited: Awaited,
+    /// What it holds for its plan, types or packed rows, if that is much.
+    memory: Cell<Option<PoolPermit<pool::RequestShare>>>,
+    /// The same for the input that it waits on, if its caller has an issued token.
+    input_memory: Cell<Option<PoolPermit>>,
     wait: Wait,
 }
 
@@ -207,7 +211,7 @@ impl Gateway {
                 error.retry_after(self.process.config.tuning.input_retry),
             );
         }
-        let party = self.party_of(requester, caller);
+        let principal = self.principal_of(requester, caller);
         let pending = PendingRequest {
             requester,
             caller,
@@ -229,7 +233,9 @@ impl Gateway {
             has_inquired: false,
             offered: None,
             earlier_key: None,
-            awaited: Awaited::new(&self.process.unsent, party),
+            awaited: Awaited::new(&self.process.unsent, principal),
+            input_memory: Cell::default(),
+            memory: Cell::default(),
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);
@@ -300,11 +306,8 @@ impl Gateway {
             }
             (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
             (Done::Inspected(position, hashes, room), _) => {
-                let status = self.describe_copy(
-                    pending.world,
-                    pending.caller,
-                    Some((position, hashes, room)),
-                );
+                let state = Some((position, hashes, room));
+                let status = self.describe_copy(pending.world, pending.caller, state);
                 self.respond(pending.requester, Ok(status));
             }
             (
@@ -315,15 +318,17 @@ impl Gateway {
                 },
                 _,
             ) => {
-                self.respond(
-                    pending.requester,
-                    Ok(describe::logs(since, position, &lines)),
-                );
+                let logs = describe::logs(since, position, &lines);
+                self.respond(pending.requester, Ok(logs));
             }
             (Done::FailedTimers(page), _) => {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
+            (Done::ClockAccepted(leap), _) => {
+                let answer = leap.map(|it| serde_json::json!({"leap_s": it.as_secs()}));
+                self.respond(pending.requester, answer);
+            }
             (Done::Founded(it), _) => {
                 self.respond(pending.requester, it.map(|()| serde_json::json!({})))
             }

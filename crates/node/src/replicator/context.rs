@@ -11,6 +11,7 @@ use reprise_actor::{
     Tuning,
 };
 use reprise_directory as directory;
+use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::{Configuration, EntryId};
@@ -20,7 +21,7 @@ use reprise_types::{
 use reprise_wal::{Folder, Owner, RecordBody};
 
 use crate::backup::Backlog;
-use crate::commit::time::{Calendars, WorldClock};
+use crate::commit::time::{Calendars, VettedCalendar, WorldClock};
 use crate::commit::writes::Writes;
 use crate::fleet::abandoning::Abandonments;
 use crate::fleet::ending::Deletions;
@@ -52,6 +53,7 @@ pub(crate) struct Host {
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub calendar: VettedCalendar,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
     /// The entries that copies have taken back from the archive.
@@ -128,6 +130,16 @@ pub(crate) struct Context<'a> {
     pub alarm: Option<Moment>,
 }
 
+impl Alarm for Context<'_> {
+    fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        Context::wake_at(self, moment);
+    }
+}
+
 impl Context<'_> {
     pub(crate) fn now(&self) -> Moment {
         self.clocks.steady
@@ -135,8 +147,12 @@ impl Context<'_> {
 
     /// This node's calendar, and those of the other voters that are within reach.
     pub(crate) fn calendars(&self) -> Calendars {
-        let read = |peer| self.host.peers.calendar(peer, self.now());
-        Calendars::of(self.clocks.wall, self.other_voters().filter_map(read))
+        let read = |peer| self.host.peers.vetted_calendar(peer, self.now());
+        let own = self.host.calendar.read(self.clocks);
+        Calendars {
+            is_majority: self.reaches_majority(),
+            ..Calendars::of(own, self.other_voters().filter_map(read))
+        }
     }
 
     pub(crate) fn world_clock(&mut self) -> &mut WorldClock {

@@ -20,12 +20,12 @@ use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, Startu
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
 };
+use reprise_limits::PoolPermit;
 use reprise_node::RequestKind;
 use reprise_types::{Error, ErrorCode};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
-use self::places::Place;
 pub(crate) use self::places::Places;
 use self::session::Session;
 use self::settings::Settings;
@@ -135,7 +135,7 @@ async fn sign_in<'a>(
     front: &'a Front,
     visit: &'a Visit,
     claim: Claim,
-) -> Result<(Reader<'a>, Settings, Option<Place<'a>>), Error> {
+) -> Result<(Reader<'a>, Settings, Option<PoolPermit>), Error> {
     let Login {
         world,
         password,
