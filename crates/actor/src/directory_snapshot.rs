@@ -158,6 +158,17 @@ impl DirectorySnapshot {
         copies.filter(|copy| copy.is_ready).map(|copy| copy.node)
     }
 
+    /// Those of a world, or else of the directory.
+    /// The URLs of a world's voters, or the directory's. Those that are down are left out unless all are.
+    pub fn voters_urls(&self, world: Option<WorldId>, config: &Config) -> Vec<String> {
+        let placement = directory::placement(self.tables(), world.unwrap_or(WorldId::DIRECTORY));
+        let voters = placement.map(|it| it.seating.voters).unwrap_or_default();
+        let any_is_up = voters.iter().any(|&it| self.is_up(it));
+        let voters = (voters.into_iter()).filter(|&it| self.is_up(it) || !any_is_up);
+        let members = voters.filter_map(|it| self.member(it, config));
+        members.map(|it| it.url).collect()
+    }
+
     /// Where clients can be served a world.
     pub fn urls(&self, world: WorldId, config: &Config) -> Vec<String> {
         let members = self

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use reprise_limits::MemoryPool;
 use reprise_sandbox::Runtime;
+use reprise_types::input::Origin;
 use reprise_types::membership::VoterId;
 use reprise_types::{BootId, DiskId, Identity, NodeId, WorldId};
 use reprise_wal::Folder;
@@ -12,7 +13,7 @@ use reprise_world::World;
 use crate::metrics::Metrics;
 use crate::{
     Addresses, AgreedCalendar, Config, CrashRecord, DirectorySnapshot, Effect, GatewayEvent, Pulse,
-    Refusals, Tally, ToGateway, WaitingWrites,
+    Refusals, Tally, Ticket, ToGateway, WaitingWrites,
 };
 
 /// What all the actors of one process share. None of it changes but the counters.
@@ -88,6 +89,15 @@ pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 }
 
 impl Process {
+    /// Marks an input as this process's, so that its answer comes back to whoever has the ticket.
+    pub fn origin(&self, ticket: Ticket) -> Origin {
+        Origin {
+            node: self.config.node,
+            boot: self.boot,
+            ticket: ticket.0,
+        }
+    }
+
     /// What a node knows before it has heard from the directory.
     pub fn empty_directory(&self) -> DirectorySnapshot {
         let empty = empty_world(WorldId::DIRECTORY, &self.runtime);

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::{Checksum, Payer, Proposal, Tuning};
+use reprise_api::Route;
 use reprise_limits::Retry;
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::limits::MAX_UNSETTLED_CALLS;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use reprise_actor::{Invitation, Ticket, ToReplicator};
+use reprise_api::Route;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, Moment, NodeId, WorldId};

@@ -3,6 +3,8 @@
 use std::net::IpAddr;
 
 use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket};
+use reprise_api::Route;
+use reprise_api::SocketQuery;
 use reprise_auth::only_reads;
 use reprise_limits::Principal;
 use reprise_query::merge_delta;
@@ -20,7 +22,7 @@ use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
 use super::progress::Progress;
-use super::queries::{Queries, Query};
+use super::queries::Queries;
 use super::signatures::Informed;
 use super::unsent::Unsent;
 use super::unversioned::Unversioned;
@@ -214,7 +216,7 @@ impl Gateway {
                 }
                 self.run_query(
                     slot,
-                    Query {
+                    SocketQuery {
                         request,
                         sql,
                         freshness,

@@ -103,12 +103,14 @@ impl Gateway {
                 self.try_again(slot);
             }
             (NoticeBody::Answered(answer), _) => {
-                self.on_request_answered(world, ticket, answer, None)
+                self.with_api(|api| api.on_request_answered(world, ticket, answer, None))
             }
-            (NoticeBody::Recalled(answer, returns), _) => {
-                self.on_request_answered(world, ticket, answer, Some(returns.as_deref()))
+            (NoticeBody::Recalled(answer, returns), _) => self.with_api(|api| {
+                api.on_request_answered(world, ticket, answer, Some(returns.as_deref()))
+            }),
+            (NoticeBody::Concluded { end, .. }, _) => {
+                self.with_api(|api| api.on_publish_concluded(world, ticket, end))
             }
-            (NoticeBody::Concluded { end, .. }, _) => self.on_publish_concluded(world, ticket, end),
             (
                 NoticeBody::Attached {
                     session, former, ..

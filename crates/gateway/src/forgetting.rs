@@ -28,7 +28,7 @@ impl Gateway {
         }
 
         let connected = self.connections.iter().filter_map(|(_, it)| it.world());
-        let asked = self.pending_requests.values().filter_map(|it| it.world());
+        let asked = self.requests.worlds();
         let in_use: BTreeSet<_> = connected.chain(asked).collect();
         for world in deleted {
             match in_use.contains(&world) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use reprise_actor::{DirectorySnapshot, Payer, Proposal, ToReplicator, unknown_world};
+use reprise_api::Route;
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
 use reprise_limits::{Principal, Retry};
@@ -88,7 +89,7 @@ impl Gateway {
         attachment: u64,
     ) -> Result<(), Error> {
         let ticket = self.connections[slot].ticket;
-        let origin = self.origin(ticket);
+        let origin = self.process.origin(ticket);
         let greeting = match &mut self.connections[slot].stage {
             Stage::Greeting(greeting) if greeting.attach.is_none() => greeting,
             _ => return Err(ErrorCode::Malformed.because("say hello only once")),

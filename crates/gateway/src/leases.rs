@@ -102,7 +102,7 @@ impl Gateway {
         }
 
         let oldest = self.leases.holders.values().min().copied();
-        if oldest.is_some() || self.has_revocable_requests() {
+        if oldest.is_some() || self.with_api(|api| api.has_revocable_requests()) {
             let ticket = self.issue_ticket(0);
             self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
             self.leases.asked.push_back((ticket, now));

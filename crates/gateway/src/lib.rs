@@ -2,12 +2,12 @@
 //! and the changes to their views. A node has several, each with its share of the sockets.
 
 mod admission;
+mod api_host;
 mod backpressure;
 mod calls;
 mod client_drain;
 mod closed_worlds;
 mod connection;
-mod describe;
 mod fan_out;
 mod flow_control;
 mod forgetting;
@@ -19,7 +19,6 @@ mod outbox;
 mod planning;
 mod progress;
 mod queries;
-mod requests;
 mod retraction;
 mod retry;
 mod schedule;
@@ -41,7 +40,7 @@ use reprise_actor::{
     Now, Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews,
     ViewEvent,
 };
-use reprise_types::input::Origin;
+use reprise_api::Requests;
 use reprise_types::{Error, ErrorCode, Moment, Timestamp, WorldId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -51,7 +50,6 @@ use self::connection::Connection;
 use self::heartbeat::Heartbeats;
 use self::leases::Leases;
 use self::planning::Planning;
-use self::requests::{Arrivals, PendingRequest, RequestPools};
 use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::unsent::InSockets;
@@ -69,7 +67,6 @@ pub struct Gateway {
     effects: Vec<Effect>,
 
     directory: DirectorySnapshot,
-    arrivals: Arrivals,
     trust: Trust,
     routes: WorldRoutes,
 
@@ -77,8 +74,7 @@ pub struct Gateway {
     slots: FxHashMap<ConnectionId, usize>,
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
-    pending_requests: BTreeMap<Ticket, PendingRequest>,
-    request_pools: RequestPools,
+    requests: Requests,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
@@ -132,8 +128,10 @@ impl Actor for Gateway {
             GatewayEvent::Closed { connection } => {
                 self.with_slot(connection, |this, slot| this.remove(slot, false));
             }
-            GatewayEvent::Request { id, request } => self.on_request(id, *request),
-            GatewayEvent::Abandoned { id } => self.on_abandoned(id),
+            GatewayEvent::Request { id, request } => {
+                self.with_api(|api| api.on_request(id, *request))
+            }
+            GatewayEvent::Abandoned { id } => self.with_api(|api| api.on_abandoned(id)),
             GatewayEvent::Local(world, news) => self.on_news(world, news),
         }
         effects.append(&mut self.effects);
@@ -195,13 +193,11 @@ impl Gateway {
             now: Moment::default(),
             wall: Timestamp::default(),
             effects: Vec::new(),
-            arrivals: Arrivals::default(),
             routes: WorldRoutes::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
-            pending_requests: BTreeMap::new(),
-            request_pools: RequestPools::default(),
+            requests: Requests::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             planning: Planning::default(),
@@ -235,7 +231,7 @@ impl Gateway {
             ToGateway::Invited(to, invitation, left) => {
                 self.on_invited(world, to, invitation, &left)
             }
-            ToGateway::Upgrade(standing) => self.on_upgrade(world, standing),
+            ToGateway::Upgrade(standing) => self.with_api(|api| api.on_upgrade(world, standing)),
             ToGateway::Advanced(advance) => self.on_advance(world, &advance),
             ToGateway::Done(ticket, Done::Watching(result)) => {
                 self.on_watching(world, ticket, result);
@@ -246,7 +242,7 @@ impl Gateway {
             ToGateway::Done(ticket, Done::Synced) if self.leases.on_synced(ticket) => {}
             ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
                 Some(slot) => self.on_located(slot),
-                None => self.on_request_done(ticket, done),
+                None => self.with_api(|api| api.on_request_done(ticket, done)),
             },
         }
     }
@@ -264,9 +260,9 @@ impl Gateway {
                 self.give_notice(world, status.notice, refusal);
             }
             if !status.has_state {
-                self.abandon_reads(world, refusal);
+                self.with_api(|api| api.abandon_reads(world, refusal));
             }
-            self.turn_requests_away(world);
+            self.with_api(|api| api.turn_requests_away(world));
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);
@@ -314,25 +310,12 @@ impl Gateway {
     }
 
     fn count_refusal(&self, world: Option<WorldId>, error: &Error) {
-        self.process.refusals.count(error);
-        if let Some(route) = world.and_then(|world| self.routes.by_world.get(&world))
-            && error.code != ErrorCode::ReducerFailed
-        {
-            route.traffic.count_refusal(error.code);
-        }
+        self.routes.count_refusal(world, error, &self.process);
     }
 
     fn issue_ticket(&mut self, slot: usize) -> Ticket {
         self.tickets_issued += 1;
         Ticket::new(self.id, slot, self.tickets_issued)
-    }
-
-    fn origin(&self, ticket: Ticket) -> Origin {
-        Origin {
-            node: self.process.config.node,
-            boot: self.process.boot,
-            ticket: ticket.0,
-        }
     }
 
     fn tell_replicator(&mut self, world: WorldId, message: ToReplicator) {
@@ -352,6 +335,15 @@ impl Gateway {
 }
 
 impl WorldRoutes {
+    fn count_refusal(&self, world: Option<WorldId>, error: &Error, process: &Process) {
+        process.refusals.count(error);
+        if let Some(route) = world.and_then(|world| self.by_world.get(&world))
+            && error.code != ErrorCode::ReducerFailed
+        {
+            route.traffic.count_refusal(error.code);
+        }
+    }
+
     fn get(&mut self, world: WorldId) -> &mut WorldRoute {
         if self.visited.last() != Some(&world) {
             self.visited.push(world);

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use reprise_limits::{Overdraft, PoolLimits, Share};
-
 /// A gateway's unanswered calls to one world.
 pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 /// The bytes of their arguments.
@@ -20,15 +18,6 @@ pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;
 pub(crate) const FEW_CALLS: usize = 16;
 /// A gateway that cannot keep up closes the connections that take one part in this many of its work.
 pub(crate) const SHED_DIVISOR: usize = 4;
-/// A gateway's unanswered HTTP requests and queries.
-pub(crate) const MAX_PENDING_REQUESTS: usize = 1 << 13;
-/// The memory of their plans, types and packed rows, of which a share may take more while it holds less than is free...
-pub(crate) const LARGE_REQUESTS: PoolLimits = PoolLimits {
-    overdraft: Overdraft::Anyone,
-    ..PoolLimits::new(128 << 20, Share::PartOfFree(1))
-};
-/// ...for those that take more than this.
-pub(crate) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// The memory of the plans of one connection's live queries.
 pub(crate) const MAX_VIEW_PLAN_BYTES: usize = 24 << 20;
 /// The work of finding the indexes for one connection's live queries. See `LiveQuery::intricacy`.
@@ -47,8 +36,6 @@ pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 pub(crate) const RENEWALS_PER_LEASE: u32 = 7;
 /// One node's steady clock is taken to lose no more than one part in this many on another's.
 pub(crate) const CLOCK_DRIFT_DIVISOR: u32 = 14;
-/// How long a publish may take, compiling included.
-pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway with fewer connections than this needs only part of its copy's notice to close them.
 pub(crate) const PLAYERS_FOR_FULL_NOTICE: usize = 500;
 /// A player is invited nowhere for this many of `Tuning::peer_timeout` after their welcome. One who has
@@ -67,15 +54,6 @@ pub(crate) const HEARTBEATS_PER_POLL: usize = 16;
 pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
 /// The same for what a gateway answers by itself, such as refusals.
 pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
-/// The rows of one import, once they are packed. It is the largest input that is logged.
-pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
-/// A keyed request of more than this is sent to the log only once its key is known to have no receipt.
-pub(crate) const INQUIRY_BYTES: usize = 64 << 10;
-/// A type that takes no more than this to describe, and has no text or list, has only small values.
-pub(crate) const SMALL_TYPE_BYTES: usize = 4 << 10;
-/// An import's parts may weigh one part in this many of a node's memory. Writing them takes up to eight times
-/// their weight, so that is the quarter which worlds are not given.
-pub(crate) const MEMORY_PER_STAGED_BYTE: u64 = 32;
 /// A client that keeps up is pinged at most this often in each `Tuning::merge_bytes` written to it.
 pub(crate) const PINGS_PER_MERGE_BYTES: usize = 4;
 /// The prompt pongs that it takes to open a slow reader's window fully again.
@@ -96,10 +74,6 @@ pub(crate) const WRITE_SLACK_DIVISOR: u32 = 8;
 pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
 pub(crate) const QUIET_DELAYS: u32 = 2;
-/// The memory of the inputs that one issued token's HTTP requests wait on...
-pub(crate) const TOKEN_INPUTS: PoolLimits = PoolLimits::new(usize::MAX, Share::Fixed(64 << 20));
-/// ...not counting those that take no more than this.
-pub(crate) const SMALL_INPUT_BYTES: usize = 8 << 10;
 /// The changed reducers that a gateway remembers for clients who have not said that they know of them.
 /// Beyond that, those clients must reconnect.
 pub(crate) const MAX_CHANGED_REDUCERS: usize = 4096;

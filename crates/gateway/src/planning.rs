@@ -101,7 +101,7 @@ impl Gateway {
         while let Some(ticket) = self.planning.next() {
             match self.slot_of(ticket) {
                 Some(slot) => self.plan_view_change(slot),
-                None => self.proceed_with(ticket),
+                None => self.with_api(|api| api.proceed_with(ticket)),
             }
         }
     }

@@ -5,9 +5,12 @@
 
 use std::collections::VecDeque;
 
+use reprise_actor::Ticket;
+use reprise_api::SocketQuery;
+use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::probe::reached;
-use reprise_types::protocol::{Freshness, Rows, ServerMessage};
-use reprise_types::{Error, RequestId};
+use reprise_types::protocol::{Rows, ServerMessage};
+use reprise_types::{Error, ErrorCode, RequestId};
 
 use super::Gateway;
 use super::connection::Stage;
@@ -15,14 +18,8 @@ use super::connection::Stage;
 /// Together they are the player's `queries_in_flight`.
 #[derive(Default)]
 pub(super) struct Queries {
-    running: Vec<Query>,
-    postponed: VecDeque<Query>,
-}
-
-pub(super) struct Query {
-    pub request: RequestId,
-    pub sql: String,
-    pub freshness: Freshness,
+    running: Vec<SocketQuery>,
+    postponed: VecDeque<SocketQuery>,
 }
 
 impl Queries {
@@ -33,18 +30,35 @@ impl Queries {
 }
 
 impl Gateway {
-    pub(super) fn run_query(&mut self, slot: usize, query: Query) {
-        let (request, sql, freshness) = (query.request, query.sql.clone(), query.freshness);
-        self.connections[slot].player().queries.running.push(query);
-        self.on_query(slot, request, sql, freshness);
+    pub(super) fn run_query(&mut self, slot: usize, query: SocketQuery) {
+        let socket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        player.queries.running.push(query.clone());
+        player.queries_in_flight += 1;
+        if player.queries_in_flight > MAX_QUERIES_IN_FLIGHT {
+            let error = ErrorCode::Overloaded.because("too many queries are waiting");
+            return self.on_query_result(socket, query.request, Err(error));
+        }
+        let (principal, world) = (player.principal, player.world);
+        self.with_api(|api| api.on_query(socket, principal, world, query));
     }
 
-    pub(super) fn answer_query(
+    pub(super) fn on_query_result(
         &mut self,
-        slot: usize,
+        socket: Ticket,
         request: RequestId,
         result: Result<Rows, Error>,
     ) {
+        if let Some(slot) = self.slot_of(socket) {
+            if let Err(error) = &result {
+                self.count_refusal(self.connections[slot].world(), error);
+            }
+            self.answer_query(slot, request, result);
+            self.connections[slot].count_unsent();
+        }
+    }
+
+    fn answer_query(&mut self, slot: usize, request: RequestId, result: Result<Rows, Error>) {
         let room = self.process.config.tuning.client_backlog_bytes;
         let connection = &mut self.connections[slot];
         let rows = result.iter().flat_map(|found| &found.rows);

@@ -1,11 +1,12 @@
 //! Ceasing to build on what a copy said, once it has been found wrong.
 
 use reprise_actor::{DirectorySnapshot, Done, StateGeneration, ToGateway, ToReplicator};
+use reprise_api::Route;
 use reprise_directory as directory;
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Identity, WorldId};
 
-use super::Gateway;
+use super::{Gateway, WorldRoutes};
 
 /// Which of the directory's states the gateway believes.
 #[derive(Default)]
@@ -14,6 +15,14 @@ pub(super) struct Trust {
     listed_by: StateGeneration,
     /// The last that has been given up.
     withdrawn: Option<StateGeneration>,
+}
+
+impl Trust {
+    /// Why the directory snapshot may lack a world that the gateway has been told of, if it may.
+    pub(super) fn directory_lag(&self, routes: &mut WorldRoutes) -> Option<Error> {
+        self.withdrawn?;
+        routes.get(WorldId::DIRECTORY).refusal()
+    }
 }
 
 impl Gateway {
@@ -41,7 +50,7 @@ impl Gateway {
         }
         reached("node: a gateway goes back to the agreed listing");
         let wrong = std::mem::replace(&mut self.directory, agreed);
-        self.unsync_requests();
+        self.with_api(|api| api.unsync_requests());
         self.leases.doubt();
         self.expel_from_closed_worlds(&wrong);
 
@@ -79,11 +88,5 @@ impl Gateway {
             _ => {}
         }
         true
-    }
-
-    /// Why the directory snapshot may lack a world that the gateway has been told of, if it may.
-    pub(super) fn directory_lag(&mut self) -> Option<Error> {
-        self.trust.withdrawn?;
-        self.routes.get(WorldId::DIRECTORY).refusal()
     }
 }

@@ -33,14 +33,14 @@ impl Gateway {
                 .values()
                 .map(|parting| parting.detach.clone()),
         );
-        self.resume_requests(world);
+        self.with_api(|api| api.resume_requests(world));
     }
 
     pub(super) fn sweep(&mut self) {
         let is_waiting = self.sweep_connections()
             | self.sweep_unsent()
             | self.sweep_partings()
-            | self.sweep_requests()
+            | self.with_api(|api| api.sweep_requests())
             | self.sweep_readiness()
             | self.sweep_routes();
         if is_waiting {

@@ -1,8 +1,8 @@
 //! Telling clients which nodes serve their world, and the directory when this one does.
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use reprise_actor::{DirectorySnapshot, GatewayId};
+use reprise_api::Route;
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Keyed};
 use reprise_types::probe::reached;
@@ -16,7 +16,7 @@ impl Gateway {
         let Some(old) = self.directory.update(directory) else {
             return;
         };
-        self.arrivals.note(&old, &self.directory, self.now);
+        self.requests.on_listed(&old, &self.directory, self.now);
         self.routes.may_have_deleted = true;
         self.expel_revoked(&old);
         self.expel_from_closed_worlds(&old);
@@ -45,38 +45,13 @@ impl Gateway {
         self.close(slot, error);
     }
 
-    /// Where to send a request about a world of which this node has no copy.
-    pub(super) fn any_holder(&mut self, world: WorldId) -> Option<String> {
-        let servers = self.directory.servers(world);
-        let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.directory.is_up(node));
-        let node = *(up.choose(&mut self.random)).or(down.first())?;
-        Some(self.directory.member(node, &self.process.config)?.url)
-    }
-
     /// For a client that a confined reader cannot sign in. Returns what to close its connection with.
     pub(super) fn name_voters(&mut self, slot: usize, world: Option<WorldId>) -> Error {
-        let urls = self.voters_urls(world);
+        let urls = self.directory.voters_urls(world, &self.process.config);
         if !urls.is_empty() {
             self.say(slot, &ServerMessage::Nodes(urls));
         }
         ErrorCode::Unavailable.because("this reader issues no tokens; sign in at a node that votes")
-    }
-
-    /// Where to send a request that is beyond a confined reader.
-    pub(super) fn any_voter(&mut self, world: Option<WorldId>) -> Result<String, Error> {
-        let url = self.voters_urls(world).choose(&mut self.random).cloned();
-        url.ok_or_else(|| ErrorCode::Unavailable.because("that takes a node that votes"))
-    }
-
-    /// Those of a world, or else of the directory.
-    fn voters_urls(&self, world: Option<WorldId>) -> Vec<String> {
-        let placement =
-            directory::placement(self.directory.tables(), world.unwrap_or(WorldId::DIRECTORY));
-        let voters = placement.map(|it| it.seating.voters).unwrap_or_default();
-        let any_is_up = voters.iter().any(|&it| self.directory.is_up(it));
-        let voters = (voters.into_iter()).filter(|&it| self.directory.is_up(it) || !any_is_up);
-        let members = voters.filter_map(|it| self.directory.member(it, &self.process.config));
-        members.map(|it| it.url).collect()
     }
 
     /// One gateway speaks for the node. Returns whether any of its read copies is not yet listed
@@ -94,7 +69,7 @@ impl Gateway {
             if self.routes.get(world).refusal().is_none() {
                 let ticket = self.issue_ticket(0);
                 let input = Input::Keyed(Box::new(Keyed {
-                    origin: self.origin(ticket),
+                    origin: self.process.origin(ticket),
                     caller: Identity::OWNER,
                     key: self.random.random(),
                     action: Action::Invoke(directory::calls::mark_ready(world, node)),

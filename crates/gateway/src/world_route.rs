@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reprise_actor::limits::SMALL_CALL_BYTES;
 use reprise_actor::{CatalogVersion, Payer, Proposal, Role, Status, Ticket, Tuning};
+use reprise_api::Route;
 use reprise_metrics::Traffic;
 use reprise_query::{Catalog, FeedId};
 use reprise_types::upgrade::Standing;
@@ -76,40 +77,10 @@ impl WorldRoute {
         (self.catalog_version, self.catalog) = (catalog_version, Some(catalog));
     }
 
-    /// Why clients should go elsewhere, if they should.
-    pub(super) fn refusal(&self) -> Option<Error> {
-        match &self.status {
-            Some(status) => status.refusal.clone(),
-            None => Some(ErrorCode::Unavailable.because("this copy is starting")),
-        }
-    }
-
-    /// The refusal, if the copy has stopped.
-    pub(super) fn stopped(&self) -> Option<Error> {
-        let status = self.status.as_ref()?;
-        (status.refusal.clone()).filter(|_| status.role == Role::Stopped)
-    }
-
-    /// The refusal, if another node would do better. None would while too few disks have room.
-    pub(super) fn cut_off(&self) -> Option<Error> {
-        let status = self.status.as_ref()?;
-        (status.refusal.clone()).filter(|_| status.is_cut_off && !status.is_out_of_room)
-    }
-
-    /// A call that was admitted this long ago has its answer.
-    pub(super) fn on_answer(&mut self, age: Duration) {
-        self.admission.on_answer(age);
-        self.traffic.latency.record(age);
-    }
-
     pub(super) fn has_primary(&self) -> bool {
         self.status
             .as_ref()
             .is_some_and(|status| status.primary.is_some())
-    }
-
-    pub(super) fn requests_in_flight(&self) -> usize {
-        Arc::strong_count(&self.requests) - 1
     }
 
     /// The payer, for an input that runs the module's reducer for `trigger` if it has one.
@@ -118,10 +89,72 @@ impl WorldRoute {
         let hook = schema.and_then(|it| Some(payer.running(it.reducer_for(trigger)?, it)));
         hook.unwrap_or(payer)
     }
+}
 
-    /// Whether there is room for an input of `size` bytes, from a sender who has `own` in flight.
+impl Route for WorldRoute {
+    fn status(&self) -> Option<&Status> {
+        self.status.as_ref()
+    }
+
+    fn catalog(&self) -> Option<&Arc<Catalog>> {
+        self.catalog.as_ref()
+    }
+
+    fn catalog_version(&self) -> CatalogVersion {
+        self.catalog_version
+    }
+
+    fn signatures(&self) -> &[Signature] {
+        &self.signatures
+    }
+
+    fn position(&self) -> Position {
+        self.position
+    }
+
+    fn upgrade(&self) -> Option<&Standing> {
+        self.upgrade.as_deref()
+    }
+
+    fn set_upgrade(&mut self, standing: Arc<Standing>) {
+        self.upgrade = Some(standing);
+    }
+
+    fn is_limiting(&self) -> bool {
+        self.admission.is_limiting()
+    }
+
+    fn propose(&mut self, input: Proposal) {
+        self.proposals.push(input);
+    }
+
+    fn count_request(&self) -> Arc<()> {
+        self.requests.clone()
+    }
+
+    fn last_key(&mut self) -> &mut Option<u128> {
+        &mut self.last_key
+    }
+
+    fn refusal(&self) -> Option<Error> {
+        match &self.status {
+            Some(status) => status.refusal.clone(),
+            None => Some(ErrorCode::Unavailable.because("this copy is starting")),
+        }
+    }
+
+    fn stopped(&self) -> Option<Error> {
+        let status = self.status.as_ref()?;
+        (status.refusal.clone()).filter(|_| status.role == Role::Stopped)
+    }
+
+    fn cut_off(&self) -> Option<Error> {
+        let status = self.status.as_ref()?;
+        (status.refusal.clone()).filter(|_| status.is_cut_off && !status.is_out_of_room)
+    }
+
     /// Half of the room is kept for modest senders, so that no others can fill it.
-    pub(super) fn check_room(&self, own: usize, size: usize, tuning: &Tuning) -> Result<(), Error> {
+    fn check_room(&self, own: usize, size: usize, tuning: &Tuning) -> Result<(), Error> {
         let scale = if own < FEW_CALLS && size <= SMALL_CALL_BYTES {
             1
         } else {
@@ -142,8 +175,7 @@ impl WorldRoute {
         Err(error.retry_after(tuning.input_retry))
     }
 
-    /// Whether the world has time for one more call, from a sender who has `own` in flight.
-    pub(super) fn check_time(
+    fn check_time(
         &mut self,
         caller: Identity,
         own: usize,
@@ -161,6 +193,15 @@ impl WorldRoute {
         }
         let error = ErrorCode::Overloaded.because("the world has more work than time");
         Err(error.retry_after(self.admission.wait() + tuning.queue_delay))
+    }
+
+    fn requests_in_flight(&self) -> usize {
+        Arc::strong_count(&self.requests) - 1
+    }
+
+    fn on_answer(&mut self, age: Duration) {
+        self.admission.on_answer(age);
+        self.traffic.latency.record(age);
     }
 }
 

@@ -1,16 +1,21 @@
 //! Requests that stand alone: everything over HTTP, and one-off queries on a WebSocket.
 //!
 //! A request does what it can, and waits for whatever it lacks. When that comes it starts again from
-//! the top; see [`steps`].
+//! the top; see [`steps`]. A gateway owns the [`Requests`], and lends them to an [`Api`] for each event,
+//! together with the little that it may ask of that gateway: a [`Host`].
 
 mod answers;
 mod by_name;
+mod closed_worlds;
 mod cut_off;
 mod deletion;
+mod describe;
 mod edits;
 mod failed_timers;
 mod fleet;
+mod host;
 mod inquiry;
+mod limits;
 mod load;
 mod losses;
 mod naming;
@@ -20,38 +25,70 @@ mod quotas;
 mod reads;
 mod responses;
 mod steps;
+mod surroundings;
 mod tokens;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
-    Awaited, Done, Effect, FleetRequest, Proposal, Request, RequestKind, Reservation, Ticket,
+    Awaited, DirectorySnapshot, Done, Effect, FleetRequest, Process, Proposal, Request,
+    RequestKind, Reservation, Ticket,
 };
 use reprise_auth::{Bearer, Need};
-use reprise_limits::PoolPermit;
+use reprise_limits::{PoolPermit, Principal};
 use reprise_sandbox::Module;
-use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::probe::planted;
 use reprise_types::protocol::Freshness;
 use reprise_types::{
-    Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
-    WorldNonce,
+    Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Timestamp, Type,
+    WorldId, WorldNonce,
 };
 use serde_json::Value as Json;
 
 use self::deletion::Deletion;
-pub(super) use self::naming::Arrivals;
-pub(super) use self::pool::RequestPools;
+use self::naming::Arrivals;
+use self::pool::RequestPools;
 use self::steps::Stepped;
-use super::{Gateway, describe};
 use crate::limits::{MAX_PENDING_REQUESTS, PUBLISH_TIMEOUT};
+
+pub use self::host::{Host, Route};
 
 /// A request that has changed nothing gives up this many times sooner on a copy that is not serving.
 const UNSERVED_TIMEOUT_DIVISOR: u32 = 5;
 
-pub(super) struct PendingRequest {
+/// The requests that one gateway has yet to answer.
+#[derive(Default)]
+pub struct Requests {
+    pending: BTreeMap<Ticket, PendingRequest>,
+    pools: RequestPools,
+    arrivals: Arrivals,
+}
+
+/// Carries out requests, for the length of one event.
+pub struct Api<'a> {
+    /// Those that wait.
+    pub requests: &'a mut Requests,
+    /// The gateway that they came to.
+    pub host: &'a mut dyn Host,
+    /// What the node's actors share.
+    pub process: &'a Arc<Process>,
+    /// The directory, as the gateway has it.
+    pub directory: &'a DirectorySnapshot,
+    /// For keys and nonces.
+    pub random: &'a mut ChaCha12Rng,
+    /// The effects of the event so far.
+    pub effects: &'a mut Vec<Effect>,
+    /// The time of the event, by the steady clock.
+    pub now: Moment,
+    /// The same by the calendar.
+    pub wall: Timestamp,
+}
+
+struct PendingRequest {
     requester: Requester,
     caller: Identity,
     /// What the caller needs, until the directory has vouched for their token if it is an issued one.
@@ -95,11 +132,22 @@ pub(super) struct PendingRequest {
     wait: Wait,
 }
 
+/// A one-off query from a WebSocket.
+#[derive(Clone)]
+pub struct SocketQuery {
+    /// What its client calls it.
+    pub request: RequestId,
+    /// Its text.
+    pub sql: String,
+    /// Whether it must see every write that was acknowledged before it.
+    pub freshness: Freshness,
+}
+
 #[derive(Clone, Copy)]
 enum Requester {
     /// With the world that it names, if this node knew of it when it came, and its address.
     Http(RequestId, Option<WorldId>, Option<IpAddr>),
-    Client(Ticket, RequestId),
+    Client(Ticket, RequestId, Principal),
 }
 
 enum Wait {
@@ -142,8 +190,21 @@ enum Step {
     Redirect(String),
 }
 
-impl Gateway {
-    pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
+impl Requests {
+    /// The worlds that requests are waiting on.
+    pub fn worlds(&self) -> impl Iterator<Item = WorldId> {
+        self.pending.values().filter_map(PendingRequest::world)
+    }
+
+    /// The directory has changed from `old` to `new`.
+    pub fn on_listed(&mut self, old: &DirectorySnapshot, new: &DirectorySnapshot, now: Moment) {
+        self.arrivals.note(old, new, now);
+    }
+}
+
+impl Api<'_> {
+    /// An HTTP request has come.
+    pub fn on_request(&mut self, id: RequestId, request: Request) {
         let Request {
             world,
             nonce,
@@ -166,34 +227,22 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_query(
+    /// A one-off query has come on the WebSocket that has this ticket.
+    pub fn on_query(
         &mut self,
-        slot: usize,
-        id: RequestId,
-        sql: String,
-        freshness: Freshness,
+        socket: Ticket,
+        principal: Principal,
+        world: WorldId,
+        query: SocketQuery,
     ) {
-        let requester = Requester::Client(self.connections[slot].ticket, id);
-        let player = self.connections[slot].player();
-        player.queries_in_flight += 1;
-        if player.queries_in_flight > MAX_QUERIES_IN_FLIGHT {
-            return self.fail(
-                requester,
-                ErrorCode::Overloaded.because("too many queries are waiting"),
-            );
-        }
-        let (caller, world) = (player.identity, Some(player.world));
-        self.begin(
-            requester,
-            (caller, None),
-            (String::new(), None),
-            world,
-            RequestKind::Sql {
-                sql,
-                arguments: Vec::new(),
-                freshness,
-            },
-        );
+        let requester = Requester::Client(socket, query.request, principal);
+        let kind = RequestKind::Sql {
+            sql: query.sql,
+            arguments: Vec::new(),
+            freshness: query.freshness,
+        };
+        let caller = (principal.identity(), None);
+        self.begin(requester, caller, (String::new(), None), Some(world), kind);
     }
 
     fn begin(
@@ -204,14 +253,17 @@ impl Gateway {
         world: Option<WorldId>,
         kind: RequestKind,
     ) {
-        if self.pending_requests.len() >= MAX_PENDING_REQUESTS {
+        if self.requests.pending.len() >= MAX_PENDING_REQUESTS {
             let error = ErrorCode::Overloaded.because("too many requests are waiting");
             return self.fail(
                 requester,
                 error.retry_after(self.process.config.tuning.input_retry),
             );
         }
-        let principal = self.principal_of(requester, caller);
+        let principal = match requester {
+            Requester::Http(.., address) => Principal::new(caller, address),
+            Requester::Client(.., principal) => principal,
+        };
         let pending = PendingRequest {
             requester,
             caller,
@@ -238,7 +290,7 @@ impl Gateway {
             memory: Cell::default(),
             wait: Wait::Result,
         };
-        let ticket = self.issue_ticket(0);
+        let ticket = self.host.issue_ticket();
         self.proceed(ticket, pending);
     }
 
@@ -253,13 +305,13 @@ impl Gateway {
                 (pending.wait, pending.sync_asked) = (wait, (self.now, false));
                 pending.waiting_since = self.now;
                 if let Wait::Sync(world) = pending.wait
-                    && let Some(refusal) = self.routes.get(world).cut_off()
+                    && let Some(refusal) = self.host.route(world).cut_off()
                     && let Some(error) = pending.give_up(world, &refusal)
                 {
                     return self.fail(pending.requester, error);
                 }
-                self.pending_requests.insert(ticket, pending);
-                self.keep_sweeping();
+                self.requests.pending.insert(ticket, pending);
+                self.host.keep_sweeping();
             }
             Ok(Step::Respond(json)) => self.respond(pending.requester, Ok(json)),
             Ok(Step::Redirect(url)) => match pending.requester {
@@ -273,8 +325,9 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_request_done(&mut self, ticket: Ticket, done: Done) {
-        let Some(mut pending) = self.pending_requests.remove(&ticket) else {
+    /// Another actor or a job has done what a request was waiting for.
+    pub fn on_request_done(&mut self, ticket: Ticket, done: Done) {
+        let Some(mut pending) = self.requests.pending.remove(&ticket) else {
             return;
         };
         if let Err(error) = self.check_still_allowed(&pending) {
@@ -286,7 +339,7 @@ impl Gateway {
                 // A repeat's answer must not be taken for that of a later sync.
                 let (_, is_repeated) = pending.sync_asked;
                 let ticket = if is_repeated {
-                    self.issue_ticket(0)
+                    self.host.issue_ticket()
                 } else {
                     ticket
                 };
@@ -346,11 +399,11 @@ impl Gateway {
     }
 
     /// The world has a new primary.
-    pub(super) fn resume_requests(&mut self, world: WorldId) {
+    pub fn resume_requests(&mut self, world: WorldId) {
         self.end_disallowed_requests();
-        let route = self.routes.get(world);
+        let route = self.host.route(world);
         let mut failovers = Vec::new();
-        for (&ticket, pending) in &mut self.pending_requests {
+        for (&ticket, pending) in &mut self.requests.pending {
             match &mut pending.wait {
                 Wait::Answer {
                     world: to,
@@ -359,7 +412,7 @@ impl Gateway {
                     ..
                 } if *to == world => {
                     *is_repeated = true;
-                    route.proposals.push(input.clone());
+                    route.propose(input.clone());
                 }
                 Wait::Failover(_) if pending.world == Some(world) => failovers.push(ticket),
                 _ => {}
@@ -371,12 +424,13 @@ impl Gateway {
     }
 
     /// The world's executor has no state, and will not answer what it was asked.
-    pub(super) fn abandon_reads(&mut self, world: WorldId, error: &Error) {
+    pub fn abandon_reads(&mut self, world: WorldId, error: &Error) {
         let is_read = |_: &_, it: &mut PendingRequest| {
             it.world == Some(world) && matches!(it.wait, Wait::Result)
         };
         for (_, pending) in self
-            .pending_requests
+            .requests
+            .pending
             .extract_if(.., is_read)
             .collect::<Vec<_>>()
         {
@@ -385,41 +439,45 @@ impl Gateway {
     }
 
     /// The directory snapshot has gone back, so none of them may take it for current.
-    pub(super) fn unsync_requests(&mut self) {
-        for pending in self.pending_requests.values_mut() {
+    pub fn unsync_requests(&mut self) {
+        for pending in self.requests.pending.values_mut() {
             pending.synced.take_if(|it| *it == WorldId::DIRECTORY);
         }
     }
 
-    pub(super) fn proceed_with(&mut self, ticket: Ticket) {
-        if let Some(pending) = self.pending_requests.remove(&ticket) {
+    /// Takes the next step of a request that was waiting, unless it has ended.
+    pub fn proceed_with(&mut self, ticket: Ticket) {
+        if let Some(pending) = self.requests.pending.remove(&ticket) {
             self.proceed(ticket, pending);
         }
     }
 
-    pub(super) fn sweep_requests(&mut self) -> bool {
+    /// Repeats or ends the requests that have waited too long. Returns whether any still wait.
+    pub fn sweep_requests(&mut self) -> bool {
         self.end_disallowed_requests();
-        for ticket in self.pending_requests.keys().copied().collect::<Vec<_>>() {
+        for ticket in self.requests.pending.keys().copied().collect::<Vec<_>>() {
             if let Err(error) = self.prod(ticket) {
                 let pending = self
-                    .pending_requests
+                    .requests
+                    .pending
                     .remove(&ticket)
                     .expect("it was just prodded");
                 self.fail(pending.requester, error);
             }
         }
-        !self.pending_requests.is_empty()
+        !self.requests.pending.is_empty()
     }
 
     /// Repeats what a request asked for, or says why it has waited long enough.
     fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
         self.check_requester(ticket)?;
         let (tuning, now) = (&self.process.config.tuning, self.now);
-        let has_left = (self.pending_requests[&ticket].world)
+        let has_left = (self.requests.pending[&ticket].world)
             .is_some_and(|it| self.has_let_go_of(it))
             && !planted("wait-on-a-dropped-copy");
         let pending = self
-            .pending_requests
+            .requests
+            .pending
             .get_mut(&ticket)
             .expect("only requests are prodded");
         let timeout = match pending.kind {
@@ -450,7 +508,7 @@ impl Gateway {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))
             }
             &mut Wait::Sync(world) => {
-                let refusal = self.routes.get(world).refusal();
+                let refusal = self.host.route(world).refusal();
                 let is_impatient =
                     now.since(pending.ready_at) >= timeout / UNSERVED_TIMEOUT_DIVISOR;
                 if let Some(refusal) = refusal.filter(|_| is_impatient) {
@@ -472,7 +530,7 @@ impl Gateway {
             } => {
                 if is_due(*proposed_at) {
                     (*proposed_at, *is_repeated) = (now, true);
-                    self.routes.get(*world).proposals.push(input.clone());
+                    self.host.route(*world).propose(input.clone());
                 }
                 Ok(())
             }

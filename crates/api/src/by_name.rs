@@ -9,16 +9,16 @@ use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Type, WorldId, json};
 use reprise_world::limits::{EXPIRY_STEP, MAX_REFUSAL_BYTES};
 
-use super::steps::Stepped;
-use super::{PendingRequest, Step, Wait};
-use crate::Gateway;
+use crate::Api;
 use crate::limits::SMALL_TYPE_BYTES;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Step, Wait};
 
 /// A request as it is logged, and the type of its result.
-pub(super) type Packed = Result<(Packing, Type), Error>;
+pub(crate) type Packed = Result<(Packing, Type), Error>;
 
-impl Gateway {
-    pub(super) fn call(
+impl Api<'_> {
+    pub(crate) fn call(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -28,7 +28,7 @@ impl Gateway {
         let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
 
         // All HTTP calls count as one sender's, since a sender can make them on any gateway.
-        let (route, tuning) = (self.routes.get(world), &self.process.config.tuning);
+        let (route, tuning) = (self.host.route(world), &self.process.config.tuning);
         route.check_time(pending.caller, route.requests_in_flight(), tuning, self.now)?;
         self.propose_call(world, ticket, pending, packed)
     }
@@ -63,7 +63,7 @@ impl Gateway {
     }
 
     /// The world has passed over the request's call, under a module that this gateway has by now.
-    pub(super) fn call_again(&mut self, world: WorldId, mut pending: PendingRequest) {
+    pub(crate) fn call_again(&mut self, world: WorldId, mut pending: PendingRequest) {
         let Wait::Answer {
             input, is_repeated, ..
         } = &pending.wait
@@ -77,7 +77,7 @@ impl Gateway {
         }
 
         // A repeat of the earlier attempt may be answered too, and may run if its module comes back.
-        let ticket = self.issue_ticket(0);
+        let ticket = self.host.issue_ticket();
         let packed = match self.pack_call(world, &pending) {
             Err(error) if error.code != ErrorCode::Overloaded => {
                 Ok((Packing::NoLongerFit(brief(error)), Type::UNIT))
@@ -111,11 +111,11 @@ impl Gateway {
         };
         let bytes = call.arguments.len() + reducer.returns.footprint();
         self.take_room(world, pending, bytes)?;
-        let call = call.signed(self.routes.get(world).signatures[usize::from(id.0)]);
+        let call = call.signed(self.host.route(world).signatures()[usize::from(id.0)]);
         Ok((Packing::Call(call), reducer.returns.clone()))
     }
 
-    pub(super) fn propose_packed(
+    pub(crate) fn propose_packed(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -130,7 +130,7 @@ impl Gateway {
 
 impl PendingRequest {
     /// What a receipt knows it by, if its key is the caller's own.
-    pub(super) fn digest(&self) -> Option<u128> {
+    pub(crate) fn digest(&self) -> Option<u128> {
         match &self.kind {
             RequestKind::Call {
                 reducer,
@@ -166,7 +166,7 @@ impl PendingRequest {
 
     /// A request that the newest schema refuses may be the retry of one that ran under another. Only
     /// the world can tell.
-    pub(super) fn look_for_receipt(&self, world: WorldId, error: Error) -> Packed {
+    pub(crate) fn look_for_receipt(&self, world: WorldId, error: Error) -> Packed {
         let has_key = matches!(
             self.kind,
             RequestKind::Call { key: Some(_), .. }

@@ -10,7 +10,7 @@ const PAGE_BYTES: usize = 1 << 20;
 /// A row whose text would be longer than this is left out. Only a type with very long names gets there.
 const MAX_ROW_TEXT_BYTES: usize = 8 << 20;
 
-pub(super) fn describe(page: &FailedTimersPage) -> Json {
+pub(crate) fn describe(page: &FailedTimersPage) -> Json {
     let (mut timers, mut bytes) = (Vec::new(), 0);
     for timer in &page.timers {
         if bytes >= PAGE_BYTES {

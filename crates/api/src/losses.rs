@@ -7,12 +7,12 @@ use reprise_directory as directory;
 use reprise_types::{ErrorCode, WorldId};
 use serde_json::{Value as Json, json};
 
-use super::steps::Stepped;
-use super::{PendingRequest, Step, Wait};
-use crate::Gateway;
+use crate::Api;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Step, Wait};
 
-impl Gateway {
-    pub(super) fn report_loss(
+impl Api<'_> {
+    pub(crate) fn report_loss(
         &mut self,
         ticket: Ticket,
         pending: &PendingRequest,
@@ -51,7 +51,7 @@ impl Gateway {
         Ok(Step::Wait(Wait::Result))
     }
 
-    pub(super) fn describe_loss(&self, worlds: &[WorldId]) -> Json {
+    pub(crate) fn describe_loss(&self, worlds: &[WorldId]) -> Json {
         let name = |&id| match directory::world(self.directory.tables(), id) {
             Some(row) => row.name,
             None if id == WorldId::DIRECTORY => DIRECTORY_NAME.to_owned(),

@@ -9,16 +9,16 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Error, ErrorCode, Position, Type, WorldId};
 use serde_json::json;
 
-use super::steps::Stepped;
-use super::{PendingRequest, Step, Wait};
-use crate::Gateway;
+use crate::Api;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Step, Wait};
 
 const OVERRIDE: &str = "`reprise world delete --force` (`?force=true`) needs no primary and no archive, \
     which may then lack writes";
 
 /// How far a deletion has come.
 #[derive(Clone, Default)]
-pub(super) struct Deletion {
+pub(crate) struct Deletion {
     /// Whether the end may have been logged.
     is_ordered: bool,
     /// The primary's last word.
@@ -29,8 +29,8 @@ pub(super) struct Deletion {
     reach: Position,
 }
 
-impl Gateway {
-    pub(super) fn delete(
+impl Api<'_> {
+    pub(crate) fn delete(
         &mut self,
         ticket: Ticket,
         pending: &mut PendingRequest,
@@ -67,7 +67,7 @@ impl Gateway {
         let timeout = self.process.config.tuning.request_timeout;
         let is_complete = deletion.heard == Some(Ending::Complete) || planted("delete-without-end");
         let is_forcing = is_forced && waited >= timeout / 2;
-        let seen = self.routes.by_world.get(&world).map(|it| it.position);
+        let seen = self.host.known_route(world).map(|it| it.position());
         let reach = deletion.reach.max(seen.unwrap_or_default());
         if is_complete || is_forcing && matches!(deletion.heard, Some(Ending::Unarchived(_))) {
             let delete = Action::Invoke(calls::delete_world(world, reach));
@@ -101,7 +101,7 @@ impl Gateway {
     }
 
     /// Only news that allows a next step is acted on at once, since each question gets an answer.
-    pub(super) fn on_ending(
+    pub(crate) fn on_ending(
         &mut self,
         ticket: Ticket,
         mut pending: PendingRequest,
@@ -115,10 +115,10 @@ impl Gateway {
                 return self.proceed(ticket, pending);
             }
         }
-        self.pending_requests.insert(ticket, pending);
+        self.requests.pending.insert(ticket, pending);
     }
 
-    pub(super) fn on_abandoning(
+    pub(crate) fn on_abandoning(
         &mut self,
         ticket: Ticket,
         mut pending: PendingRequest,
@@ -127,7 +127,7 @@ impl Gateway {
         if let Wait::Ending(deletion) = &mut pending.wait {
             deletion.abandoning = Some(ending);
         }
-        self.pending_requests.insert(ticket, pending);
+        self.requests.pending.insert(ticket, pending);
     }
 }
 

@@ -8,15 +8,15 @@ use reprise_types::{ErrorCode, Field, Identity, TableKind, Type, WorldId, WorldN
 use reprise_world::edit::{StampedWorld, edit_columns, empty_replacement};
 use reprise_world::import_columns;
 
-use super::PendingRequest;
-use super::by_name::Packed;
-use super::edits::EditReader;
-use super::steps::Stepped;
-use crate::Gateway;
+use crate::Api;
+use crate::PendingRequest;
+use crate::by_name::Packed;
+use crate::edits::EditReader;
 use crate::limits::MEMORY_PER_STAGED_BYTE;
+use crate::steps::Stepped;
 
-impl Gateway {
-    pub(super) fn import(
+impl Api<'_> {
+    pub(crate) fn import(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -106,7 +106,7 @@ impl Gateway {
         least / MEMORY_PER_STAGED_BYTE
     }
 
-    pub(super) fn restore(
+    pub(crate) fn restore(
         &mut self,
         world: WorldId,
         ticket: Ticket,

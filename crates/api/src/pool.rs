@@ -9,8 +9,8 @@ use reprise_limits::{Class, MemoryPool, Principal};
 use reprise_types::input::Action;
 use reprise_types::{Error, ErrorCode, Identity, WorldId, wire};
 
-use super::PendingRequest;
-use crate::Gateway;
+use crate::Api;
+use crate::PendingRequest;
 use crate::limits::{LARGE_REQUESTS, SMALL_INPUT_BYTES, SMALL_REQUEST_BYTES, TOKEN_INPUTS};
 
 /// A gateway's memory for its pending requests.
@@ -21,7 +21,7 @@ pub(crate) struct RequestPools {
 
 /// Those who have one share between them. A guest can keep queries waiting at will, which must cost no one a call.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum RequestShare {
+pub(crate) enum RequestShare {
     Readers(WorldId),
     Callers(WorldId),
     Administrator(Identity),
@@ -36,9 +36,9 @@ impl Default for RequestPools {
     }
 }
 
-impl Gateway {
+impl Api<'_> {
     /// Lets a request hold this much until it ends, in place of what it held before.
-    pub(super) fn take_room(
+    pub(crate) fn take_room(
         &self,
         world: WorldId,
         pending: &PendingRequest,
@@ -52,7 +52,7 @@ impl Gateway {
             _ => RequestShare::Callers(world),
         };
         pending.memory.set(None);
-        let mut permit = self.request_pools.large.open_share(share, caller.class());
+        let mut permit = self.requests.pools.large.open_share(share, caller.class());
         if !permit.try_resize(bytes) {
             return Err(self.overloaded("too many large requests are waiting"));
         }
@@ -61,7 +61,7 @@ impl Gateway {
     }
 
     /// The same for the input that it is about to propose.
-    pub(super) fn take_share(
+    pub(crate) fn take_share(
         &self,
         pending: &PendingRequest,
         action: &Action,
@@ -75,7 +75,7 @@ impl Gateway {
             return Ok(());
         }
         pending.input_memory.set(None);
-        let mut permit = self.request_pools.token_inputs.open(caller);
+        let mut permit = self.requests.pools.token_inputs.open(caller);
         if !permit.try_resize(bytes) && !permit.resize_if_alone(bytes) {
             return Err(self.overloaded("this token has too many large requests waiting"));
         }

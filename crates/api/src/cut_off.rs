@@ -3,21 +3,22 @@
 use reprise_actor::RequestKind;
 use reprise_types::{Error, ErrorCode, WorldId};
 
-use super::{PendingRequest, Wait};
-use crate::Gateway;
+use crate::Api;
+use crate::{PendingRequest, Wait};
 
-impl Gateway {
+impl Api<'_> {
     /// Gives up on the requests that another node could finish sooner.
-    pub(crate) fn turn_requests_away(&mut self, world: WorldId) {
-        let Some(refusal) = self.routes.get(world).cut_off() else {
+    pub fn turn_requests_away(&mut self, world: WorldId) {
+        let Some(refusal) = self.host.route(world).cut_off() else {
             return;
         };
-        let pending_requests = self.pending_requests.iter();
+        let pending_requests = self.requests.pending.iter();
         let given_up = pending_requests
             .filter_map(|(&ticket, it)| Some((ticket, it.give_up(world, &refusal)?)));
         for (ticket, error) in given_up.collect::<Vec<_>>() {
             let pending = self
-                .pending_requests
+                .requests
+                .pending
                 .remove(&ticket)
                 .expect("it was just seen");
             self.fail(pending.requester, error);
@@ -25,8 +26,8 @@ impl Gateway {
     }
 
     /// Whether this node's copy has been removed and runs no more, so that no outcome can come of waiting.
-    pub(super) fn has_let_go_of(&self, world: WorldId) -> bool {
-        let status = (self.routes.by_world.get(&world)).and_then(|it| it.status.as_ref());
+    pub(crate) fn has_let_go_of(&self, world: WorldId) -> bool {
+        let status = (self.host.known_route(world)).and_then(|it| it.status());
         !status.is_some_and(|it| it.has_state)
             && !self.directory.is_here(world, &self.process.config)
     }
@@ -35,7 +36,7 @@ impl Gateway {
 impl PendingRequest {
     /// What to answer, if anything is better than waiting. A call that is on its way is given up
     /// only if it has a key, since otherwise its caller could never learn what came of it.
-    pub(super) fn give_up(&self, cut_off_from: WorldId, refusal: &Error) -> Option<Error> {
+    pub(crate) fn give_up(&self, cut_off_from: WorldId, refusal: &Error) -> Option<Error> {
         match (&self.kind, &self.wait) {
             (RequestKind::Call { .. } | RequestKind::Sql { .. }, Wait::Sync(world)) => {
                 (*world == cut_off_from).then(|| refusal.clone())

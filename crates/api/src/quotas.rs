@@ -9,13 +9,13 @@ use reprise_directory::{self as directory, Grant};
 use reprise_types::input::{Action, Input};
 use reprise_types::{Error, ErrorCode, Type, WorldId};
 
-use super::steps::Stepped;
-use super::{PendingRequest, Wait};
-use crate::Gateway;
+use crate::Api;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Wait};
 
-impl Gateway {
+impl Api<'_> {
     /// Fails if the compiled module, or the ceiling that is asked for, is over the caller's ceiling.
-    pub(super) fn check_ceiling(
+    pub(crate) fn check_ceiling(
         &self,
         pending: &PendingRequest,
         asked_us: Option<u32>,
@@ -35,13 +35,13 @@ impl Gateway {
     }
 
     /// The step that tells a world with no module its quota, if it needs telling.
-    pub(super) fn impose_quota(
+    pub(crate) fn impose_quota(
         &mut self,
         world: WorldId,
         ticket: Ticket,
         pending: &PendingRequest,
     ) -> Option<Stepped> {
-        if pending.has_kept_quota || self.routes.get(world).catalog.is_some() {
+        if pending.has_kept_quota || self.host.route(world).catalog().is_some() {
             return None;
         }
         let granted = match self.grant_behind(pending) {
@@ -54,14 +54,14 @@ impl Gateway {
     }
 
     /// What a new world's quota will be, and so the most room that its creator may have kept for it.
-    pub(super) fn quota_to_come(&self, pending: &PendingRequest) -> Result<u64, Error> {
+    pub(crate) fn quota_to_come(&self, pending: &PendingRequest) -> Result<u64, Error> {
         let granted = self.grant_behind(pending)?.and_then(|it| it.quota_bytes);
         let bytes = directory::quota(self.directory.tables(), &pending.name).or(granted);
         Ok(bytes.unwrap_or(self.process.config.tuning.quota_bytes))
     }
 
     /// The directory is told first, so that no answer is given for a quota that could be shed.
-    pub(super) fn set_quota(
+    pub(crate) fn set_quota(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -88,7 +88,7 @@ impl Gateway {
 
 impl PendingRequest {
     /// Whether the input that it is waiting for only prepares the way, by recording a quota.
-    pub(super) fn is_keeping_quota(&self) -> bool {
+    pub(crate) fn is_keeping_quota(&self) -> bool {
         let Wait::Answer { world, input, .. } = &self.wait else {
             return false;
         };

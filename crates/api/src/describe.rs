@@ -10,9 +10,9 @@ use reprise_world::edit::Counts;
 use reprise_world::{Hashes, QuotaUsage};
 use serde_json::{Value as Json, json};
 
-use super::Gateway;
+use crate::Api;
 
-pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
+pub(crate) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
     let outcome = match answer {
         Answer::Ran(outcome) => outcome,
         Answer::NeverRuns(error) | Answer::Refused(error) => return Err(error.clone()),
@@ -29,7 +29,7 @@ pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
 }
 
 /// Only a step that has written rows has counts.
-pub(super) fn import(answered: &Answer) -> Result<Json, Error> {
+pub(crate) fn import(answered: &Answer) -> Result<Json, Error> {
     let mut json = answer(answered, &Counts::ty())?;
     if !json["value"].is_null() {
         json["counts"] = json["value"].take();
@@ -37,11 +37,11 @@ pub(super) fn import(answered: &Answer) -> Result<Json, Error> {
     Ok(json)
 }
 
-pub(super) fn logs(since: Position, position: Position, lines: &[LogLine]) -> Json {
+pub(crate) fn logs(since: Position, position: Position, lines: &[LogLine]) -> Json {
     json!({"since": since, "position": position, "lines": lines})
 }
 
-pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
+pub(crate) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
     match stage {
         Stage::Compiling(nodes) => {
             json!({"began": began, "stage": "compiling", "copies": nodes.len()})
@@ -55,7 +55,7 @@ pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
     }
 }
 
-pub(super) fn schema(schema: &Schema) -> Json {
+pub(crate) fn schema(schema: &Schema) -> Json {
     let fields = |fields: &[Field]| -> Json {
         fields
             .iter()
@@ -77,23 +77,23 @@ pub(super) fn schema(schema: &Schema) -> Json {
     })
 }
 
-impl Gateway {
-    pub(super) fn nonce_of(&self, world: WorldId) -> Option<String> {
+impl Api<'_> {
+    pub(crate) fn nonce_of(&self, world: WorldId) -> Option<String> {
         let row = directory::world(self.directory.tables(), world)?;
         Some(WorldNonce(row.nonce).to_string())
     }
 
     /// A copy that has stopped has no position or hashes to show.
-    pub(super) fn describe_copy(
+    pub(crate) fn describe_copy(
         &mut self,
         world: Option<WorldId>,
         requester: Identity,
         state: Option<(Position, Hashes, QuotaUsage)>,
     ) -> Json {
         let nonce = world.and_then(|it| self.nonce_of(it));
-        let route = &*self.routes.get(world.expect("only a copy is described"));
-        let status = (route.status.as_ref()).expect("only a copy with a status is described");
-        let catalog = route.catalog.as_ref().filter(|_| requester.is_owner());
+        let route = &*self.host.route(world.expect("only a copy is described"));
+        let status = (route.status()).expect("only a copy with a status is described");
+        let catalog = route.catalog().filter(|_| requester.is_owner());
         // A state hash is a sum over rows, so two of them would let a player test guesses at one.
         let archive = status.archive.as_ref().filter(|_| requester.is_owner());
         let shown = state.filter(|_| requester.is_owner());
@@ -121,9 +121,9 @@ impl Gateway {
             "archive": archive.map(|it| {
                 json!({"life": it.life.map(|it| it.to_string()), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),
-            "overloaded": status.is_outrun || route.admission.is_limiting(),
+            "overloaded": status.is_outrun || route.is_limiting(),
             "refused": self.process.refusals.describe(),
-            "upgrade": catalog.and(route.upgrade.as_deref()).map(upgrade),
+            "upgrade": catalog.and(route.upgrade()).map(upgrade),
             "throttled": catalog.and(world).map(|it| self.process.metrics.meter(it).describe_throttled()),
         })
     }

@@ -15,9 +15,9 @@ use reprise_directory::{self as directory, WorldRow};
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Moment, WorldId, WorldNonce};
 
-use super::{PendingRequest, Requester, Wait};
-use crate::Gateway;
+use crate::Api;
 use crate::limits::PUBLISH_TIMEOUT;
+use crate::{PendingRequest, Requester, Wait};
 
 /// When this gateway has lately heard of new worlds, each time with the newest that it knew before.
 #[derive(Default)]
@@ -40,15 +40,15 @@ impl Arrivals {
     }
 }
 
-impl Gateway {
+impl Api<'_> {
     /// The world that a request means, if this node's directory snapshot has it.
-    pub(super) fn meant_world(&self, pending: &PendingRequest) -> Result<Option<WorldRow>, Error> {
+    pub(crate) fn meant_world(&self, pending: &PendingRequest) -> Result<Option<WorldRow>, Error> {
         let row = directory::find(self.directory.tables(), &pending.name);
         if let Some(nonce) = pending.nonce {
             return Ok(row.filter(|row| row.nonce == nonce.0));
         }
         let is_later = |(row, sent_at): (&WorldRow, Moment)| {
-            (self.arrivals).has_come_since(row.id, sent_at + Pulse::SLACK)
+            (self.requests.arrivals).has_come_since(row.id, sent_at + Pulse::SLACK)
         };
         if row.as_ref().zip(pending.sent_at()).is_some_and(is_later) {
             reached("node: a request may be older than the world that it names");
@@ -62,13 +62,13 @@ impl Gateway {
     }
 
     /// Whether a request may have been sent to an earlier world of its name, and held up on its way.
-    pub(super) fn may_mean_a_namesake(&self, pending: &PendingRequest) -> bool {
+    pub(crate) fn may_mean_a_namesake(&self, pending: &PendingRequest) -> bool {
         pending.nonce.is_none()
             && directory::last_position(self.directory.tables(), &pending.name).is_some()
     }
 
     /// Whatever would destroy a world's data calls this first, with what it would do.
-    pub(super) fn require_nonce(&self, pending: &PendingRequest, deed: &str) -> Result<(), Error> {
+    pub(crate) fn require_nonce(&self, pending: &PendingRequest, deed: &str) -> Result<(), Error> {
         if self.may_mean_a_namesake(pending) {
             reached("node: a request that destroys may mean an earlier world");
             return Err(WorldNonce::required_to(deed));
@@ -77,7 +77,7 @@ impl Gateway {
     }
 
     /// As `meant_world`, for a request that has brought the directory snapshot up to date.
-    pub(super) fn listed_world(&self, pending: &PendingRequest) -> Result<WorldRow, Error> {
+    pub(crate) fn listed_world(&self, pending: &PendingRequest) -> Result<WorldRow, Error> {
         (self.meant_world(pending)?).ok_or_else(|| pending.unknown_world())
     }
 }
@@ -111,7 +111,7 @@ impl PendingRequest {
         }
     }
 
-    pub(super) fn unknown_world(&self) -> Error {
+    pub(crate) fn unknown_world(&self) -> Error {
         match self.nonce {
             None => unknown_world(&self.name),
             Some(nonce) => ErrorCode::UnknownWorld.because(format!(

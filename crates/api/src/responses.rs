@@ -5,37 +5,31 @@ use reprise_types::Error;
 use reprise_types::protocol::Rows;
 use serde_json::Value as Json;
 
-use super::Requester;
-use crate::Gateway;
+use crate::Api;
+use crate::Requester;
 
-impl Gateway {
-    pub(super) fn fail(&mut self, requester: Requester, error: Error) {
+impl Api<'_> {
+    pub(crate) fn fail(&mut self, requester: Requester, error: Error) {
         self.respond_with_rows(requester, Err(error));
     }
 
-    pub(super) fn respond_with_rows(&mut self, requester: Requester, result: Result<Rows, Error>) {
+    pub(crate) fn respond_with_rows(&mut self, requester: Requester, result: Result<Rows, Error>) {
         let (ticket, request, result) = match (requester, result) {
             (Requester::Http(id, ..), Ok(rows)) => {
                 return self.effects.push(Effect::Found(id, rows));
             }
             (Requester::Http(..), Err(error)) => return self.respond(requester, Err(error)),
-            (Requester::Client(ticket, request), result) => (ticket, request, result),
+            (Requester::Client(ticket, request, _), result) => (ticket, request, result),
         };
-        if let Some(slot) = self.slot_of(ticket) {
-            if let Err(error) = &result {
-                self.count_refusal(self.connections[slot].world(), error);
-            }
-            self.answer_query(slot, request, result);
-            self.connections[slot].count_unsent();
-        }
+        self.host.answer_query(ticket, request, result);
     }
 
-    pub(super) fn respond(&mut self, requester: Requester, result: Result<Json, Error>) {
+    pub(crate) fn respond(&mut self, requester: Requester, result: Result<Json, Error>) {
         let Requester::Http(id, world, _) = requester else {
             unreachable!("a WebSocket's requests are all queries")
         };
         if let Err(error) = &result {
-            self.count_refusal(world, error);
+            self.host.count_refusal(world, error);
         }
         self.effects.push(Effect::Respond(id, result));
     }

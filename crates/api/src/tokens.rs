@@ -9,14 +9,14 @@ use reprise_types::input::Action;
 use reprise_types::{Error, ErrorCode, Identity, Type, WorldId, probe};
 use serde_json::{Value as Json, json};
 
-use super::steps::Stepped;
-use super::{PendingRequest, Step, Wait};
-use crate::Gateway;
+use crate::Api;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Step, Wait};
 
-impl Gateway {
+impl Api<'_> {
     /// Returns whether the request may go on, or must first wait for this node's directory to be up
     /// to date. So no node accepts a token once its revocation has been committed.
-    pub(super) fn authorize(&mut self, pending: &mut PendingRequest) -> Result<bool, Error> {
+    pub(crate) fn authorize(&mut self, pending: &mut PendingRequest) -> Result<bool, Error> {
         let Some((bearer, need)) = &pending.unchecked else {
             return self.check_still_allowed(pending).map(|()| true);
         };
@@ -42,17 +42,17 @@ impl Gateway {
         }
         (pending.is_revocable, pending.unchecked) = (true, None);
         verdict?;
-        self.leases.keep_renewing(self.now);
+        self.host.keep_renewing_lease();
         self.check_still_allowed(pending).map(|()| true)
     }
 
     /// A request can take a minute. It takes no step, and is shown nothing, on an old check of its token.
-    pub(super) fn check_still_allowed(&self, pending: &PendingRequest) -> Result<(), Error> {
+    pub(crate) fn check_still_allowed(&self, pending: &PendingRequest) -> Result<(), Error> {
         if !pending.is_revocable {
             return Ok(());
         }
         let verdict = match directory::grant_to(self.directory.tables(), pending.caller) {
-            Some(_) => self.leases.check(pending.began_at, self.now),
+            Some(_) => self.host.check_lease(pending.began_at),
             None => Err(revoked()),
         };
         verdict.map_err(|error| match pending.wait {
@@ -67,25 +67,27 @@ impl Gateway {
 
     /// Comes before any input is proposed again. A request that waits for a job is left until that is
     /// done, since its lease may have been renewed by then.
-    pub(super) fn end_disallowed_requests(&mut self) {
-        let pending_requests = self.pending_requests.iter();
+    pub(crate) fn end_disallowed_requests(&mut self) {
+        let pending_requests = self.requests.pending.iter();
         let active = pending_requests.filter(|(_, it)| !matches!(it.wait, Wait::Result));
         let ended =
             active.filter_map(|(&ticket, it)| Some((ticket, self.check_still_allowed(it).err()?)));
         for (ticket, error) in ended.collect::<Vec<_>>() {
             let pending = self
-                .pending_requests
+                .requests
+                .pending
                 .remove(&ticket)
                 .expect("it was just seen");
             self.fail(pending.requester, error);
         }
     }
 
-    pub(crate) fn has_revocable_requests(&self) -> bool {
-        self.pending_requests.values().any(|it| it.is_revocable)
+    /// Whether any request rests on a token that may yet be revoked.
+    pub fn has_revocable_requests(&self) -> bool {
+        self.requests.pending.values().any(|it| it.is_revocable)
     }
 
-    pub(super) fn manage_tokens(
+    pub(crate) fn manage_tokens(
         &mut self,
         ticket: Ticket,
         pending: &PendingRequest,
@@ -113,7 +115,7 @@ impl Gateway {
     /// A name that is not listed is waited for too: this may repeat a request whose answer was lost.
     fn revoke(&mut self, ticket: Ticket, pending: &PendingRequest, name: &str) -> Stepped {
         let wait = |until, was_listed| Ok(Step::Wait(Wait::Leases { until, was_listed }));
-        let expiry = self.now + self.leases.longest();
+        let expiry = self.now + self.host.longest_lease();
         match pending.wait {
             Wait::Leases { until, was_listed } if self.now < until => wait(until, was_listed),
             Wait::Leases { was_listed, .. } if was_listed => Ok(self.list_tokens()),

@@ -12,12 +12,12 @@ use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId, WorldNonce};
 use serde_json::{Value as Json, json};
 
-use super::steps::Stepped;
-use super::{PendingRequest, Step, Wait};
-use crate::Gateway;
+use crate::Api;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Step, Wait};
 
-impl Gateway {
-    pub(super) fn manage(
+impl Api<'_> {
+    pub(crate) fn manage(
         &mut self,
         ticket: Ticket,
         pending: &PendingRequest,
@@ -87,7 +87,7 @@ impl Gateway {
         Ok(Step::Wait(Wait::Start(row.id)))
     }
 
-    pub(super) fn on_started(&mut self, pending: &PendingRequest) {
+    pub(crate) fn on_started(&mut self, pending: &PendingRequest) {
         let answer = self
             .created_world(pending)
             .map(|row| self.describe_world(&row));
@@ -110,16 +110,16 @@ impl Gateway {
         let listed = directory::find_node(self.directory.tables(), &newcomer.name);
         listed.is_some_and(|row| (&row.url, &row.peer) == (&newcomer.url, &newcomer.peer))
             && !matches!(pending.wait, Wait::Answer { .. })
-            && self.routes.get(WorldId::DIRECTORY).refusal().is_some()
+            && self.host.route(WorldId::DIRECTORY).refusal().is_some()
     }
 
     /// A new cluster's fleet controller lists the founders a moment after it is elected.
-    pub(super) fn knows_the_fleet(&self, pending: &PendingRequest) -> bool {
+    pub(crate) fn knows_the_fleet(&self, pending: &PendingRequest) -> bool {
         pending.synced.is_some() && directory::is_founded(self.directory.tables())
     }
 
     /// Another sync straight after the last would only spin.
-    pub(super) fn await_fleet(&mut self, ticket: Ticket, pending: &PendingRequest) -> Step {
+    pub(crate) fn await_fleet(&mut self, ticket: Ticket, pending: &PendingRequest) -> Step {
         match pending.wait {
             Wait::Sync(_) => Step::Wait(Wait::Founding),
             _ => self.sync(WorldId::DIRECTORY, ticket),
@@ -128,7 +128,7 @@ impl Gateway {
 
     /// The directory has said no. If the world or the node has gone since the request was checked, the
     /// answer is the one that it would have had a moment later.
-    pub(super) fn explain_refusal(&mut self, pending: &PendingRequest, reason: String) -> Error {
+    pub(crate) fn explain_refusal(&mut self, pending: &PendingRequest, reason: String) -> Error {
         let checked_again = match &pending.kind {
             RequestKind::Fleet(request) => self.change_for(request, pending).err(),
             _ => None,
@@ -197,7 +197,7 @@ impl Gateway {
         }))
     }
 
-    pub(super) fn creation(&self, pending: &PendingRequest, nonce: u64, bytes: u64) -> Invocation {
+    pub(crate) fn creation(&self, pending: &PendingRequest, nonce: u64, bytes: u64) -> Invocation {
         let lost = self.process.lost_disks.all();
         calls::create_world_for(&pending.name, nonce, pending.caller, bytes, &lost)
     }

@@ -9,7 +9,7 @@ use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp, Stampe
 
 use crate::limits::MAX_IMPORT_BYTES;
 
-pub(super) struct EditReader<'a> {
+pub(crate) struct EditReader<'a> {
     options: &'a ImportOptions,
     /// What a row of JSON has: the table's columns, which are optional unless they are written, and then a stamp.
     fields: Vec<Field>,
@@ -21,7 +21,7 @@ pub(super) struct EditReader<'a> {
 }
 
 impl<'a> EditReader<'a> {
-    pub(super) fn new(
+    pub(crate) fn new(
         table: &Table,
         options: &'a ImportOptions,
         world: Option<StampedWorld>,
@@ -51,12 +51,12 @@ impl<'a> EditReader<'a> {
     }
 
     /// Gives them encoded.
-    pub(super) fn read_edits(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
+    pub(crate) fn read_edits(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
         self.read(text, |edit| Ok(wire::encode(&edit).into()))
     }
 
     /// Gives packed rows, for a world whose revision knows no edits.
-    pub(super) fn read_whole_rows(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
+    pub(crate) fn read_whole_rows(&self, text: &[u8]) -> Result<Vec<Bytes>, Error> {
         self.read(text, |edit| match edit.expected {
             Expected::Anything if self.options.columns.is_none() => Ok(edit.values),
             Expected::NoRow => Err(WorldNonce::required_to("import rows")),

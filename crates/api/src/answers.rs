@@ -4,8 +4,8 @@ use reprise_actor::{Effect, RequestKind, Ticket};
 use reprise_types::json::from_unreadable_result;
 use reprise_types::{Answer, Error, ErrorCode, Outcome, Type, WorldId};
 
-use super::{PendingRequest, Requester, Wait};
-use crate::{Gateway, describe};
+use crate::{Api, describe};
+use crate::{PendingRequest, Requester, Wait};
 
 /// A refusal of one copy of a request, while another copy may still run.
 fn in_doubt(mut error: Error) -> Error {
@@ -14,10 +14,10 @@ fn in_doubt(mut error: Error) -> Error {
     error
 }
 
-impl Gateway {
+impl Api<'_> {
     /// An answer from a receipt comes with the type of its result, or with `Some(None)` if the world no longer
     /// knows that.
-    pub(crate) fn on_request_answered(
+    pub fn on_request_answered(
         &mut self,
         from: WorldId,
         ticket: Ticket,
@@ -36,7 +36,7 @@ impl Gateway {
             pending.has_inquired |= has_inquired;
             pending.has_kept_quota |= has_kept_quota;
             // A repeat's answer must not be taken for that of the next input to the same world.
-            let ticket = self.issue_ticket(0);
+            let ticket = self.host.issue_ticket();
             return self.proceed(ticket, pending);
         }
         let Wait::Answer {
@@ -48,8 +48,8 @@ impl Gateway {
         else {
             return;
         };
-        self.routes
-            .get(from)
+        self.host
+            .route(from)
             .on_answer(self.now.since(*proposed_at));
         // Only a call has a value, whatever a receipt that came with a restore may say.
         let is_call = matches!(pending.kind, RequestKind::Call { .. });
@@ -100,7 +100,7 @@ impl Gateway {
     }
 
     /// A publish has been repeated after a later upgrade began, and this is what came of it.
-    pub(crate) fn on_publish_concluded(&mut self, from: WorldId, ticket: Ticket, end: &Answer) {
+    pub fn on_publish_concluded(&mut self, from: WorldId, ticket: Ticket, end: &Answer) {
         if let Some(pending) = self.take_awaiting(from, ticket) {
             self.respond(pending.requester, describe::answer(end, &Type::UNIT));
         }
@@ -108,8 +108,8 @@ impl Gateway {
 
     /// An input that was logged twice is answered twice, perhaps after the request has moved on.
     fn take_awaiting(&mut self, from: WorldId, ticket: Ticket) -> Option<PendingRequest> {
-        match self.pending_requests.get(&ticket)?.wait {
-            Wait::Answer { world, .. } if world == from => self.pending_requests.remove(&ticket),
+        match self.requests.pending.get(&ticket)?.wait {
+            Wait::Answer { world, .. } if world == from => self.requests.pending.remove(&ticket),
             _ => None,
         }
     }

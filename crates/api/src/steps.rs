@@ -18,13 +18,13 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
 use serde_json::json;
 
-use super::{PendingRequest, Requester, Step, Wait};
-use crate::{Gateway, describe, planning};
+use crate::{Api, describe};
+use crate::{PendingRequest, Requester, Step, Wait};
 
-pub(super) type Stepped = Result<Step, Error>;
+pub(crate) type Stepped = Result<Step, Error>;
 
-impl Gateway {
-    pub(super) fn step(&mut self, ticket: Ticket, pending: &mut PendingRequest) -> Stepped {
+impl Api<'_> {
+    pub(crate) fn step(&mut self, ticket: Ticket, pending: &mut PendingRequest) -> Stepped {
         if !self.authorize(pending)? {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
@@ -88,7 +88,8 @@ impl Gateway {
             (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
                 let url = self.any_holder(world);
                 url.map(Step::Redirect).ok_or_else(|| {
-                    self.directory_lag()
+                    self.host
+                        .directory_lag()
                         .unwrap_or_else(|| match pending.requester {
                             // Its socket is about to be closed, and its client will then seek the name.
                             Requester::Client(..) => ErrorCode::Unavailable.because(ENDED),
@@ -98,7 +99,7 @@ impl Gateway {
             }
             (Some(world), _) => self.step_in(world, ticket, pending),
             (None, _) if !self.knows_the_fleet(pending) => {
-                match self.routes.get(WorldId::DIRECTORY).stopped() {
+                match self.host.route(WorldId::DIRECTORY).stopped() {
                     Some(refusal) => Err(refusal),
                     None => Ok(self.await_fleet(ticket, pending)),
                 }
@@ -118,7 +119,7 @@ impl Gateway {
 
     /// A node is healthy once it serves the directory, and the fleet controller has seen its present life.
     fn health(&mut self) -> Stepped {
-        if let Some(refusal) = self.routes.get(WorldId::DIRECTORY).refusal() {
+        if let Some(refusal) = self.host.route(WorldId::DIRECTORY).refusal() {
             return Err(refusal);
         }
         let (config, life) = (&self.process.config, self.process.life);
@@ -139,13 +140,12 @@ impl Gateway {
             return true;
         };
         let is_about_copy = matches!(kind, RequestKind::Status);
-        let is_serving =
-            || (self.routes.by_world.get(&world)).is_some_and(|it| it.refusal().is_none());
+        let is_serving = || (self.host.known_route(world)).is_some_and(|it| it.refusal().is_none());
         !(copy.is_ready || is_about_copy || is_serving())
     }
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
-        let status = self.routes.get(world).status.as_ref();
+        let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let is_serving = status.is_some_and(|status| status.refusal.is_none());
         let is_synced = pending.synced == Some(world) && is_running;
@@ -167,7 +167,7 @@ impl Gateway {
                 self.query(world, ticket, pending, sql, arguments)
             }
             RequestKind::Outline { sql } => {
-                self.planning.end(None);
+                self.host.on_planned(None);
                 (self.catalog(world, pending)?.outline(sql, pending.caller))
                     .map(|outline| Step::Respond(json!(outline)))
             }
@@ -212,7 +212,7 @@ impl Gateway {
     fn must_admit(&mut self, world: WorldId, pending: &PendingRequest) -> bool {
         use RequestKind::{Outline, Schema, Sql};
 
-        let catalog = self.routes.get(world).catalog.as_ref();
+        let catalog = self.host.route(world).catalog();
         !pending.is_admitted
             && matches!(pending.kind, Sql { .. } | Outline { .. } | Schema)
             && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
@@ -220,18 +220,14 @@ impl Gateway {
 
     /// Pays for planning the request's query, if it has one, or else puts it in line.
     fn may_plan(&mut self, ticket: Ticket, pending: &PendingRequest) -> bool {
-        let work = planning::work_for(match &pending.kind {
+        let text_bytes = match &pending.kind {
             RequestKind::Sql { sql, arguments, .. } => {
                 sql.len() + arguments.iter().map(String::len).sum::<usize>()
             }
             RequestKind::Outline { sql } => sql.len(),
             _ => return true,
-        });
-        let has_time = self.planning.begin(work);
-        if !has_time {
-            self.planning.wait(ticket, work);
-        }
-        has_time
+        };
+        self.host.may_plan(ticket, text_bytes)
     }
 
     fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Step {
@@ -255,10 +251,11 @@ impl Gateway {
         let query = self
             .catalog(world, pending)?
             .query_with(sql, arguments, viewer);
-        self.planning.end(query.as_ref().ok().map(Query::footprint));
+        self.host
+            .on_planned(query.as_ref().ok().map(Query::footprint));
         let query = Box::new(query?);
         self.take_room(world, pending, query.footprint())?;
-        let catalog_version = self.routes.get(world).catalog_version;
+        let catalog_version = self.host.route(world).catalog_version();
         Ok(self.ask(
             world,
             ToExecutor::Query {
@@ -271,7 +268,7 @@ impl Gateway {
     }
 
     fn fail_over(&mut self, world: WorldId, pending: &PendingRequest) -> Step {
-        let status = self.routes.get(world).status.as_ref();
+        let status = self.host.route(world).status();
         let status = status.expect("a copy that serves has a status");
         let from = match pending.wait {
             Wait::Failover(epoch) => epoch,
@@ -289,7 +286,7 @@ impl Gateway {
         }
     }
 
-    pub(super) fn propose(
+    pub(crate) fn propose(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -301,7 +298,7 @@ impl Gateway {
         if world == WorldId::DIRECTORY && self.process.config.auth.is_confined() {
             return self.any_voter(pending.world).map(Step::Redirect);
         }
-        (self.routes.get(world)).check_room(0, 0, &self.process.config.tuning)?;
+        (self.host.route(world)).check_room(0, 0, &self.process.config.tuning)?;
         self.take_share(pending, &action)?;
         let payer = self.payer(world, pending, &action);
 
@@ -324,7 +321,7 @@ impl Gateway {
             }
             None => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
         };
-        let (origin, caller) = (self.origin(ticket), pending.caller);
+        let (origin, caller) = (self.process.origin(ticket), pending.caller);
         let keyed = Box::new(Keyed {
             origin,
             caller,
@@ -339,21 +336,21 @@ impl Gateway {
             _ => Input::Keyed(keyed),
         };
         let input = Proposal::new(input, payer);
-        self.routes.get(world).proposals.push(input.clone());
+        self.host.route(world).propose(input.clone());
         Ok(Step::Wait(Wait::Answer {
             world,
             input,
             returns,
             proposed_at: self.now,
             is_repeated: false,
-            _counted: self.routes.get(world).requests.clone(),
+            _counted: self.host.route(world).count_request(),
             reservation: None,
         }))
     }
 
     /// What a world can do, as far as this node has heard.
-    pub(super) fn features_of(&mut self, world: WorldId) -> Features {
-        let status = self.routes.get(world).status.as_ref();
+    pub(crate) fn features_of(&mut self, world: WorldId) -> Features {
+        let status = self.host.route(world).status();
         Features::at(status.and_then(|it| it.revision).unwrap_or_default())
     }
 
@@ -362,7 +359,7 @@ impl Gateway {
         if !action.is_unkeyed_call() {
             return self.random.random();
         }
-        let last = &mut self.routes.get(world).last_key;
+        let last = self.host.route(world).last_key();
         *last.insert(last.map_or_else(|| self.random.random(), |it| it.wrapping_add(1)))
     }
 
@@ -378,14 +375,14 @@ impl Gateway {
         else {
             return None;
         };
-        let catalog = self.routes.get(world).catalog.as_ref();
+        let catalog = self.host.route(world).catalog();
         let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
         let payer = Payer::new(pending.caller, address);
         let reducer = (action.invocation()).and_then(|call| schema.reducer_id(call.name()));
         Some(reducer.map_or(payer, |it| payer.running(it, schema)))
     }
 
-    pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
+    pub(crate) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
         self.tell_replicator(world, ToReplicator::Sync(ticket));
         Step::Wait(Wait::Sync(world))
     }
@@ -395,15 +392,15 @@ impl Gateway {
         Step::Wait(Wait::Result)
     }
 
-    pub(super) fn catalog(
+    pub(crate) fn catalog(
         &mut self,
         world: WorldId,
         pending: &PendingRequest,
     ) -> Result<Arc<Catalog>, Error> {
-        self.routes
-            .get(world)
-            .catalog
-            .clone()
+        self.host
+            .route(world)
+            .catalog()
+            .cloned()
             .ok_or_else(|| unknown_world(&pending.name))
     }
 }

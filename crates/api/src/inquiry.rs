@@ -8,14 +8,14 @@ use reprise_types::probe::reached;
 use reprise_types::{Answer, ErrorCode, Type, WorldId, wire};
 use reprise_world::hash_of_action;
 
-use super::publish::action_of;
-use super::steps::Stepped;
-use super::{PendingRequest, Wait};
-use crate::Gateway;
+use crate::Api;
 use crate::limits::INQUIRY_BYTES;
+use crate::publish::action_of;
+use crate::steps::Stepped;
+use crate::{PendingRequest, Wait};
 
-impl Gateway {
-    pub(super) fn inquire(
+impl Api<'_> {
+    pub(crate) fn inquire(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -35,7 +35,7 @@ impl Gateway {
 }
 
 impl PendingRequest {
-    pub(super) fn must_inquire(&self) -> bool {
+    pub(crate) fn must_inquire(&self) -> bool {
         let (key, bytes) = match &self.kind {
             RequestKind::Call { key, arguments, .. } => (key, arguments.len()),
             RequestKind::Import { key, rows, .. } => (key, rows.len()),
@@ -50,7 +50,7 @@ impl PendingRequest {
 
     /// Whether this is the answer to its inquiry, and leaves the request to be sent. Only the request itself
     /// can show that its key has been used for another, since one value may be spelt in several ways.
-    pub(super) fn has_found_no_receipt(&self, answer: &Answer) -> bool {
+    pub(crate) fn has_found_no_receipt(&self, answer: &Answer) -> bool {
         let is_none = match answer {
             Answer::Ran(_) => false,
             Answer::NeverRuns(error) => error.code == ErrorCode::KeyReused,

@@ -11,13 +11,13 @@ use reprise_types::upgrade::{Plan, Stage, Standing, is_waiver, review};
 use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Type, WorldId};
 use serde_json::json;
 
-use super::steps::Stepped;
-use super::{PendingRequest, Step, Wait};
-use crate::{Gateway, describe};
+use crate::steps::Stepped;
+use crate::{Api, describe};
+use crate::{PendingRequest, Step, Wait};
 
-impl Gateway {
+impl Api<'_> {
     /// Finds what is wrong with a module before a world is created for it or it reaches a log.
-    pub(super) fn compile(
+    pub(crate) fn compile(
         &mut self,
         ticket: Ticket,
         pending: &mut PendingRequest,
@@ -37,7 +37,7 @@ impl Gateway {
     }
 
     /// Fails if the module is over its ceiling, or has something that would stop an older binary.
-    pub(super) fn check_compiled(
+    pub(crate) fn check_compiled(
         &self,
         pending: &PendingRequest,
         ceiling_us: Option<u32>,
@@ -61,17 +61,17 @@ impl Gateway {
         Ok(())
     }
 
-    pub(super) fn publish(
+    pub(crate) fn publish(
         &mut self,
         world: WorldId,
         ticket: Ticket,
         pending: &PendingRequest,
         publication: &Publication,
     ) -> Stepped {
-        let route = self.routes.get(world);
+        let route = self.host.route(world);
         let (live, revision) = (
-            route.catalog.clone(),
-            route.status.as_ref().and_then(|it| it.revision),
+            route.catalog().cloned(),
+            route.status().and_then(|it| it.revision),
         );
         let (live, revision) = (live.as_deref(), revision.unwrap_or_default());
         if publication.until == Until::Planned {
@@ -107,17 +107,16 @@ impl Gateway {
     }
 
     /// The world has taken a publish at `began`: as its first module, unless it has had an upgrade.
-    pub(super) fn follow_publish(
+    pub(crate) fn follow_publish(
         &mut self,
         world: WorldId,
         began: Position,
         until: Until,
     ) -> Stepped {
         let is_upgrade = self
-            .routes
-            .get(world)
-            .upgrade
-            .as_ref()
+            .host
+            .route(world)
+            .upgrade()
             .is_some_and(|it| it.began >= began);
         match is_upgrade {
             true => self.follow_upgrade(world, began, until),
@@ -125,13 +124,13 @@ impl Gateway {
         }
     }
 
-    pub(super) fn follow_upgrade(
+    pub(crate) fn follow_upgrade(
         &mut self,
         world: WorldId,
         began: Position,
         until: Until,
     ) -> Stepped {
-        let standing = self.routes.get(world).upgrade.as_deref();
+        let standing = self.host.route(world).upgrade();
         match standing.filter(|it| it.began >= began) {
             Some(later) if later.began > began => Err(ErrorCode::Superseded.because(
                 "a later publish has followed this one; the world's status says what came of that",
@@ -151,12 +150,14 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn on_upgrade(&mut self, world: WorldId, standing: Arc<Standing>) {
-        self.routes.get(world).upgrade = Some(standing);
+    /// A world's upgrade has advanced.
+    pub fn on_upgrade(&mut self, world: WorldId, standing: Arc<Standing>) {
+        self.host.route(world).set_upgrade(standing);
         let waits =
             |it: &PendingRequest| it.world == Some(world) && matches!(it.wait, Wait::Upgrade(_));
         let waiting = self
-            .pending_requests
+            .requests
+            .pending
             .iter()
             .filter(|(_, pending)| waits(pending));
         for ticket in waiting.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
@@ -184,7 +185,7 @@ impl PendingRequest {
         Ok((plan.map_err(refuse)?, unused))
     }
 
-    pub(super) fn show_plan(
+    pub(crate) fn show_plan(
         &self,
         live: Option<&Catalog>,
         consents: &[String],
@@ -212,7 +213,7 @@ impl PendingRequest {
     }
 }
 
-pub(super) fn action_of(publication: &Publication) -> Action {
+pub(crate) fn action_of(publication: &Publication) -> Action {
     Action::Publish {
         module: publication.module.clone(),
         metering: METERING_VERSION,
