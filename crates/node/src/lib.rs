@@ -8,11 +8,14 @@
 //!
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
+//!
+//! The folders are layers, and each uses only those before it: `peers`, `host`, `commit`, `state`,
+//! `backup`, `copy` and `replicator`.
 
 mod backup;
 mod commit;
 mod copy;
-mod fleet;
+mod host;
 mod limits;
 mod peers;
 mod replicator;

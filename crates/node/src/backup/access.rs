@@ -8,7 +8,7 @@ use reprise_types::Moment;
 
 use super::Brief;
 use super::task::ArchiveTask;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(super) struct AccessMarker {

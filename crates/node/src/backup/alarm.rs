@@ -6,7 +6,7 @@ use std::time::Duration;
 use reprise_actor::{ArchiveNews, Report};
 use reprise_types::{LogIndex, Moment};
 
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(super) struct Alarm {

@@ -13,8 +13,8 @@ use reprise_wal::Archived;
 use super::look::{Answer, Finding, Question, has_overtaken};
 use super::task::ArchiveTask;
 use super::{Brief, Holdings};
+use crate::host::context::Context;
 use crate::limits::{ARCHIVE_ROUNDS_PER_SURVEY, REPLICA_ARCHIVE_INTERVALS};
-use crate::replicator::context::Context;
 
 const LOSS: &str = "some of the world's past has gone from it";
 

@@ -14,7 +14,6 @@
 
 mod access;
 mod alarm;
-mod backlog;
 mod log;
 mod look;
 mod salvage;
@@ -32,12 +31,12 @@ use reprise_wal::{Archived, RecordBody};
 
 use self::access::AccessMarker;
 use self::alarm::Alarm;
-pub(crate) use self::backlog::{Backlog, Share};
 use self::log::{LogSender, Mark, News};
 use self::salvage::Salvage;
 use self::snapshots::SnapshotSender;
+use crate::host::backlog::Share;
+use crate::host::context::Context;
 use crate::limits::{ARCHIVE_TIMEOUT, REPLICA_ARCHIVE_INTERVALS};
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Archiver {

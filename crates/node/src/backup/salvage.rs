@@ -10,7 +10,7 @@ use reprise_types::{LogIndex, Moment};
 
 use super::task::{ArchiveTask, Outcome};
 use super::{Brief, Holdings};
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(super) struct Salvage {

@@ -5,8 +5,8 @@ use reprise_archive::ArchiveError;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
+use crate::host::context::Context;
 use crate::limits::ARCHIVE_TIMEOUT;
-use crate::replicator::context::Context;
 
 pub(super) type Outcome<T> = Result<T, ArchiveError>;
 

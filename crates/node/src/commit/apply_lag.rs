@@ -13,9 +13,9 @@ use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use super::delivery::Delivery;
+use crate::host::context::Context;
 use crate::limits::LEAST_SWAMPING_ENTRIES;
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
 
 /// How many peer time-outs an executor may fall behind before its peers are told.
 const TELL_TIMEOUTS: u32 = 2;

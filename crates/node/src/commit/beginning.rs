@@ -9,7 +9,7 @@ use reprise_types::{Epoch, LogIndex, Position, WorldId};
 use super::delivery::Delivery;
 use super::intake::stamp;
 use super::time::{awaits_calendars, start_clock};
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Beginner {

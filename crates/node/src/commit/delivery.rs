@@ -8,8 +8,8 @@ use reprise_snapshot::{Proof, Snapshot};
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 
+use crate::host::context::Context;
 use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Delivery {

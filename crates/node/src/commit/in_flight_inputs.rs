@@ -7,21 +7,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use reprise_actor::Proposal;
-use reprise_types::input::{Input, Origin};
+use reprise_types::input::Input;
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, LogIndex, Moment, NodeId, Sequence, SessionId, wire};
-use serde::{Deserialize, Serialize};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, wire};
 
+use crate::host::context::Context;
 use crate::limits::{LARGE_INPUT_BYTES, SCHEDULED_INPUT_QUEUE_WAITS};
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
-
-/// What a large input and its repeats have in common.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Mark {
-    Call(SessionId, Sequence),
-    Keyed(Origin, u128),
-}
+use crate::peers::reports::{Mark, Trace};
 
 #[derive(Clone, Copy)]
 enum Whereabouts {
@@ -150,14 +143,4 @@ impl InFlightInputs {
             }
         }
     }
-}
-
-/// Of what came before this question, the primary will log no more than it has, and what is scheduled.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Trace {
-    question: u64,
-    epoch: Epoch,
-    last: LogIndex,
-    /// In order.
-    scheduled: Vec<Mark>,
 }

@@ -17,15 +17,16 @@ use reprise_types::{Moment, NodeId, WorldId, wire};
 
 use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
-use super::in_flight_inputs::{InFlightInputs, Mark};
+use super::in_flight_inputs::InFlightInputs;
 use super::scheduling::{Ready, Scheduling};
 use crate::commit::scheduler::Grant;
+use crate::host::context::Context;
 use crate::limits::{
     BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES,
     MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
 };
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
+use crate::peers::reports::Mark;
 
 #[derive(Default)]
 pub(crate) struct Intake {

@@ -5,6 +5,7 @@
 
 pub(crate) mod apply_lag;
 pub(crate) mod beginning;
+pub(crate) mod cap;
 pub(crate) mod deferred_inputs;
 pub(crate) mod delivery;
 pub(crate) mod in_flight_inputs;
@@ -18,4 +19,3 @@ pub(crate) mod system_inputs;
 pub(crate) mod ticks;
 pub(crate) mod time;
 pub(crate) mod upgrades;
-pub(crate) mod writes;

@@ -13,8 +13,8 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{BootId, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
+use crate::host::context::Context;
 use crate::limits::MAX_WAITING_READS;
-use crate::replicator::context::Context;
 
 enum Reader {
     Gateway(Ticket),

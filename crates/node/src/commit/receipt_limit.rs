@@ -7,9 +7,9 @@ use reprise_actor::Progress;
 use reprise_types::input::Input;
 use reprise_types::{Features, WorldId};
 
-use crate::fleet::fullness::least_of_voters;
+use crate::commit::cap::least_of_voters;
+use crate::host::context::Context;
 use crate::limits::{LEAST_BORROWING_BYTES, LEAST_LOAN_BYTES, SPARE_BYTES_PER_LENT_BYTE};
-use crate::replicator::context::Context;
 
 /// The input that changes the world's loan, if it should change.
 pub(crate) fn review(progress: &Progress, context: &Context<'_>) -> Option<Input> {

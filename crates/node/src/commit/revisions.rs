@@ -17,8 +17,9 @@ use reprise_types::input::Input;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Pledge, Revision, WorldId};
 
+use crate::host::Host;
+use crate::host::context::Context;
 use crate::peers::message::FleetRevision;
-use crate::replicator::context::{Context, Host};
 
 /// A primary's part in that.
 #[derive(Default)]

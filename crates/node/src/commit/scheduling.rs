@@ -12,8 +12,8 @@ use reprise_world::attempt_of;
 
 use super::delivery::Delivery;
 use crate::commit::scheduler::{Decision, Grant, Scheduler};
+use crate::host::context::Context;
 use crate::limits::MAX_SCHEDULED_LAG;
-use crate::replicator::context::Context;
 
 /// An input that is ready for the log.
 pub(crate) type Ready = (Proposal, Option<Grant>);

@@ -15,8 +15,8 @@ use super::revisions::Reviser;
 use super::ticks::Ticks;
 use super::time::{LogState, Ticker};
 use super::upgrades::Upgrade;
-use crate::fleet::fullness::Capper;
-use crate::replicator::context::Context;
+use crate::commit::cap::Capper;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(crate) struct SystemInputs {

@@ -13,8 +13,8 @@ use reprise_types::{LogIndex, Moment, Timestamp};
 use super::intake::stamp;
 use super::time::{Ticker, has_come};
 use crate::commit::scheduler::{TimerShare, time_taken};
+use crate::host::context::Context;
 use crate::limits::{LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE};
-use crate::replicator::context::Context;
 
 /// One primary's ticks. The next starts afresh.
 pub(crate) struct Ticks {

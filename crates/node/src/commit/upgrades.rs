@@ -13,9 +13,9 @@ use reprise_types::{Epoch, LogIndex, Moment, Position};
 use reprise_world::Candidate;
 
 use super::intake::{Intake, stamp};
-use crate::fleet::fullness::room_for_upgrade;
+use crate::commit::cap::room_for_upgrade;
+use crate::host::context::Context;
 use crate::limits::RECOUNT_TIMEOUTS;
-use crate::replicator::context::Context;
 
 /// This copy's part in the upgrade that is under way.
 pub(crate) struct Upgrade {

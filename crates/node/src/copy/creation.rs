@@ -10,7 +10,7 @@ use reprise_wal::{HardState, RecordBody, Run, WorldLog};
 
 use super::WorldCopy;
 use crate::backup::Archiver;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 use crate::state::StateManager;
 use crate::state::poison::Poison;
 

@@ -1,14 +1,14 @@
-//! What a copy's parts know of its world's [end](crate::fleet::ending).
+//! What a copy's parts know of its world's [end](crate::copy::ending).
 
 use reprise_directory as directory;
 use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::RecordBody;
 
 use super::WorldCopy;
-use crate::fleet::abandoning::Answer;
-use crate::fleet::ending;
+use crate::copy::ending;
+use crate::host::context::Context;
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
+use crate::peers::reports::Answer;
 use crate::state::poison;
 
 impl WorldCopy {

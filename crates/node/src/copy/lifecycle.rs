@@ -17,7 +17,7 @@ use reprise_types::probe::reached;
 use reprise_wal::RecordBody;
 
 use crate::copy::loss::{Strays, has_unlisted_seat, image, is_succeeded};
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 pub(crate) struct Lifecycle {
     is_wanted: bool,

@@ -14,7 +14,7 @@ use reprise_wal::{RecordBody, Run, WorldLog};
 
 use super::WorldCopy;
 use crate::commit::intake::stamp;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 impl WorldCopy {
     pub(crate) fn holding(&self, world: WorldId) -> Holding {

@@ -9,9 +9,9 @@ use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
 use super::WorldCopy;
+use crate::host::context::Context;
 use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::context::Context;
 use crate::state::Sources;
 
 impl WorldCopy {

@@ -7,11 +7,11 @@ use reprise_types::membership::{Configuration, Growth, VoterId};
 use reprise_types::{LogIndex, Moment, NodeId, Position};
 
 use super::WorldCopy;
-use crate::fleet::controller::Stall;
-use crate::fleet::moves::lost_partner;
+use crate::copy::moves::lost_partner;
+use crate::host::context::Context;
 use crate::limits::HOPELESS_SKIPS;
 use crate::peers::Peers;
-use crate::replicator::context::Context;
+use crate::peers::reports::Stall;
 use crate::state::Rebuild;
 
 impl WorldCopy {

@@ -19,8 +19,8 @@ use crate::backup::Archiver;
 use crate::commit::apply_lag::ApplyLag;
 use crate::commit::delivery::Delivery;
 use crate::commit::reads::Reads;
-use crate::fleet::moves::lost_partner;
-use crate::replicator::context::Context;
+use crate::copy::moves::lost_partner;
+use crate::host::context::Context;
 use crate::state::fence::Fence;
 use crate::state::{StateManager, poison};
 

@@ -12,9 +12,7 @@ use reprise_types::{
 use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::controller::NodeReport;
-use crate::fleet::founding::EarlierCluster;
-use crate::fleet::fullness::Memory;
+use crate::peers::reports::{EarlierCluster, Memory, NodeReport};
 
 /// Every message, with what the receiver needs to tell whether it is current.
 #[derive(Debug, Serialize, Deserialize)]
@@ -106,7 +104,7 @@ pub(crate) struct Health {
     pub growth: Option<Growth>,
     /// Whether it has stopped, because the cluster has two histories.
     pub has_rival: bool,
-    pub calendar: crate::commit::time::Trust,
+    pub calendar: crate::peers::calendar::Trust,
 }
 
 /// A revision that every listed node has told the sender that it can run.
@@ -173,11 +171,11 @@ pub(crate) enum Message {
         is_order: bool,
     },
     /// The answer to that, from a copy that would.
-    Abandoning(crate::fleet::abandoning::Answer),
+    Abandoning(crate::peers::reports::Answer),
     /// Asks the primary what has come of the inputs that were forwarded before. Questions are numbered.
     Trace(u64),
     /// The answer to that.
-    Traced(crate::commit::in_flight_inputs::Trace),
+    Traced(crate::peers::reports::Trace),
     /// An order to end, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Position),
 }

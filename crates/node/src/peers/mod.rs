@@ -9,14 +9,14 @@
 
 pub(crate) mod address_file;
 mod assembly;
+pub(crate) mod calendar;
 mod chunking;
-pub(crate) mod confinement;
 mod connection;
 mod in_flight;
 mod lag;
 mod link;
-pub(crate) mod links;
 pub(crate) mod message;
+pub(crate) mod reports;
 mod sending;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,10 +37,9 @@ use self::chunking::ChunkedMessages;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
 use self::lag::Lag;
-use crate::commit::time::Reading;
-use crate::fleet::founding::EarlierCluster;
-use crate::fleet::fullness::Memory;
+use crate::peers::calendar::Reading;
 use crate::peers::message::{Body, Envelope, Health, Ping};
+use crate::peers::reports::{EarlierCluster, Memory};
 
 pub(crate) struct Peers {
     process: Arc<Process>,

@@ -6,7 +6,7 @@ use reprise_actor::{Effect, Now, Report};
 use reprise_types::{Error, ErrorCode, Timestamp};
 
 use super::Replicator;
-use crate::commit::time::MAX_STEP;
+use crate::peers::calendar::MAX_STEP;
 
 impl Replicator {
     pub(super) fn review_calendar(&mut self, now: Now, effects: &mut Vec<Effect>) {

@@ -4,9 +4,11 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
-pub(crate) mod alarms;
+mod alarms;
 mod calendar;
-pub(crate) mod context;
+mod confinement;
+mod fleet;
+mod links;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,59 +22,59 @@ use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
-use self::context::{Context, Host};
 use crate::commit::revisions::fleet_revision;
-use crate::commit::time::VettedCalendar;
-use crate::commit::writes::Writes;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
-use crate::fleet::abandoning::Abandonments;
-use crate::fleet::controller::FleetController;
-use crate::fleet::ending::Deletions;
-use crate::fleet::founding::Bootstrap;
-use crate::fleet::placement::Placement;
-use crate::fleet::starting::Creations;
+use crate::host::Host;
+use crate::host::abandonments::Abandonments;
+use crate::host::context::Context;
+use crate::host::deletions::Deletions;
+use crate::host::writes::Writes;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
-use crate::peers::confinement::Reach;
-use crate::peers::links::Calls;
-use crate::peers::message::FleetRevision;
-use crate::peers::message::Health;
+use crate::peers::calendar::VettedCalendar;
 pub use crate::peers::message::leadership_claimed;
+use crate::peers::message::{FleetRevision, Health};
 use crate::replicator::alarms::Alarms;
+use crate::replicator::confinement::Reach;
+use crate::replicator::fleet::controller::FleetController;
+use crate::replicator::fleet::founding::Bootstrap;
+use crate::replicator::fleet::placement::Placement;
+use crate::replicator::fleet::starting::Creations;
+use crate::replicator::links::Calls;
 
 /// Replicates every world of one node.
 pub struct Replicator {
-    pub(crate) host: Host,
+    host: Host,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
-    pub(crate) founding: Bootstrap,
-    pub(crate) copies: BTreeMap<WorldId, WorldCopy>,
+    founding: Bootstrap,
+    copies: BTreeMap<WorldId, WorldCopy>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
-    pub(crate) dropped: BTreeMap<WorldId, WorldLog>,
+    dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
-    pub(crate) deleted: Deleted,
-    pub(crate) placement: Placement,
-    pub(crate) creations: Creations,
-    pub(crate) controller: FleetController,
+    deleted: Deleted,
+    placement: Placement,
+    creations: Creations,
+    controller: FleetController,
     /// What the shell was last told to dial.
-    pub(crate) dialled: Vec<(NodeId, String)>,
+    dialled: Vec<(NodeId, String)>,
     /// Addresses from peers or from the file, for as long as the directory snapshot may not have them.
-    pub(crate) told_addresses: BTreeMap<NodeId, String>,
-    pub(crate) address_file: AddressFile,
-    pub(crate) lacks_addresses: bool,
+    told_addresses: BTreeMap<NodeId, String>,
+    address_file: AddressFile,
+    lacks_addresses: bool,
     /// What its pings say of the other nodes. It is worked out once for each round of pings.
     fleet_revision: Option<FleetRevision>,
-    pub(crate) calls: Calls,
+    calls: Calls,
     /// The confined readers that it has heard from.
-    pub(crate) readers: BTreeMap<NodeId, Reach>,
+    readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
-    pub(crate) woken: BTreeSet<WorldId>,
+    woken: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
-    pub(crate) writing: BTreeSet<WorldId>,
-    pub(crate) alarms: Alarms<WorldId>,
+    writing: BTreeSet<WorldId>,
+    alarms: Alarms<WorldId>,
     is_drained: bool,
-    pub(crate) has_announced_rival: bool,
+    has_announced_rival: bool,
 }
 
 impl Actor for Replicator {
@@ -347,7 +349,7 @@ impl Replicator {
         (self.address_file).load(self.host.process.folder.clone(), effects);
     }
 
-    pub(crate) fn add_copy(
+    fn add_copy(
         &mut self,
         world: WorldId,
         log: WorldLog,
@@ -369,7 +371,7 @@ impl Replicator {
         self.host.are_links_stale = true;
     }
 
-    pub(crate) fn directory_copy(&self) -> &WorldCopy {
+    fn directory_copy(&self) -> &WorldCopy {
         &self.copies[&WorldId::DIRECTORY]
     }
 

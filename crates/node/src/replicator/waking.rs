@@ -4,8 +4,8 @@ use reprise_actor::{Effect, Now, ToReplicator};
 use reprise_types::WorldId;
 
 use super::Replicator;
-use super::context::Context;
 use crate::copy::WorldCopy;
+use crate::host::context::Context;
 
 impl Replicator {
     pub(crate) fn wake_all(&mut self) {

@@ -25,10 +25,10 @@ use super::archive_replay::{ArchiveReplay, UNPROVEN};
 use super::fetch::{Stored, store};
 use super::transfer::Piece;
 use super::{Sources, StateManager};
-use crate::backup::Share;
 use crate::commit::delivery::Delivery;
+use crate::host::backlog::Share;
+use crate::host::context::Context;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIES_PER_ARCHIVED_SNAPSHOT};
-use crate::replicator::context::Context;
 
 /// Entries, and the one before them.
 type Earlier = (EntryId, Vec<Entry>);

@@ -20,8 +20,8 @@ use reprise_world::{Frozen, World};
 
 use super::Sources;
 use super::archive_fetch::{Job, ask};
+use crate::host::context::Context;
 use crate::limits::{ARCHIVED_SHARDS_PER_JOB, MAX_DELIVERY_BYTES};
-use crate::replicator::context::Context;
 
 pub(super) const UNPROVEN: &str = "no majority has borne out a state that its log leads to";
 

@@ -13,8 +13,8 @@ use reprise_types::Moment;
 use reprise_types::probe::planted;
 use reprise_world::Audit;
 
+use crate::host::context::Context;
 use crate::limits::{AUDIT_STEP_BYTES, PROMPTLY_AUDITED_BYTES};
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Auditor {

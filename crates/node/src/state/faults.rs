@@ -10,8 +10,8 @@ use super::giving_way::GivingWay;
 use super::need::Need;
 use super::restore::Restore;
 use crate::commit::delivery::Delivery;
+use crate::host::context::Context;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
-use crate::replicator::context::Context;
 
 impl StateManager {
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that

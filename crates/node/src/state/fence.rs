@@ -7,7 +7,7 @@
 //! - A copy that starts, on any node, serves only once it has run all that is committed, and none runs the fence.
 //! - A copy that has stopped takes no new state, and so answers none of the requests that it still holds.
 //!
-//! A world's [end](crate::fleet::ending) is kept here too. It is like a fence that nothing lifts.
+//! A world's [end](crate::copy::ending) is kept here too. It is like a fence that nothing lifts.
 
 use reprise_replication::Group;
 use reprise_types::LogIndex;
@@ -20,7 +20,7 @@ pub(crate) struct Fence {
     at: Option<LogIndex>,
     /// The first committed end.
     end: Option<LogIndex>,
-    /// The write by which this copy has [abandoned](crate::fleet::abandoning) its world.
+    /// The write by which this copy has [abandoned](crate::replicator::fleet::abandoning) its world.
     pub abandoned: Option<u64>,
     /// The log has been searched after the first of these, and up to the second.
     searched: (LogIndex, LogIndex),

@@ -14,9 +14,9 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use super::transfer::{Piece, Transfer};
+use crate::host::context::Context;
 use crate::limits::{PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::context::Context;
 
 /// How many rounds of asking leave out the primary, to spare it, or a source that let us down.
 const ROUNDS_WITHOUT_PRIMARY: u32 = 3;

@@ -13,7 +13,7 @@ use super::need::Need;
 use super::restore::Restore;
 use super::{Sources, StateManager};
 use crate::commit::delivery::Delivery;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 const REASON: &str = "a peer needs a snapshot, and there is no memory to make one beside the state";
 

@@ -5,10 +5,10 @@ use reprise_replication::History;
 use reprise_snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::{LogIndex, Moment, NodeId};
 
+use crate::host::context::Context;
 use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};
 use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct SnapshotLeases {

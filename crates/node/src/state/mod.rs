@@ -53,9 +53,9 @@ use self::save::Saver;
 use self::snapshot_store::SnapshotStore;
 use self::storing::Storing;
 use crate::commit::delivery::Delivery;
+use crate::host::context::Context;
 use crate::limits::MAX_REBUILDS;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::context::Context;
 
 pub(crate) struct StateManager {
     /// `None` while the executor has a state.

@@ -10,7 +10,7 @@ use reprise_types::{LogIndex, WorldId};
 use super::StateManager;
 use super::fence::Fence;
 use crate::commit::delivery::Delivery;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 pub(crate) struct Poison {
     quarantines: Vec<Place>,

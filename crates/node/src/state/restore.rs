@@ -23,9 +23,9 @@ use super::Sources;
 use super::fetch::{Fetch, Terms};
 use super::need::{Goal, Need};
 use super::shards::Shards;
+use crate::host::context::Context;
 use crate::limits::{HOPELESS_LOADS, MAX_UNFLUSHED_BYTES};
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::context::Context;
 
 pub(super) struct Restore {
     need: Need,

@@ -13,7 +13,7 @@ use reprise_types::{Epoch, LogIndex, Position, WorldId};
 use reprise_wal::Folder;
 
 use crate::commit::delivery::Delivery;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Retraction {

@@ -13,8 +13,8 @@ use reprise_world::Frozen;
 use super::shards::Shards;
 use super::snapshot_store::SnapshotStore;
 use crate::commit::delivery::Delivery;
+use crate::host::context::Context;
 use crate::limits::MAX_SNAPSHOT_LOG_BYTES;
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Saver {

@@ -8,7 +8,7 @@ use reprise_snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(super) struct Scrubber {

@@ -3,7 +3,7 @@
 use reprise_actor::Pending;
 use reprise_snapshot::{ShardJob, ShardRead, SnapshotError};
 
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 pub(super) struct Shards {
     waiting: Vec<ShardJob>,

@@ -13,7 +13,7 @@ use reprise_types::{LogIndex, Moment, NodeId};
 use super::Sources;
 use super::leases::SnapshotLeases;
 use super::scrub::Scrubber;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 #[derive(Default)]
 pub(super) struct SnapshotStore {

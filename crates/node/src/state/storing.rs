@@ -12,8 +12,8 @@ use reprise_types::{LogIndex, NodeId};
 use super::Sources;
 use super::fetch::{Fetch, Terms};
 use super::snapshot_store::SnapshotStore;
+use crate::host::context::Context;
 use crate::peers::message::SnapshotMessage;
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(super) struct Storing {

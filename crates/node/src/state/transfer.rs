@@ -9,9 +9,9 @@ use reprise_snapshot::Receiver;
 use reprise_types::probe::reached;
 use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 
+use crate::host::context::Context;
 use crate::limits::PIECES_IN_FLIGHT;
 use crate::peers::message::{Message, SnapshotMessage};
-use crate::replicator::context::Context;
 
 /// A piece's number, and its bytes.
 pub(super) type Piece = (u32, Bytes);

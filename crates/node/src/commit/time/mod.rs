@@ -1,12 +1,10 @@
 //! A world's time, and the ticks that the primary logs as it passes.
 //!
-//! Two things are measured, and neither is read from a calendar. The [`WorldClock`] gives each entry
+//! Two things are measured, and neither is read from a calendar. The [`WorldClock`](crate::host::clock::WorldClock) gives each entry
 //! its time, which is what reducers and timers see. [`ReceiptAges`] counts only the time in which
 //! the world has served, which is what decides when a receipt may be dropped.
 
-mod clock;
 mod receipts;
-mod vetting;
 
 use std::time::Duration;
 
@@ -15,10 +13,8 @@ use reprise_types::input::Input;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
-pub(crate) use self::clock::{Calendars, WorldClock};
 use self::receipts::ReceiptAges;
-pub(crate) use self::vetting::{MAX_STEP, Reading, Trust, VettedCalendar};
-use crate::replicator::context::Context;
+use crate::host::context::Context;
 
 /// The world's clock can step forward, so a distant timer is looked at again this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);

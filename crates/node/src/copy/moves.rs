@@ -16,9 +16,9 @@ use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, VoterId};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use crate::host::context::Context;
 use crate::peers::Peers;
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
 
 /// How many of a volunteer's offers in a row may be lost before it is taken to have withdrawn.
 const OFFERS_MISSED: u32 = 4;

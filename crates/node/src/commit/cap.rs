@@ -7,42 +7,18 @@
 //! No cap can refuse a write that only makes a row visible, though that adds to the indexes of visible rows. So
 //! a node reserves memory for those indexes as if no row were hidden.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-
 use reprise_actor::Progress;
-use reprise_directory::{self as directory, Duty, WORLDS_MEMORY_PERCENT};
+use reprise_directory::{self as directory, Duty};
 use reprise_types::input::Input;
 use reprise_types::limits::LEAST_CAP_BYTES;
 use reprise_types::probe::planted;
-use reprise_types::{Features, Identity, Moment, WorldId};
-use serde::{Deserialize, Serialize};
+use reprise_types::{Features, Moment, WorldId};
 
-use crate::limits::{
-    CAP_AHEAD_FREE_BYTES, CAP_AHEAD_INTERVAL, COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE,
-    FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE,
-    WORLD_BYTES_PER_FREE_BYTE,
-};
-use crate::replicator::Replicator;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
+use crate::limits::{CAP_AHEAD_FREE_BYTES, CAP_AHEAD_INTERVAL, WORLD_BYTES_PER_FREE_BYTE};
+use crate::peers::reports::Memory;
 
-/// A node's part in that.
-#[derive(Default)]
-pub(crate) struct Fullness {
-    pub memory: Option<Memory>,
-    measure_at: Moment,
-}
-
-/// What a node has left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Memory {
-    /// What its worlds may still grow by.
-    pub free_bytes: u64,
-    /// What their receipts may. These are not taken from the first, or guests could stop a world growing.
-    pub spare_bytes: u64,
-}
-
-/// A primary's part.
+/// Decides the cap, on a world's primary.
 #[derive(Default)]
 pub(crate) struct Capper {
     look_at: Moment,
@@ -58,59 +34,6 @@ struct CapAhead {
     /// When it was worked out, and how large the world was then.
     made_at: Moment,
     world_bytes: u64,
-}
-
-impl Replicator {
-    /// What its copies take beside their rows. For small worlds that is most of what they take.
-    fn overhead_bytes(&self) -> u64 {
-        let copies = self.copies.values().filter(|it| it.is_held()).count() as u64;
-        copies * COPY_BYTES + self.host.process.changes.bytes()
-    }
-
-    /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
-    pub(crate) fn unweighed_bytes(&self) -> u64 {
-        let tables = self.host.directory.tables();
-        let rows = self.copies.iter().map(|(&world, copy)| {
-            let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-            directory::unweighed_bytes(copy.used_bytes(), listed)
-        });
-        (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
-    }
-
-    pub(crate) fn measure_fullness(&mut self, now: Moment) {
-        let config = &self.host.process.config;
-        if now >= self.host.fullness.measure_at {
-            let rows: u64 = self.copies.values().map(|copy| copy.used_bytes()).sum();
-            let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
-            let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
-            let free_bytes = room.saturating_sub(used);
-            let receipts = self.copies.values().map(|copy| copy.receipt_bytes()).sum();
-            let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
-            let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
-            let crowding = crowding(staged.copied(), config.machine.memory_bytes);
-            self.host.peers.set_crowding(crowding);
-            self.host.fullness = Fullness {
-                memory: Some(Memory {
-                    free_bytes,
-                    spare_bytes,
-                }),
-                measure_at: now + config.tuning.peer_retry,
-            };
-        }
-    }
-}
-
-/// Those whose waiting imports take more than is left of the room for all. So each leaves half for the next.
-fn crowding(staged: impl Iterator<Item = (Identity, u64)>, memory_bytes: u64) -> Vec<Identity> {
-    let mut held = BTreeMap::<Identity, u64>::new();
-    staged.for_each(|(caller, bytes)| *held.entry(caller).or_default() += bytes);
-    let room = memory_bytes / MEMORY_PER_WAITING_IMPORT_BYTE;
-    // Parts that were on their way can take one caller past half, which must cost the others nothing.
-    let left = room.saturating_sub(held.values().map(|&it| it.min(room / 2)).sum());
-
-    let mut over = Vec::from_iter(held.into_iter().filter(|it| it.1 > left));
-    over.sort_by_key(|it| Reverse(it.1));
-    Vec::from_iter(over.into_iter().take(MAX_CROWDING_CALLERS).map(|it| it.0))
 }
 
 impl Capper {

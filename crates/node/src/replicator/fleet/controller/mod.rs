@@ -16,13 +16,12 @@ use reprise_directory::{
 use reprise_types::probe::reached;
 use reprise_types::{Features, Moment, NodeId, WorldId};
 
-pub(crate) use self::headway::Stall;
 use self::headway::{Laggards, Stalls};
-pub(crate) use self::node_report::{NodeReport, Scale};
+use crate::host::Host;
 use crate::limits::{NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
 use crate::peers::message::{Body, Message};
+use crate::peers::reports::NodeReport;
 use crate::replicator::Replicator;
-use crate::replicator::context::Host;
 
 #[derive(Default)]
 pub(crate) struct FleetController {

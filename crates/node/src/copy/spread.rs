@@ -14,8 +14,8 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId};
 
 use crate::commit::delivery::Delivery;
+use crate::host::context::Context;
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
 
 /// A copy invites no one until it has been prompt for this many rounds.
 const PROMPT_ROUNDS: u32 = 6;

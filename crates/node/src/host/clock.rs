@@ -3,14 +3,14 @@
 //! It runs on the steady clock, a little fast or slow so as to approach the voters' calendars. So it
 //! never stands still, whatever they say. It also steps forward, as it must after an outage, but a
 //! step can never be taken back, and so needs the word of every calendar within reach. Those readings
-//! have been [vetted](super::vetting), so they hold no leap that a steady clock has shown to be one.
+//! have been [vetted](crate::peers::calendar), so they hold no leap that a steady clock has shown to be one.
 
 use std::time::Duration;
 
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Guarded, Moment, Timestamp};
 
-use super::vetting::{MAX_STEP, Reading};
+use crate::peers::calendar::{MAX_STEP, Reading};
 
 /// The clock runs fast or slow by one part in this many.
 const SLEW_DIVISOR: u32 = 20;
@@ -62,14 +62,14 @@ impl Calendars {
     }
 
     /// Whether they call for a step from `time` that must wait until one of them has settled.
-    pub(super) fn is_too_soon_to_step(&self, time: Timestamp) -> bool {
+    pub(crate) fn is_too_soon_to_step(&self, time: Timestamp) -> bool {
         !self.is_settled && self.median.since(time) > MAX_STEP
     }
 }
 
 impl WorldClock {
     /// A replica's clock is set by each entry that it executes.
-    pub(super) fn follow(&mut self, executed: Timestamp, now: Moment) {
+    pub(crate) fn follow(&mut self, executed: Timestamp, now: Moment) {
         if executed > self.executed {
             *self = Self {
                 last: Guarded::new(Some((executed, now))),
@@ -80,7 +80,7 @@ impl WorldClock {
     }
 
     /// A primary's clock is set only by an entry that is ahead of it, which an earlier primary made.
-    pub(super) fn raise(&mut self, executed: Timestamp, now: Moment) {
+    pub(crate) fn raise(&mut self, executed: Timestamp, now: Moment) {
         if self.last.get().is_none_or(|(time, _)| time < executed) {
             self.last = Guarded::new(Some((executed.max(self.unsteered(now)), now)));
         }
@@ -112,7 +112,7 @@ impl WorldClock {
         time
     }
 
-    pub(super) fn unsteered(&self, now: Moment) -> Timestamp {
+    pub(crate) fn unsteered(&self, now: Moment) -> Timestamp {
         (self.last.get()).map_or(Timestamp(0), |(time, at)| time + now.since(at))
     }
 

@@ -8,75 +8,17 @@
 //! They are first asked only whether they would, so that a deletion that is bound to fail changes nothing. A
 //! copy that has abandoned its world goes on to ask the others, so one that is cut short is still finished.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use reprise_actor::{Effect, Ending, Now};
 use reprise_directory::{self as directory, Placement, calls};
 use reprise_types::membership::VoterId;
-use reprise_types::{DiskId, Moment, NodeId, Position, WorldId};
-use serde::{Deserialize, Serialize};
+use reprise_types::{NodeId, Position, WorldId};
 
+use crate::host::abandonments::{Abandonments, Tally};
 use crate::peers::message::{Body, Message};
 use crate::replicator::Replicator;
-use crate::replicator::context::Host;
 
 /// What copies have said is kept for this many of `Tuning::input_retry` after the last question.
 const RETRIES_REMEMBERED: u32 = 4;
-
-#[derive(Default)]
-pub(crate) struct Abandonments {
-    tallies: BTreeMap<WorldId, Tally>,
-    /// The worlds that this node has abandoned, and when it next sees to each.
-    own: BTreeMap<WorldId, Moment>,
-}
-
-#[derive(Default)]
-struct Tally {
-    until: Moment,
-    answers: BTreeMap<NodeId, Answer>,
-    reach: Position,
-}
-
-/// What a copy says if it would abandon its world.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Answer {
-    /// Whether its log has flushed that it has.
-    pub is_done: bool,
-    pub reach: Position,
-    pub disk: DiskId,
-    /// Those of the last configuration that it knows.
-    pub seats: Vec<VoterId>,
-}
-
-impl Abandonments {
-    pub(crate) fn worlds(&self) -> impl Iterator<Item = WorldId> {
-        self.tallies.keys().copied()
-    }
-
-    pub(crate) fn finish_at(&mut self, world: WorldId, at: Moment) {
-        self.own.insert(world, at);
-    }
-
-    pub(crate) fn hear(&mut self, world: WorldId, from: NodeId, answer: Answer) {
-        if let Some(tally) = self.tallies.get_mut(&world) {
-            tally.reach = tally.reach.max(answer.reach);
-            tally.answers.insert(from, answer);
-        }
-    }
-}
-
-impl Host {
-    /// Until a world has carried out its last order, any of its copies may have a seat.
-    pub(crate) fn possible_voters(&self, world: WorldId) -> BTreeSet<NodeId> {
-        let tables = self.directory.tables();
-        let Some(placement) = directory::placement(tables, world) else {
-            return BTreeSet::new();
-        };
-        let holders = directory::copies_of(tables, world).into_iter();
-        let holders = holders.map(|copy| copy.node);
-        (holders.filter(|&node| placement.involves(node) || !placement.is_settled())).collect()
-    }
-}
 
 impl Replicator {
     /// Asks again, and says how things stand by the answers so far.

@@ -14,7 +14,7 @@
 
 use std::collections::BTreeMap;
 
-use reprise_actor::{Done, Effect, Ending, Now, Progress, Ticket};
+use reprise_actor::{Ending, Progress};
 use reprise_directory::calls;
 use reprise_limits::Retry;
 use reprise_replication::Group;
@@ -24,12 +24,11 @@ use reprise_types::whereabouts::Stop;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use crate::backup::Archiver;
-use crate::peers::message::{Body, Message};
-use crate::replicator::Replicator;
-use crate::replicator::context::Context;
+use crate::host::context::Context;
+use crate::peers::message::Message;
 
 /// A question stands for this many of `Tuning::input_retry`, and is repeated much more often.
-const RETRIES_REMEMBERED: u32 = 4;
+pub(crate) const RETRIES_REMEMBERED: u32 = 4;
 
 /// More than any entry takes. It stands in for the entries that the primary has not run itself.
 const POSITIONS_PER_ENTRY: u64 = 1 << 20;
@@ -55,57 +54,6 @@ fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>
     match node == context.config().node {
         true => (context.host.deletions).answer(context.world, &ending, reach, context.effects),
         false => context.send(node, Message::Ending(ending, reach)),
-    }
-}
-
-/// The requests that this node's gateways are making, and until when each stands.
-#[derive(Default)]
-pub(crate) struct Deletions(BTreeMap<(WorldId, Ticket), Moment>);
-
-impl Deletions {
-    pub(crate) fn worlds(&self) -> impl Iterator<Item = WorldId> {
-        self.0.keys().map(|&(world, _)| world)
-    }
-
-    /// Returns whether any has lapsed.
-    pub(crate) fn prune(&mut self, now: Moment) -> bool {
-        self.0.extract_if(.., |_, until| *until <= now).count() > 0
-    }
-
-    pub(crate) fn answer(
-        &self,
-        world: WorldId,
-        ending: &Ending,
-        reach: Position,
-        effects: &mut Vec<Effect>,
-    ) {
-        let asked = self.0.keys().filter(|it| it.0 == world);
-        effects.extend(asked.map(|it| it.1.done(world, Done::Ending(ending.clone(), reach))));
-    }
-}
-
-impl Replicator {
-    /// Any voter may be the primary.
-    pub(crate) fn ask_for_end(
-        &mut self,
-        (world, ticket): (WorldId, Ticket),
-        is_order: bool,
-        idle_at: Option<Position>,
-        now: Now,
-        effects: &mut Vec<Effect>,
-    ) {
-        let config = &self.host.process.config;
-        let until = now.steady + config.tuning.input_retry * RETRIES_REMEMBERED;
-        let own = config.node;
-        let is_new = (self.host.deletions.0.insert((world, ticket), until)).is_none();
-        self.host.are_links_stale |= is_new;
-        for voter in self.host.likely_voters(world) {
-            let message = idle_at.map_or(Message::End { is_order }, Message::EndIfIdle);
-            match voter == own {
-                true => self.deliver(own, world, message, now, effects),
-                false => (self.host.peers).send(voter, Body::World(world, message), effects),
-            }
-        }
     }
 }
 

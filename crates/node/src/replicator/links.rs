@@ -6,10 +6,10 @@ use reprise_actor::{Effect, Now, Report};
 use reprise_directory as directory;
 use reprise_types::{Moment, NodeId, WorldId, wire};
 
-use super::message::{Body, Envelope, Message, SnapshotMessage};
+use crate::host::Host;
 use crate::limits::LEAST_TURNS_PER_CALL;
+use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
-use crate::replicator::context::Host;
 
 /// The calls to retired nodes.
 #[derive(Default)]
@@ -195,7 +195,9 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         if let Message::Replication(it) = &mut message
-            && crate::fleet::rivals::was_never_alone(self.directory_copy().configuration())
+            && crate::replicator::fleet::rivals::was_never_alone(
+                self.directory_copy().configuration(),
+            )
         {
             it.disown_growth();
         }

@@ -13,8 +13,8 @@ use reprise_types::{Epoch, Features, LogIndex, Moment, NodeId, Position, WorldId
 
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::stamp;
+use crate::host::context::Context;
 use crate::peers::message::Message;
-use crate::replicator::context::Context;
 
 #[derive(Default)]
 pub(crate) struct RemovedCopies {

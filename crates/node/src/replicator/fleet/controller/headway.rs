@@ -10,21 +10,12 @@ use reprise_actor::{Effect, Now};
 use reprise_directory::Headway;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, Position, WorldId};
-use serde::{Deserialize, Serialize};
 
 use super::Reign;
+use crate::host::Host;
 use crate::limits::{SHUNNED_GRACES, SLOWEST_BYTES_PER_S};
+use crate::peers::reports::Stall;
 use crate::replicator::Replicator;
-use crate::replicator::context::Host;
-
-/// Why a copy has come no further.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Stall {
-    /// It has no primary, or has given up.
-    Halted,
-    /// It is in the middle of one step, which may take as long as its world is large.
-    Busy,
-}
 
 /// What the fleet controller has heard of them.
 #[derive(Default)]

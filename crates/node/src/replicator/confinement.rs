@@ -12,7 +12,7 @@ use reprise_types::input::{Action, Check, Input};
 use reprise_types::membership::VoterId;
 use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 
-use super::message::{Body, Envelope, Message, SnapshotMessage};
+use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
 
 /// The worlds that one reader may take part in.

@@ -13,20 +13,11 @@ use reprise_actor::{Effect, Report};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Error, ErrorCode, FoundingId, Moment, NodeId, WorldId};
 use reprise_wal::{RecordBody, Recovered};
-use serde::{Deserialize, Serialize};
 
+use crate::host::Host;
 use crate::limits::FOUNDING_GRACE;
+use crate::peers::reports::EarlierCluster;
 use crate::replicator::Replicator;
-use crate::replicator::context::Host;
-
-/// What tells an empty founder that the cluster has been founded before.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum EarlierCluster {
-    /// It has a note of that, outside its data folder.
-    Note,
-    /// This confined reader has called.
-    Reader(NodeId),
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Bootstrap {

@@ -1,0 +1,124 @@
+//! What all of a node's copies share, and the [`Context`](context::Context) through which each reaches it.
+
+pub(crate) mod abandonments;
+pub(crate) mod backlog;
+pub(crate) mod clock;
+pub(crate) mod context;
+pub(crate) mod deletions;
+pub(crate) mod lost;
+pub(crate) mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand_chacha::ChaCha12Rng;
+use reprise_actor::{DirectorySnapshot, Process};
+use reprise_directory as directory;
+use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
+
+use crate::host::abandonments::Abandonments;
+use crate::host::backlog::Backlog;
+use crate::host::clock::WorldClock;
+use crate::host::deletions::Deletions;
+use crate::host::writes::Writes;
+use crate::peers::Peers;
+use crate::peers::calendar::VettedCalendar;
+use crate::peers::reports::Memory;
+
+/// What a node's copies share.
+pub(crate) struct Host {
+    pub process: Arc<Process>,
+    pub directory: DirectorySnapshot,
+    /// The latest that a majority's hashes have confirmed.
+    pub agreed_directory: DirectorySnapshot,
+    pub peers: Peers,
+    pub writes: Writes,
+    pub random: ChaCha12Rng,
+    /// The process is about to exit.
+    pub is_leaving: bool,
+    /// The cluster has two histories, so this process does nothing more but say so.
+    pub has_rival: bool,
+    pub fullness: Fullness,
+    /// The nodes that an operator has told this process are lost.
+    pub declared_lost: Vec<NodeId>,
+    /// Something that decides which links the node needs has changed.
+    pub are_links_stale: bool,
+    /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
+    pub directory_calls: Vec<Input>,
+    pub next_trim_at: Moment,
+    /// Held by each of a world's jobs while it works, so that they can be counted.
+    pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub calendar: VettedCalendar,
+    pub world_clocks: BTreeMap<WorldId, WorldClock>,
+    pub backlog: Backlog,
+    /// The entries that copies have taken back from the archive.
+    pub borrowed: Backlog,
+    pub deletions: Deletions,
+    pub abandonments: Abandonments,
+}
+
+/// How much memory the node has left, and when to measure that again.
+#[derive(Default)]
+pub(crate) struct Fullness {
+    pub memory: Option<Memory>,
+    pub measure_at: Moment,
+}
+
+impl Host {
+    pub(crate) fn is_willing_to_lead(&self) -> bool {
+        !self.is_leaving && !self.writes.is_stalled()
+    }
+
+    pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {
+        match node == self.process.config.node {
+            true => self.writes.is_full(),
+            false => self.peers.is_disk_full(node),
+        }
+    }
+
+    /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
+    pub(crate) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
+        if world == WorldId::DIRECTORY && self.has_lost_the_directory_voters() {
+            let nodes = directory::nodes(self.directory.tables()).map(|it| it.id);
+            return nodes
+                .filter(|it| !self.declared_lost.contains(it))
+                .collect();
+        }
+        if world == WorldId::DIRECTORY {
+            return self.peers.directory_voters().collect();
+        }
+        let placement = directory::placement(self.directory.tables(), world);
+        placement.map(|it| it.seating.voters).unwrap_or_default()
+    }
+
+    /// Whether every voter of the directory has been declared lost. Its learners must then find each other.
+    fn has_lost_the_directory_voters(&self) -> bool {
+        let is_lost =
+            |&node: &NodeId| self.declared_lost.contains(&node) && !self.peers.is_up(node);
+        let placement = || directory::placement(self.directory.tables(), WorldId::DIRECTORY);
+        !self.declared_lost.is_empty()
+            && placement().is_some_and(|it| it.seating.voters.iter().all(is_lost))
+    }
+
+    pub(crate) fn call_directory(&mut self, invocation: Invocation) {
+        let call = self.own_call(invocation);
+        self.directory_calls.push(call);
+    }
+
+    pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
+        // No process has this boot, so no one is sent the answer.
+        let origin = Origin {
+            node: self.process.config.node,
+            boot: BootId(0),
+            ticket: 0,
+        };
+        Input::Keyed(Box::new(Keyed {
+            origin,
+            caller: Identity::OWNER,
+            key: self.random.random(),
+            action: Action::Invoke(invocation),
+        }))
+    }
+}

@@ -1,0 +1,68 @@
+//! Measuring how much memory the node has left, by which primaries [cap their worlds](crate::commit::cap).
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
+use reprise_types::{Identity, Moment};
+
+use crate::host::Fullness;
+use crate::limits::{
+    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
+    MEMORY_PER_WAITING_IMPORT_BYTE,
+};
+use crate::peers::reports::Memory;
+use crate::replicator::Replicator;
+
+impl Replicator {
+    /// What its copies take beside their rows. For small worlds that is most of what they take.
+    fn overhead_bytes(&self) -> u64 {
+        let copies = self.copies.values().filter(|it| it.is_held()).count() as u64;
+        copies * COPY_BYTES + self.host.process.changes.bytes()
+    }
+
+    /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
+    pub(crate) fn unweighed_bytes(&self) -> u64 {
+        let tables = self.host.directory.tables();
+        let rows = self.copies.iter().map(|(&world, copy)| {
+            let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
+            directory::unweighed_bytes(copy.used_bytes(), listed)
+        });
+        (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
+    }
+
+    pub(crate) fn measure_fullness(&mut self, now: Moment) {
+        let config = &self.host.process.config;
+        if now >= self.host.fullness.measure_at {
+            let rows: u64 = self.copies.values().map(|copy| copy.used_bytes()).sum();
+            let used = rows + self.overhead_bytes().saturating_sub(FREE_OVERHEAD_BYTES);
+            let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
+            let free_bytes = room.saturating_sub(used);
+            let receipts = self.copies.values().map(|copy| copy.receipt_bytes()).sum();
+            let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
+            let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
+            let crowding = crowding(staged.copied(), config.machine.memory_bytes);
+            self.host.peers.set_crowding(crowding);
+            self.host.fullness = Fullness {
+                memory: Some(Memory {
+                    free_bytes,
+                    spare_bytes,
+                }),
+                measure_at: now + config.tuning.peer_retry,
+            };
+        }
+    }
+}
+
+/// Those whose waiting imports take more than is left of the room for all. So each leaves half for the next.
+fn crowding(staged: impl Iterator<Item = (Identity, u64)>, memory_bytes: u64) -> Vec<Identity> {
+    let mut held = BTreeMap::<Identity, u64>::new();
+    staged.for_each(|(caller, bytes)| *held.entry(caller).or_default() += bytes);
+    let room = memory_bytes / MEMORY_PER_WAITING_IMPORT_BYTE;
+    // Parts that were on their way can take one caller past half, which must cost the others nothing.
+    let left = room.saturating_sub(held.values().map(|&it| it.min(room / 2)).sum());
+
+    let mut over = Vec::from_iter(held.into_iter().filter(|it| it.1 > left));
+    over.sort_by_key(|it| Reverse(it.1));
+    Vec::from_iter(over.into_iter().take(MAX_CROWDING_CALLERS).map(|it| it.0))
+}
