@@ -14,6 +14,7 @@ Usage: ./x COMMAND
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
+  engine        Build again the engine that modules in TypeScript run on (--check only compares)
   model         Check the model of replication, and see each broken variant fail
   mutants       Break each line of replication in turn, and list what its scenarios miss
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
@@ -293,6 +294,14 @@ sim_modules() {
     exec cargo test --locked -p reprise-sim --test modules -- --ignored
 }
 
+# Another release of Clang or of the C library gives other bytes, which run just as well.
+engine() {
+    prepare_npm
+    have clang-19 && have wasm-ld-19 && [ -d /usr/include/wasm32-wasi ] ||
+        install_packages clang-19 lld-19 libclang-rt-19-dev-wasm32 wasi-libc
+    node sdk/typescript-module/engine/build.js "$@"
+}
+
 model() {
     exec cargo run --locked -p reprise-model -- "$@"
 }
@@ -337,6 +346,7 @@ case $command in
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
     sim-modules) prepare; sim_modules ;;
+    engine) prepare; engine "$@" ;;
     model) prepare; model "$@" ;;
     mutants) prepare; mutants "$@" ;;
     chaos) prepare; chaos "$@" ;;

@@ -114,6 +114,9 @@ struct Options {
     /// Publishes this build of the scenario's module, for a machine that cannot compile one
     #[arg(long, global = true, value_name = "FILE")]
     module: Option<std::path::PathBuf>,
+    /// The language of the scenario's module. The bank and Lanternfall are written in both
+    #[arg(long, global = true, default_value = "rust", value_parser = ["rust", "typescript"])]
+    language: String,
     /// Keeps every player on the node that is primary at the start
     #[arg(long, global = true)]
     primary_only: bool,

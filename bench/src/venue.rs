@@ -90,6 +90,9 @@ impl Venue {
         eprintln!("Building {example}");
         match &options.module {
             Some(file) => Ok(std::fs::read(file)?),
+            None if options.language == "typescript" => {
+                reprise_builder::bundled_module(&format!("{example}/typescript"))
+            }
             None => reprise_builder::bundled_module(example),
         }
     }

@@ -1,16 +1,18 @@
 //! Compiles a module's folder to the WebAssembly that a world runs.
 //!
 //! A module is an ordinary Rust library. The target, the profile and the linker's flags are all
-//! chosen here, so its `Cargo.toml` needs nothing but the SDK.
+//! chosen here, so its `Cargo.toml` needs nothing but the SDK. Or it is in TypeScript, and is bundled.
 
 mod debian;
 mod package;
 mod system;
 mod toolchain;
+#[cfg(feature = "typescript")]
+pub mod typescript;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Mutex, PoisonError};
 
@@ -36,10 +38,31 @@ const PROFILE: [(&str, &str); 7] = [
 /// Where this repository keeps its modules.
 const BUNDLED_FOLDERS: [&str; 2] = ["examples", "tests/modules"];
 
-/// Builds the Cargo package in `folder`, first installing what that needs. An error carries the
-/// compiler's messages.
+/// A module that has been built.
+pub struct Built {
+    /// What is published.
+    pub wasm: Vec<u8>,
+    /// The files that the compiler read, wherever they are, apart from installed packages.
+    pub inputs: Vec<PathBuf>,
+}
+
+/// Builds the module in `folder`, first installing what that needs. An error carries the compiler's
+/// messages.
+pub fn build(folder: &Path) -> Result<Built> {
+    #[cfg(feature = "typescript")]
+    if typescript::is_project(folder) {
+        return typescript::build(folder);
+    }
+    build_package(folder)
+}
+
+/// The same, for its WebAssembly alone.
 pub fn build_module(folder: impl AsRef<Path>) -> Result<Vec<u8>> {
-    let package = Package::read(folder.as_ref())?;
+    Ok(build(folder.as_ref())?.wasm)
+}
+
+fn build_package(folder: &Path) -> Result<Built> {
+    let package = Package::read(folder)?;
     let toolchain = Toolchain::find(&package.folder)?;
 
     // Cargo's own lock is released before we have read what it built.
@@ -48,7 +71,18 @@ pub fn build_module(folder: impl AsRef<Path>) -> Result<Vec<u8>> {
         .with_context(|| format!("cannot build the module in {}", package.folder.display()))?;
 
     let wasm = package.wasm_path();
-    fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))
+    Ok(Built {
+        inputs: read_inputs(&fs::read_to_string(wasm.with_extension("d")).unwrap_or_default()),
+        wasm: fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))?,
+    })
+}
+
+/// Reads Cargo's list of what a file was built from, which is a rule for `make`.
+fn read_inputs(rule: &str) -> Vec<PathBuf> {
+    let (_, inputs) = rule.split_once(": ").unwrap_or_default();
+    let inputs = inputs.trim_end().replace("\\ ", "\0");
+    let paths = inputs.split(' ').filter(|it| !it.is_empty());
+    paths.map(|it| it.replace('\0', " ").into()).collect()
 }
 
 /// Builds a module's folder, or reads a file that is built.
@@ -59,7 +93,7 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     }
 }
 
-/// Builds one of this repository's modules, such as `bank`, at most once in a process.
+/// Builds one of this repository's modules, such as `bank` or `bank/typescript`, at most once in a process.
 ///
 /// On a machine that cannot compile, `REPRISE_MODULES` names a folder of ones built elsewhere.
 pub fn bundled_module(name: &str) -> Result<Vec<u8>> {

@@ -1,9 +1,10 @@
 //! `reprise build`: a module's WebAssembly, made without a cluster.
 
 use std::fs;
-use std::path::PathBuf;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use crate::output::Output;
@@ -23,6 +24,11 @@ pub(crate) struct Build {
 
 impl Build {
     pub(crate) fn run(self, output: Output) -> Result<()> {
+        ensure!(
+            may_be_replaced(&self.out),
+            "{} is not a module, so it was left alone; name a `.wasm` file",
+            self.out.display()
+        );
         let module = read_module(&self.path, output)?;
         let (file, bytes) = (self.out.display(), module.len());
 
@@ -33,4 +39,14 @@ impl Build {
             format!("wrote {bytes} bytes to {file}")
         })
     }
+}
+
+/// Whether the path holds nothing that its owner could miss: no file, an empty one, or a module.
+fn may_be_replaced(path: &Path) -> bool {
+    const MAGIC: &[u8] = b"\0asm";
+    let mut start = Vec::new();
+    if path.is_file() {
+        _ = fs::File::open(path).and_then(|it| it.take(MAGIC.len() as u64).read_to_end(&mut start));
+    }
+    start.is_empty() || start == MAGIC
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use reprise_bindings::{Audience, Language};
-use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_sandbox::METERING_VERSION;
 use serde_json::json;
 
 use crate::output::Output;
@@ -80,7 +80,7 @@ pub(crate) fn write_bindings(
     audience: Audience,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
-    let module = Runtime::new(Compilation::Parallel)?.load(module, METERING_VERSION)?;
+    let module = crate::project::runtime()?.load(module, METERING_VERSION)?;
     let write = |file: reprise_bindings::File| {
         let path = folder.join(file.path);
         write_if_changed(&path, &file.text).map(|()| path)

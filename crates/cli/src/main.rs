@@ -51,6 +51,8 @@ enum Command {
     New(project::New),
     /// Run a project on this machine, and publish it again whenever it is saved
     Dev(project::Dev),
+    /// Run the tests of a module in TypeScript
+    Test(project::Test),
     /// Run one node in the foreground, or list, drain or retire nodes
     Node(Box<node::Command>),
     /// Start or stop a cluster on this machine
@@ -118,6 +120,7 @@ impl Command {
         match self {
             Self::New(new) => new.run(output),
             Self::Dev(dev) => dev.run(output),
+            Self::Test(test) => test.run(),
             Self::Node(node) => node.run(output),
             Self::Cluster(command) => command.run(output),
             Self::Build(build) => build.run(output),

@@ -49,6 +49,11 @@ impl Image {
         memory[start..end].copy_from_slice(&self.memory[start..end]);
     }
 
+    /// How many cards preparing wrote.
+    pub(crate) fn prepared_cards(&self) -> usize {
+        memchr::memchr_iter(MARKED, &self.prepared).count()
+    }
+
     /// The last card of memory, if there is any.
     pub(crate) fn last_card(&self) -> Range<usize> {
         let count = self.memory.len() >> CARD_SHIFT;

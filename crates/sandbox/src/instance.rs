@@ -10,7 +10,7 @@ use reprise_types::{
 };
 
 use crate::host::Host;
-use crate::limits::{MAX_IDLE_BUFFER_BYTES, PAGE_BYTES};
+use crate::limits::MAX_IDLE_BUFFER_BYTES;
 use crate::machine::Machine;
 use crate::{HostFault, Module, deep, price, verdict};
 
@@ -155,8 +155,7 @@ impl Instance {
         let has_grown = machine.has_grown(image);
         let clearing_up = if has_grown {
             probe::reached("sandbox: memory grew in a call");
-            let pages = (image.memory.len() / PAGE_BYTES) as i64;
-            price::NEW_INSTANCE + pages * price::NEW_INSTANCE_PAGE
+            self.module.price_of_new_machine()
         } else {
             machine.reset(image, result.is_err())? as i64 * price::CARD_RESTORED
         };

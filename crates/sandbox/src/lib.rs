@@ -12,6 +12,7 @@ mod error;
 mod host;
 mod image;
 mod instance;
+mod interpreters;
 mod interrupt;
 mod limits;
 mod machine;
@@ -22,12 +23,15 @@ mod panel;
 mod price;
 mod rewrite;
 mod runtime;
+mod script;
 mod verdict;
 
 pub use error::{HostFault, LoadError};
 pub use instance::{CallContext, Emitted, Ending, Event, Finished, Instance};
 pub use interrupt::Interrupt;
-pub use limits::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US, THREAD_STACK_BYTES};
+pub use limits::{
+    DEFAULT_BUDGET_US, DEFAULT_CEILING_US, NODE_THREAD_STACK_BYTES, THREAD_STACK_BYTES,
+};
 pub use module::Module;
 pub use runtime::{Compilation, Compiler, Runtime, Source};
 

@@ -15,6 +15,9 @@ pub(crate) const CARD_SHIFT: u32 = 9;
 
 /// The frames of all the calls in progress, as the rewriting pass weighs them.
 pub(crate) const MAX_STACK_BYTES: u32 = 768 << 10;
+/// The same for an interpreter. Its loop is one very large function, which weighs hundreds of times
+/// what it really takes, and a script's calls nest through it.
+pub(crate) const MAX_INTERPRETER_STACK_BYTES: u32 = 16 << 20;
 /// One function's frame.
 pub(crate) const MAX_FRAME_BYTES: u32 = 384 << 10;
 /// One function's code. With this and the next few, a module that we accept is still within the
@@ -51,11 +54,18 @@ pub const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 /// counted, so there is room for one more.
 pub(crate) const NATIVE_STACK_BYTES: usize =
     (MAX_STACK_BYTES + MAX_FRAME_BYTES) as usize + (64 << 10);
-/// The same for a second attempt at a call that did reach it. Only what is used takes memory.
+/// The same two on a node, where even an interpreter has room for all that its frames weigh. So no
+/// module that was admitted can make its world's thread run each call twice. Only what is used takes memory.
+pub const NODE_THREAD_STACK_BYTES: usize = NODE_NATIVE_STACK_BYTES + (256 << 10);
+pub(crate) const NODE_NATIVE_STACK_BYTES: usize =
+    NATIVE_STACK_BYTES + (MAX_INTERPRETER_STACK_BYTES - MAX_STACK_BYTES) as usize;
+/// The runtime's limit for a second attempt at a call that did reach it. Only what is used takes memory.
 pub(crate) const DEEP_STACK_BYTES: usize = 256 << 20;
 /// Compiled modules that are kept although no world is using them, and their memory in all.
 pub(crate) const MAX_UNUSED_MODULES: usize = 128;
 pub(crate) const MAX_UNUSED_MODULE_BYTES: usize = 128 << 20;
+/// Interpreters whose machine code is kept for the next script. Each release of an SDK has one.
+pub(crate) const MAX_INTERPRETERS: usize = 4;
 /// Instances, of all modules together, that are kept for the next world that wants one.
 pub(crate) const MAX_SPARE_INSTANCES: usize = 256;
 /// What a buffer may keep between calls.

@@ -5,10 +5,13 @@ use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 
 use crate::host::Host;
 use crate::image::Image;
-use crate::limits::{CARD_SHIFT, LOAD_BUDGET_US, MAX_SCHEMA_BYTES, MAX_STACK_BYTES, PAGE_BYTES};
+use crate::limits::{
+    CARD_SHIFT, LOAD_BUDGET_US, MAX_INTERPRETER_STACK_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES,
+    PAGE_BYTES,
+};
 use crate::panel::Panel;
 use crate::rewrite::export;
-use crate::{HostFault, interrupt, memories, price, verdict};
+use crate::{HostFault, interrupt, memories, price, script, verdict};
 
 /// How a run ended, and the units of work that it had left, which may be fewer than none.
 pub(crate) type Ran = (Result<Bytes, Failure>, i64);
@@ -18,6 +21,8 @@ pub(crate) struct Machine {
     instance: wasmtime::Instance,
     call: TypedFunc<(u32, u32), ()>,
     own_globals: Vec<Global>,
+    /// What the frames in progress may weigh.
+    stack_bytes: u32,
 }
 
 impl Machine {
@@ -44,6 +49,10 @@ impl Machine {
             runtime,
             instance,
             own_globals,
+            stack_bytes: match script::is_interpreter(linked.module()) {
+                true => MAX_INTERPRETER_STACK_BYTES,
+                false => MAX_STACK_BYTES,
+            },
         })
     }
 
@@ -89,7 +98,8 @@ impl Machine {
     ) -> Result<Ran, HostFault> {
         interrupt::check()?;
         let counts_joins = Features::at(self.host().revision).frames_weigh_joins;
-        self.panel().start(fuel, MAX_STACK_BYTES, counts_joins);
+        let stack_bytes = self.stack_bytes;
+        self.panel().start(fuel, stack_bytes, counts_joins);
         let ended = enter(self);
 
         let gauges = self.panel().gauges();

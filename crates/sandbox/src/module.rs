@@ -4,14 +4,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use reprise_types::upgrade::Heritage;
-use reprise_types::{Bytes, Features, Revision, Schema, abi, probe, wire};
+use reprise_types::{Bytes, Failure, FailureKind, Features, Revision, Schema, abi, probe, wire};
 use wasmtime::{InstancePre, Linker, Trap};
 
 use crate::host::Host;
 use crate::image::Image;
-use crate::limits::MAX_SPARE_INSTANCES;
+use crate::limits::{LOAD_BUDGET_US, MAX_SPARE_INSTANCES, PAGE_BYTES};
 use crate::machine::Machine;
-use crate::{HostFault, LoadError, deep};
+use crate::{HostFault, LoadError, deep, price, script};
 
 /// A published module, shared by all the worlds that run it.
 pub struct Module {
@@ -27,7 +27,8 @@ pub struct Module {
     spares: Mutex<Vec<(Machine, SparePlace)>>,
 }
 
-/// A module's machine code.
+/// A module's machine code. Its clones share it.
+#[derive(Clone)]
 pub(crate) struct Compiled {
     pub(crate) code: wasmtime::Module,
     /// Whether no frame takes more of the native stack than it is counted as.
@@ -61,15 +62,20 @@ impl Module {
         linker: &Linker<Host>,
         deep_linker: Arc<Linker<Host>>,
         compiled: &Compiled,
+        script: &[u8],
         hash: [u8; 32],
     ) -> Result<Self, LoadError> {
         let linked = (linker.instantiate_pre(&compiled.code)).map_err(HostFault::from)?;
 
         // A module that is in a log must load as it always has, so the stricter count only marks it.
-        let strictly = prepare(&linked, Features::SINCE.frames_weigh_joins);
+        let is_interpreter = script::is_interpreter(&compiled.code);
+        let strictly = match is_interpreter {
+            true => Ok(prepare_script(&linked, &deep_linker, script)?),
+            false => prepare(&linked, Features::SINCE.frames_weigh_joins, &[]),
+        };
         let fits_the_stack = strictly.is_ok() && compiled.has_true_weights;
         let (image, description) = match strictly {
-            Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST)?,
+            Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST, &[])?,
             prepared => prepared?,
         };
         let (schema, heritage) = read_description(&description)?;
@@ -119,6 +125,9 @@ impl Module {
 
     /// The first revision that has all its imports.
     pub fn revision(&self) -> Revision {
+        if script::is_interpreter(self.linked.module()) {
+            return Features::SINCE.interpreters;
+        }
         let mut imports = self.linked.module().imports();
         match imports.any(|it| matches!(it.name(), "scan_box" | "count_range")) {
             true => Features::SINCE.box_scans,
@@ -141,6 +150,17 @@ impl Module {
 
     pub(crate) fn image(&self) -> &Image {
         &self.image
+    }
+
+    /// What a call pays for leaving a machine that cannot be reset.
+    #[cold]
+    pub(crate) fn price_of_new_machine(&self) -> i64 {
+        let pages = (self.image.memory.len() / PAGE_BYTES) as i64;
+        let cards = match script::is_interpreter(self.linked.module()) {
+            true => self.image.prepared_cards() as i64,
+            false => 0,
+        };
+        price::NEW_INSTANCE + pages * price::NEW_INSTANCE_PAGE + cards * price::NEW_INTERPRETER_CARD
     }
 
     /// A machine in the state of the image.
@@ -173,11 +193,33 @@ impl Module {
 }
 
 /// Returns the image that every call starts from, and the module's description.
-fn prepare(linked: &InstancePre<Host>, revision: Revision) -> Result<(Image, Bytes), LoadError> {
+fn prepare(
+    linked: &InstancePre<Host>,
+    revision: Revision,
+    script: &[u8],
+) -> Result<(Image, Bytes), LoadError> {
     let mut machine = Machine::new(linked).map_err(explain_instantiation)?;
     machine.host().revision = revision;
+    machine.host().script = script.to_vec();
     run_once(&mut machine, abi::PREPARE)?;
+    machine.host().script.clear();
     Ok((machine.capture(), run_once(&mut machine, abi::DESCRIBE)?))
+}
+
+/// An interpreter's frames may weigh more than the native stack holds, so it has a second attempt.
+fn prepare_script(
+    linked: &InstancePre<Host>,
+    deep_linker: &Linker<Host>,
+    script: &[u8],
+) -> Result<(Image, Bytes), LoadError> {
+    let attempt = |linked| prepare(linked, Features::SINCE.interpreters, script);
+    match attempt(linked) {
+        Err(LoadError::Host(fault)) if deep::is_exhausted(&fault) => {
+            let linked = deep::relink(linked.module(), deep_linker)?;
+            deep::on_deep_stack(|| attempt(&linked))
+        }
+        prepared => prepared,
+    }
 }
 
 fn explain_instantiation(error: wasmtime::Error) -> LoadError {
@@ -190,9 +232,20 @@ fn explain_instantiation(error: wasmtime::Error) -> LoadError {
 }
 
 fn run_once(machine: &mut Machine, export: &str) -> Result<Bytes, LoadError> {
+    let has_script = !machine.host().script.is_empty();
     machine
         .run_at_load(export)?
-        .map_err(|failure| LoadError::Invalid(format!("`{export}` failed: {}", failure.message)))
+        .map_err(|Failure { kind, message }| {
+            LoadError::Invalid(match (has_script, kind) {
+                (false, _) => format!("`{export}` failed: {message}"),
+                (true, FailureKind::OutOfBudget) => format!(
+                    "the script used up its budget of {} ms as it was loaded; do less outside \
+                 reducers, or import less",
+                    LOAD_BUDGET_US / 1000
+                ),
+                (true, _) => format!("the script failed as it was loaded: {message}"),
+            })
+        })
 }
 
 fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>), LoadError> {

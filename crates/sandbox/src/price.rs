@@ -19,6 +19,9 @@ pub(crate) const PAGE_GROWN: i64 = 20 * MICROSECOND;
 pub(crate) const NEW_INSTANCE: i64 = 40 * MICROSECOND;
 /// The same, for each page that the new instance starts with.
 pub(crate) const NEW_INSTANCE_PAGE: i64 = 2 * MICROSECOND;
+/// The same, for each card that an interpreter wrote while it was prepared. Its heap is hundreds of
+/// times a compiled module's, and a new instance takes a page fault for every eight cards of it.
+pub(crate) const NEW_INTERPRETER_CARD: i64 = 400 * NANOSECOND;
 /// Putting back a card that was written.
 pub(crate) const CARD_RESTORED: i64 = 16 * NANOSECOND;
 
@@ -38,6 +41,11 @@ pub(crate) const ENTRY: i64 = 15 * NANOSECOND;
 pub(crate) const INDEX_WRITE: i64 = 400 * NANOSECOND;
 /// An event or a log line.
 pub(crate) const MESSAGE: i64 = 50 * NANOSECOND;
+
+/// One instruction of an interpreter.
+pub(crate) fn interpreter_instruction(operator: &Operator<'_>) -> i64 {
+    instruction(operator)
+}
 
 /// One instruction, apart from any charge for its size.
 pub(crate) fn instruction(operator: &Operator<'_>) -> i64 {

@@ -6,11 +6,14 @@ use wasmtime::{Config, Engine, Linker};
 
 use crate::error::require;
 use crate::host::{self, Host};
+use crate::interpreters::Interpreters;
 use crate::limits::{
     DEEP_STACK_BYTES, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES,
+    NODE_NATIVE_STACK_BYTES,
 };
 use crate::module::Compiled;
-use crate::rewrite::{Rewritten, rewrite};
+use crate::rewrite::{Rewritten, check_size, rewrite};
+use crate::script::{self, Scripted};
 use crate::{HostFault, LoadError, METERING_VERSION, Module, native_frames};
 
 /// Where modules are compiled. It makes no difference to what they do.
@@ -50,6 +53,7 @@ pub struct Runtime {
     deep_linker: Arc<Linker<Host>>,
     /// Without one, it compiles in this process, and with no bound but the module's own limits.
     compiler: Option<Arc<dyn Compiler>>,
+    interpreters: Interpreters,
     /// The most recently wanted last.
     slots: Mutex<Vec<Arc<Slot>>>,
 }
@@ -65,22 +69,25 @@ struct Slot {
 impl Runtime {
     /// Sets up the compiler for this machine.
     pub fn new(compilation: Compilation) -> Result<Arc<Self>, HostFault> {
-        Self::start(compilation, None)
+        Self::start(compilation, None, NATIVE_STACK_BYTES)
     }
 
-    /// A runtime that compiles nothing itself.
+    /// A node's runtime, which compiles nothing itself. A thread that uses it must have
+    /// [`NODE_THREAD_STACK_BYTES`](crate::NODE_THREAD_STACK_BYTES) of stack free.
     pub fn with_compiler(compiler: Arc<dyn Compiler>) -> Result<Arc<Self>, HostFault> {
-        Self::start(Compilation::Serial, Some(compiler))
+        Self::start(Compilation::Serial, Some(compiler), NODE_NATIVE_STACK_BYTES)
     }
 
     fn start(
         compilation: Compilation,
         compiler: Option<Arc<dyn Compiler>>,
+        stack_bytes: usize,
     ) -> Result<Arc<Self>, HostFault> {
         Ok(Arc::new(Self {
-            linker: linker(compilation, NATIVE_STACK_BYTES)?,
+            linker: linker(compilation, stack_bytes)?,
             deep_linker: Arc::new(linker(compilation, DEEP_STACK_BYTES)?),
             compiler,
+            interpreters: Interpreters::default(),
             slots: Mutex::default(),
         }))
     }
@@ -110,7 +117,10 @@ impl Runtime {
     /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.
     pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
         let compiled = compile_for(&self.linker, wasm)?;
-        self.prepare(&compiled, [0; 32])?;
+        // An interpreter comes without its script.
+        if !script::is_interpreter(&compiled.code) {
+            self.prepare(&compiled, &[], [0; 32])?;
+        }
         let mut code = compiled.code.serialize().map_err(HostFault::from)?;
         code.push(compiled.has_true_weights.into());
         Ok(code)
@@ -139,22 +149,46 @@ impl Runtime {
     }
 
     fn build(&self, wasm: &[u8], source: Source, hash: [u8; 32]) -> Result<Module, LoadError> {
+        let Some(Scripted {
+            interpreter,
+            script,
+        }) = script::split(wasm)
+        else {
+            return self.prepare(&self.machine_code(wasm, source)?, &[], hash);
+        };
+        check_size(wasm)?;
+        let compile = || self.machine_code(interpreter, source);
+        let compiled = self.interpreters.find_or_compile(interpreter, compile)?;
+        self.prepare(&compiled, script, hash)
+    }
+
+    fn machine_code(&self, wasm: &[u8], source: Source) -> Result<Compiled, LoadError> {
         let Some(compiler) = &self.compiler else {
-            return self.prepare(&compile_for(&self.linker, wasm)?, hash);
+            return compile_for(&self.linker, wasm);
         };
         let (linker, mut code) = (&self.linker, compiler.compile(wasm, source)?);
         let has_true_weights = code.pop() == Some(1);
         // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
         let loaded = unsafe { wasmtime::Module::deserialize(linker.engine(), code) };
-        let compiled = Compiled {
+        Ok(Compiled {
             code: loaded.map_err(HostFault::from)?,
             has_true_weights,
-        };
-        self.prepare(&compiled, hash)
+        })
     }
 
-    fn prepare(&self, compiled: &Compiled, hash: [u8; 32]) -> Result<Module, LoadError> {
-        Module::build(&self.linker, self.deep_linker.clone(), compiled, hash)
+    fn prepare(
+        &self,
+        compiled: &Compiled,
+        script: &[u8],
+        hash: [u8; 32],
+    ) -> Result<Module, LoadError> {
+        Module::build(
+            &self.linker,
+            self.deep_linker.clone(),
+            compiled,
+            script,
+            hash,
+        )
     }
 
     fn slot(&self, hash: [u8; 32]) -> Arc<Slot> {

@@ -160,7 +160,7 @@ pub(crate) const MAX_KEY_SET_BYTES: u64 = 1 << 20;
 pub(crate) const TOKEN_LEEWAY: Duration = Duration::from_secs(60);
 
 /// Every thread's stack, which is more than a module may use.
-pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 << 20);
+pub(crate) const STACK_BYTES: usize = reprise_sandbox::NODE_THREAD_STACK_BYTES + (4 << 20);
 /// Executors get a thread for each core, within these bounds, and the directory's one more.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for view actors.

@@ -15,6 +15,12 @@
 //!
 //! The first two have no tables, and so have use only for `finish`, `panic` and `log`.
 //!
+//! # Interpreters
+//!
+//! A module that imports `script` is an interpreter, such as the engine that TypeScript runs on. Its
+//! script is its last section: a custom one named [`SCRIPT_SECTION`]. A node compiles the rest once,
+//! however many scripts follow it.
+//!
 //! # Imports
 //!
 //! They come from [`IMPORTS`], and are declared in `host` when this crate is compiled to
@@ -32,6 +38,11 @@ pub const PREPARE: &str = "reprise_prepare";
 pub const DESCRIBE: &str = "reprise_describe";
 /// The export that runs a reducer.
 pub const CALL: &str = "reprise_call";
+
+/// The import that makes a module an interpreter.
+pub const SCRIPT_IMPORT: &str = "script";
+/// The custom section that holds an interpreter's script.
+pub const SCRIPT_SECTION: &str = "reprise_script";
 
 /// From a write: it was done.
 pub const DONE: i32 = 0;
@@ -131,6 +142,10 @@ impl Scanned {
 pub mod host {
     #[link(wasm_import_module = "reprise_v1")]
     unsafe extern "C" {
+        /// Returns the length of the module's script, having written it only if it fits. Once the
+        /// module has been prepared, there is none.
+        pub fn script(out: *mut u8, room: u32) -> u32;
+
         /// Writes the call's `input_length` bytes: a [`Context`](super::Context), then the arguments.
         pub fn input(out: *mut u8);
 

@@ -44,6 +44,8 @@ features! {
     box_scans: 4,
     /// A function's frame also weighs its joins, so deep recursion fails a little sooner.
     frames_weigh_joins: 5,
+    /// A module may be an interpreter with a script. It then has its own limit on depth, and its own prices.
+    interpreters: 6,
 
     // Visibility rules and the quota.
 

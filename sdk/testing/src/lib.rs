@@ -203,8 +203,13 @@ impl TestWorld {
     /// The events of one kind from the last call, connection or wait.
     pub fn events<E: Event>(&self) -> Vec<E> {
         let table = self.table(E::declaration().name);
-        let events = self.output.events.iter().filter(|it| it.table == table);
-        events.map(|event| unpacked(&event.row)).collect()
+        self.packed_events(table).map(unpacked).collect()
+    }
+
+    /// The same, still packed.
+    pub fn packed_events(&self, table: TableId) -> impl Iterator<Item = &[u8]> {
+        let events = self.output.events.iter();
+        events.filter_map(move |it| (it.table == table).then_some(&it.row[..]))
     }
 
     /// What the last call, connection or wait logged.

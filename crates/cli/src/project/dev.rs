@@ -3,25 +3,26 @@
 //! It publishes just as `reprise publish` does, so an upgrade that works here has been through the
 //! same plan, the same conversion and the same switch as it will in production.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reprise_bindings::Audience;
+use reprise_builder::typescript;
 use reprise_site::Site;
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use walkdir::WalkDir;
 
 use super::local::LocalCluster;
-use super::name_of;
+use super::sources::Sources;
+use super::{name_of, refresh_sdk};
 use crate::api::Target;
 use crate::generate::{LanguageName, USUAL_NAMESPACE, write_bindings};
 use crate::output::Output;
-use crate::publish::{Plan, Release, read_module};
+use crate::publish::{Plan, Release};
 use crate::requests::show_logs;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(150);
@@ -52,10 +53,11 @@ pub(crate) struct Dev {
 impl Dev {
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
         let folder = self.folder.display();
-        let is_module = self.folder.join("Cargo.toml").is_file();
+        let is_module =
+            self.folder.join("Cargo.toml").is_file() || typescript::is_project(&self.folder);
         ensure!(
             is_module,
-            "{folder} has no Cargo.toml; `reprise new` makes a project"
+            "{folder} has no Cargo.toml or src/index.ts; `reprise new` makes a project"
         );
         let page = Some(self.folder.join(PAGE_FOLDER)).filter(|it| it.is_dir());
         let site = page.as_ref().map(|_| Site::listen(self.port)).transpose()?;
@@ -71,12 +73,11 @@ impl Dev {
             .zip(page)
             .map(|(site, page)| site.serve(page, &target.cluster.urls, &target.world));
 
-        let (mut built, mut logged) = (Vec::new(), None);
+        let (mut sources, mut logged) = (Sources::of(&self.folder), None);
         while !is_stopped.load(Ordering::Relaxed) {
-            let sources = sources(&self.folder);
-            if sources != built {
-                built = sources;
-                match self.publish(&target, url.as_deref(), output) {
+            if sources.have_changed() {
+                let module = self.build(&mut sources, output);
+                match module.and_then(|it| self.publish(it, &target, url.as_deref(), output)) {
                     Ok(position) => _ = logged.get_or_insert(position.saturating_sub(1)),
                     Err(error) => _ = output.fail(&error),
                 }
@@ -87,10 +88,25 @@ impl Dev {
         Ok(())
     }
 
+    fn build(&self, sources: &mut Sources, output: Output) -> Result<Vec<u8>> {
+        refresh_sdk(&self.folder)?;
+        let built = output.during("building the module", || {
+            reprise_builder::build(&self.folder)
+        })?;
+        sources.watch_also(built.inputs);
+        Ok(built.wasm)
+    }
+
     /// If it fails, the world and the bindings stay as they were until the next save.
-    fn publish(&self, target: &Target, url: Option<&str>, output: Output) -> Result<u64> {
+    fn publish(
+        &self,
+        module: Vec<u8>,
+        target: &Target,
+        url: Option<&str>,
+        output: Output,
+    ) -> Result<u64> {
         let release = Release {
-            module: read_module(&self.folder, output)?,
+            module,
             ceiling_us: None,
         };
         let plan = Plan::ask(target.clone(), &release)?;
@@ -113,22 +129,4 @@ impl Dev {
         })?;
         Ok(position)
     }
-}
-
-/// Each file that the module is built from, and when it was saved.
-fn sources(folder: &Path) -> Vec<(PathBuf, Option<SystemTime>)> {
-    let walks = ["Cargo.toml", "src"].map(|it| WalkDir::new(folder.join(it)).sort_by_file_name());
-    let is_source = |path: &Path| {
-        path.extension()
-            .is_some_and(|it| it == "rs" || it == "toml")
-    };
-    let files = walks
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter(|it| is_source(it.path()));
-    let saved = |file: &walkdir::DirEntry| file.metadata().ok()?.modified().ok();
-    files
-        .map(|file| (file.path().to_owned(), saved(&file)))
-        .collect()
 }

@@ -9,31 +9,56 @@ use serde_json::json;
 use super::{name_of, refresh_sdk, write_if_changed};
 use crate::output::Output;
 
-/// Two have other names here, where Cargo and Git would take them for this repository's own.
-const TEMPLATE: [(&str, &str); 7] = [
-    ("Cargo.toml", include_str!("../../template/manifest.toml")),
-    (".gitignore", include_str!("../../template/ignored")),
-    ("src/lib.rs", include_str!("../../template/src/lib.rs")),
-    (
-        "tests/rules.rs",
-        include_str!("../../template/tests/rules.rs"),
-    ),
-    (
-        "web/index.html",
-        include_str!("../../template/web/index.html"),
-    ),
-    ("web/main.js", include_str!("../../template/web/main.js")),
+/// Gives each file its path in a project, and its text. Some have other names in the folder `template`,
+/// where Cargo, npm and Git would take them for this repository's own.
+macro_rules! template {
+    ($($path:literal from $source:literal,)*) => {
+        &[$(($path, include_str!(concat!("../../template/", $source)))),*]
+    };
+}
+
+const PAGE: &[(&str, &str)] = template! {
+    "web/index.html" from "web/index.html",
+    "web/main.js" from "web/main.js",
+};
+
+const RUST: &[(&str, &str)] = template! {
+    "Cargo.toml" from "manifest.toml",
+    ".gitignore" from "ignored",
+    "src/lib.rs" from "src/lib.rs",
+    "tests/rules.rs" from "tests/rules.rs",
     // Cargo keeps the versions that this release was tested with, and drops what is not needed.
-    ("Cargo.lock", include_str!("../../../../Cargo.lock")),
-];
+    "Cargo.lock" from "../../../Cargo.lock",
+};
+
+const TYPESCRIPT: &[(&str, &str)] = template! {
+    "package.json" from "typescript/manifest.json",
+    "tsconfig.json" from "typescript/compiler.json",
+    ".gitignore" from "typescript/ignored",
+    "src/index.ts" from "typescript/src/index.ts",
+    "tests/rules.test.ts" from "typescript/tests/rules.test.ts",
+};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Language {
+    /// The fastest. It needs Cargo
+    Rust,
+    /// It needs Node
+    #[value(alias = "ts")]
+    Typescript,
+}
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  reprise new meadow")]
+#[command(after_help = "Examples:
+  reprise new meadow
+  reprise new meadow --language typescript")]
 pub(crate) struct New {
     /// The folder to make, or an empty one. The game and its world are named after it
     #[arg(default_value = ".")]
     folder: PathBuf,
+    /// The language of the game's rules
+    #[arg(long, short, default_value = "rust")]
+    language: Language,
 }
 
 impl New {
@@ -42,7 +67,7 @@ impl New {
         let is_word = name.starts_with(|letter: char| letter.is_ascii_alphabetic());
         ensure!(
             is_word,
-            "`{name}` cannot name a Rust package: start it with a letter"
+            "`{name}` cannot name a package: start it with a letter"
         );
         let mut entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         let is_empty = entries.all(|entry| entry.file_name() == ".git");
@@ -51,13 +76,17 @@ impl New {
             "{folder} is not empty; name a new folder, as in `reprise new meadow`"
         );
 
-        for (path, text) in TEMPLATE {
+        let (files, rules) = match self.language {
+            Language::Rust => (RUST, "src/lib.rs"),
+            Language::Typescript => (TYPESCRIPT, "src/index.ts"),
+        };
+        for (path, text) in files.iter().chain(PAGE) {
             write_if_changed(&self.folder.join(path), &text.replace("GAME_NAME", &name))?;
         }
         refresh_sdk(&self.folder)?;
         output.show(&json!({"folder": self.folder, "world": name}), || {
             format!(
-                "made {name}: its rules are in src/lib.rs and its page is in web/. To play it:\n\n  \
+                "made {name}: its rules are in {rules} and its page is in web/. To play it:\n\n  \
                  cd {folder}\n  reprise dev"
             )
         })

@@ -11,6 +11,13 @@ use crate::verdict::misuse;
 use crate::{Ending, Event, price};
 
 impl Host {
+    pub(super) fn script(&self, guest: &mut Guest<'_>, (out, room): Span) -> Result<u32, Failure> {
+        if self.script.len() <= room as usize {
+            guest.write(out as usize, &self.script)?;
+        }
+        Ok(self.script.len() as u32)
+    }
+
     pub(super) fn input(&self, guest: &mut Guest<'_>, out: u32) -> Result<(), Failure> {
         guest.write(out as usize, &self.input)
     }

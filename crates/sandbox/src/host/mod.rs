@@ -28,6 +28,8 @@ pub(crate) struct Host {
     pub(crate) store: Box<Store>,
     pub(crate) rows_read: Cell<u32>,
     pub(crate) input: Vec<u8>,
+    /// An interpreter's script while it is prepared, and empty otherwise.
+    pub(crate) script: Vec<u8>,
     /// What the transaction's seed is derived from.
     pub(crate) seed: ([u8; 16], Position),
     pub(crate) revision: Revision,
@@ -48,6 +50,7 @@ impl Host {
             store: Box::new(Store::new(Arc::default())),
             rows_read: Cell::new(0),
             input: Vec::new(),
+            script: Vec::new(),
             seed: Default::default(),
             revision: Revision::FIRST,
             session: None,
@@ -73,6 +76,7 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
         };
     }
 
+    import!(script(out, room) as (out, room));
     import!(input(out) as out);
     import!(seed(out) as out);
     import!(session() as);

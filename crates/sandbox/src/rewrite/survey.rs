@@ -15,7 +15,8 @@ use crate::error::require;
 use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
-const IMPORTS: [(&str, usize, &str); 17] = [
+const IMPORTS: [(&str, usize, &str); 18] = [
+    (abi::SCRIPT_IMPORT, 2, "i32"),
     ("input", 1, ""),
     ("seed", 1, ""),
     ("session", 0, "i64"),
@@ -49,6 +50,8 @@ pub(super) struct Survey<'a> {
     /// The functions that the host calls, by name.
     pub(super) entries: BTreeMap<&'a str, u32>,
     pub(super) function_count: u32,
+    /// Whether it imports a script.
+    pub(super) is_interpreter: bool,
     pub(super) mutable_globals: Vec<(u32, ValType)>,
     pub(super) initial_pages: u64,
     /// Our limit, or the module's own if that is lower.
@@ -87,7 +90,9 @@ impl<'a> Survey<'a> {
             Payload::FunctionSection(section) => self.functions = Some(section),
             Payload::ImportSection(section) => {
                 for (place, import) in section.into_imports().enumerate() {
-                    check_import(import?, types)?;
+                    let import = import?;
+                    self.is_interpreter |= import.name == abi::SCRIPT_IMPORT;
+                    check_import(import, types)?;
                     require!(
                         place < MAX_IMPORTS,
                         "the module has over {MAX_IMPORTS} imports"

@@ -44,11 +44,16 @@ const REFUSED: [(WasmFeatures, &str); 8] = [
     ),
 ];
 
-pub(super) fn validate(wasm: &[u8]) -> Result<Types, LoadError> {
+pub(crate) fn check_size(wasm: &[u8]) -> Result<(), LoadError> {
     require!(
         wasm.len() <= MAX_MODULE_BYTES,
         "the module is over {MAX_MODULE_BYTES} bytes; build it for release, without debug information"
     );
+    Ok(())
+}
+
+pub(super) fn validate(wasm: &[u8]) -> Result<Types, LoadError> {
+    check_size(wasm)?;
     let with = |features| Validator::new_with_features(features).validate_all(wasm);
     if let Ok(types) = with(ALLOWED) {
         return Ok(types);

@@ -1,0 +1,111 @@
+//! Builds a module in TypeScript: the engine, followed by the project's bundled script.
+//!
+//! The engine and the SDK are part of this crate, so a project needs only Node, and esbuild from npm.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use reprise_types::{abi, write_length};
+use tempfile::TempDir;
+
+use crate::{Built, system};
+
+const ENGINE: &[u8] = include_bytes!("../../../sdk/typescript-module/engine/engine.wasm");
+const BUNDLER: &str = include_str!("../../../sdk/typescript-module/bundle.js");
+/// The bundler's exit code when the project has no esbuild.
+const NOT_INSTALLED: i32 = 69;
+/// WebAssembly's id for a custom section.
+const CUSTOM_SECTION: u8 = 0;
+
+macro_rules! sdk_files {
+    ($($path:literal)*) => {
+        &[$(($path, include_str!(concat!("../../../sdk/typescript-module/", $path)))),*]
+    };
+}
+
+/// The SDK that goes with the engine: each file's path, and its text.
+pub const SDK: &[(&str, &str)] = sdk_files!(
+    "NOTICE" "src/engine.ts" "src/globals.ts" "src/index.ts" "src/jobs.ts" "src/json.ts"
+    "src/messages.ts" "src/ranges.ts" "src/reducers.ts" "src/refusals.ts" "src/registry.ts"
+    "src/schema.ts" "src/start.ts" "src/tables.ts" "src/testing.ts" "src/types.ts"
+);
+
+/// Whether the folder holds a module in TypeScript.
+pub fn is_project(folder: &Path) -> bool {
+    folder.join("src/index.ts").is_file() && !folder.join("Cargo.toml").exists()
+}
+
+pub(crate) fn build(folder: &Path) -> Result<Built> {
+    let bundled = bundle(folder, "module")?;
+    let read = |name| fs::read(bundled.path().join("out").join(name));
+    let inputs: Vec<PathBuf> = serde_json::from_slice(&read("inputs.json")?)?;
+    Ok(Built {
+        wasm: link(&read("script")?),
+        inputs: inputs.iter().map(|it| folder.join(it)).collect(),
+    })
+}
+
+/// A project's tests, as files that `node --test` can run. They last until this is dropped.
+pub struct Tests {
+    /// One for each `tests/**/*.test.ts`.
+    pub files: Vec<PathBuf>,
+    _folder: TempDir,
+}
+
+/// Bundles each of a project's tests with the SDK.
+pub fn bundle_tests(folder: &Path) -> Result<Tests> {
+    let bundled = bundle(folder, "tests")?;
+    let files = fs::read(bundled.path().join("out/files.json"))?;
+    Ok(Tests {
+        files: serde_json::from_slice(&files)?,
+        _folder: bundled,
+    })
+}
+
+/// Runs the bundler in a project, and returns a folder that has its results in `out`.
+fn bundle(project: &Path, what: &str) -> Result<TempDir> {
+    let home = TempDir::with_prefix("reprise-")?;
+    for folder in ["src", "out"] {
+        fs::create_dir(home.path().join(folder))?;
+    }
+    for (path, text) in SDK.iter().chain(&[("bundle.mjs", BUNDLER)]) {
+        fs::write(home.path().join(path), text)?;
+    }
+
+    let (script, out) = (home.path().join("bundle.mjs"), home.path().join("out"));
+    let run = || {
+        let mut node = Command::new("node");
+        node.args([script.as_os_str(), OsStr::new(what), out.as_os_str()]);
+        let ended = node.current_dir(project).stdin(Stdio::null()).output();
+        ended.context("cannot run `node`; a module in TypeScript needs Node 18 or later")
+    };
+    let mut ended = run()?;
+    if ended.status.code() == Some(NOT_INSTALLED) && project.join("package.json").is_file() {
+        let mut npm = Command::new("npm");
+        npm.args(["install", "--include=dev", "--no-audit", "--no-fund"]);
+        system::run(npm.current_dir(project))?;
+        ended = run()?;
+    }
+    ensure!(
+        ended.status.success(),
+        "cannot build the {what} in {}:\n{}",
+        project.display(),
+        String::from_utf8_lossy(&ended.stderr).trim_end()
+    );
+    Ok(home)
+}
+
+fn link(script: &[u8]) -> Vec<u8> {
+    let mut section = Vec::new();
+    write_length(&mut section, abi::SCRIPT_SECTION.len() as u64);
+    section.extend_from_slice(abi::SCRIPT_SECTION.as_bytes());
+    section.extend_from_slice(script);
+
+    let mut wasm = [ENGINE, &[CUSTOM_SECTION]].concat();
+    write_length(&mut wasm, section.len() as u64);
+    wasm.extend(section);
+    wasm
+}

@@ -1,0 +1,87 @@
+// Selling lanterns.
+//
+// An item on offer leaves its seller's pack and lives in the offer's row. That row is also the timer
+// that expires it, so whichever of a sale, a withdrawal and the expiry comes first leaves nothing for
+// the others to find.
+
+import { ensure, fail, type Identity, type Infer, reducer, t, timer } from "@reprise/module";
+import { stow } from "./crafting.js";
+import { spendStamina, whereabouts } from "./players.js";
+import { currentRules, items, listings, offers, purseOf, purses, record } from "./tables.js";
+
+/** The offers that one player may have open. */
+const MAX_OFFERS = 8;
+const MAX_PRICE = 1_000_000n;
+/** The gold that each sale burns. */
+const FEE = 1n;
+
+/** Puts one of the caller's items up for sale, and returns the offer's id. */
+export const offer = reducer({
+  args: { item: t.u64, price: t.u64 },
+  returns: t.u64,
+  run(tx, { item, price }) {
+    const here = whereabouts(tx);
+    const seller = tx.caller;
+    ensure(FEE <= price && price <= MAX_PRICE, "bad price");
+    const lantern = items.get(item);
+    ensure(lantern?.owner === seller, "not your item");
+    ensure(offers.by.seller.equal(seller).count() < MAX_OFFERS, "too many offers");
+
+    items.delete(item);
+    const { brightness, engraving } = lantern;
+    const expires = tx.time + currentRules().offer_lifetime;
+    const { id } = offers.insert({ seller, item, brightness, engraving, price, expires });
+    listings.insert({ id, chunk: here.chunk, brightness, price });
+
+    spendStamina(tx, 1);
+    return id;
+  },
+});
+
+/** Buys what is on offer, and returns the item's id. */
+export const accept = reducer({
+  args: { offer: t.u64 },
+  returns: t.u64,
+  run(tx, args) {
+    whereabouts(tx);
+    const offer = offers.get(args.offer) ?? fail("no such offer");
+    ensure(offer.seller !== tx.caller, "your own offer");
+
+    const buyer = purseOf(tx.caller);
+    const seller = purseOf(offer.seller);
+    ensure(buyer.gold >= offer.price, "not enough gold");
+    buyer.gold -= offer.price;
+    seller.gold += offer.price - FEE;
+    purses.update(buyer);
+    purses.update(seller);
+    record((totals) => (totals.gold_burned += FEE));
+
+    spendStamina(tx, 1);
+    return close(offer, tx.caller);
+  },
+});
+
+/** Withdraws one of the caller's offers, and returns the item's id. */
+export const cancel = reducer({
+  args: { offer: t.u64 },
+  returns: t.u64,
+  run(tx, args) {
+    whereabouts(tx);
+    const offer = offers.get(args.offer) ?? fail("no such offer");
+    ensure(offer.seller === tx.caller, "not your offer");
+
+    spendStamina(tx, 1);
+    return close(offer, tx.caller);
+  },
+});
+
+/** Gives an unsold item back. */
+export const expire = timer(offers, (_tx, offer) => close(offer, offer.seller));
+
+/** Ends an offer by giving its item to `owner`, and returns the item's id. */
+function close(offer: Infer<typeof offers>, owner: Identity): bigint {
+  offers.delete(offer.id);
+  listings.delete(offer.id);
+  stow({ id: offer.item, owner, brightness: offer.brightness, engraving: offer.engraving });
+  return offer.item;
+}

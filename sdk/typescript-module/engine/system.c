@@ -1,0 +1,22 @@
+// What the C library asks of an operating system. The only clock is the transaction's, in UTC, and
+// there are no files.
+
+#define WASI(name, ...) int32_t __imported_wasi_snapshot_preview1_##name(__VA_ARGS__)
+
+enum { WASI_BAD_FILE = 8 };
+
+WASI(clock_time_get, int32_t clock, int64_t precision, int32_t out) {
+    *(int64_t *)out = call.header.time_us * 1000;
+    return 0;
+}
+
+// The library wants these bytes only for the guards of its stack.
+WASI(random_get, int32_t out, int32_t length) {
+    memset((void *)out, 0, length);
+    return 0;
+}
+
+WASI(fd_write, int32_t file, int32_t parts, int32_t count, int32_t out) { return WASI_BAD_FILE; }
+WASI(fd_close, int32_t file) { return WASI_BAD_FILE; }
+WASI(fd_fdstat_get, int32_t file, int32_t out) { return WASI_BAD_FILE; }
+WASI(fd_seek, int32_t file, int64_t offset, int32_t from, int32_t out) { return WASI_BAD_FILE; }

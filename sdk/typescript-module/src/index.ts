@@ -1,0 +1,29 @@
+// The SDK for modules in TypeScript. `docs/guide/typescript.md` is its guide.
+
+export type { Bounds, Index, Rows } from "./ranges.js";
+export {
+  invariant,
+  migration,
+  onConnect,
+  onDisconnect,
+  onInit,
+  onUpgrade,
+  OWNER,
+  type Reducer,
+  reducer,
+  timer,
+  type Tx,
+  WORLD,
+} from "./reducers.js";
+export { ensure, fail, Refusal, WriteError } from "./refusals.js";
+export { type AnyTable, type Event, event, type Table, table } from "./tables.js";
+export {
+  type Duration,
+  type Identity,
+  type Infer,
+  milliseconds,
+  seconds,
+  t,
+  type Timestamp,
+  type Type,
+} from "./types.js";

@@ -1,0 +1,149 @@
+// Declaring reducers. Each is known by the name under which `src/index.ts` exports it.
+
+import {
+  checkDeclaration,
+  type Declared,
+  type ReducerDeclaration,
+  registry,
+  type TableDeclaration,
+} from "./registry.js";
+import type { AnyTable } from "./tables.js";
+import { type Fields, type Identity, t, type Timestamp, Type, type Values } from "./types.js";
+
+/** The transaction that a reducer runs in. */
+export interface Tx {
+  /** Who is calling. For a timer, that is `WORLD`. */
+  readonly caller: Identity;
+  /** The time that this transaction was given. It never goes back. `Date.now()` gives it too. */
+  readonly time: Timestamp;
+  /** This transaction's place in the world's history, which no other has. */
+  readonly position: bigint;
+  /** The session that the call was made in, or that a hook is about. Timers and calls over HTTP have none. */
+  readonly session: bigint | null;
+  /** A number from 0 up to 1, which no player can predict. `Math.random()` is the same. */
+  random(): number;
+  /** A whole number from `min` up to, but not including, `max`. */
+  randomInt(min: number, max: number): number;
+  randomBytes(length: number): Uint8Array;
+  /** Closes a player's connections if the transaction commits. In `onConnect`, it spares the one that is arriving. */
+  endSessions(player: Identity, reason: string): void;
+}
+
+/** The caller of timers. */
+export const WORLD: Identity = "0".padStart(32, "0");
+/** The holder of the admin token. */
+export const OWNER: Identity = "1".padStart(32, "0");
+
+/** A game rule, run as one transaction. */
+export interface Reducer<Args = void, Result = void> extends Declared<ReducerDeclaration> {
+  /** Runs it from another reducer, within that one's transaction and budget. */
+  run(tx: Tx, args: Args): Result;
+}
+
+/** Anything but a promise, so that an `async` function is a type error. */
+type Ignored = void | null | boolean | number | bigint | string | (object & { then?: never });
+
+export interface Budget {
+  /** The work that it may do, in nominal microseconds. The default is 1,000. */
+  budgetUs?: number;
+}
+
+export interface ReducerOptions<A extends Fields, Result> extends Budget {
+  args?: A;
+  returns?: Type<Result>;
+  /** Whether only the holder of the admin token may call it. */
+  owner?: boolean;
+  run(tx: Tx, args: Values<A>): [Result] extends [void] ? Ignored : NoInfer<Result>;
+}
+
+export interface TimerOptions extends Budget {
+  /** Whether its work may wait for players' calls and for other timers. */
+  background?: boolean;
+}
+
+type Hook = (run: (tx: Tx) => Ignored, options?: Budget) => Reducer;
+
+/** Declares a reducer that clients call. */
+export function reducer<A extends Fields = Record<never, never>, Result = void>(
+  options: ReducerOptions<A, Result>,
+): Reducer<keyof A extends never ? void : Values<A>, Result> {
+  checkDeclaration("a reducer", options, ["args", "returns", "owner", "budgetUs", "run"]);
+  const { args = {}, returns = t.unit, owner, budgetUs, run } = options;
+  if (!(returns instanceof Type)) throw new TypeError("`returns` needs a type, such as `t.u32`");
+  return declare(owner ? "owner" : "anyone", run, { args: t.struct(args), returns, budgetUs });
+}
+
+function hook(trigger: ReducerDeclaration["trigger"]): Hook {
+  return (run, options = {}) => {
+    checkDeclaration("a reducer", options, ["budgetUs"]);
+    return declare(trigger, run, { budgetUs: options.budgetUs });
+  };
+}
+
+/** Runs when the world is first published. */
+export const onInit: Hook = hook("init");
+/** Runs when a world switches to this module from another. */
+export const onUpgrade: Hook = hook("upgrade");
+/** Runs when a player arrives. A refusal turns them away. */
+export const onConnect: Hook = hook("connect");
+/** Runs when a player has left. */
+export const onDisconnect: Hook = hook("disconnect");
+/** Runs when a test, the simulator or the owner asks whether the game's rules still hold. */
+export const invariant: Hook = hook("invariant");
+
+/** Runs when a row of a table with a `due` column is due. */
+export function timer<Row>(
+  table: AnyTable<Row>,
+  run: (tx: Tx, row: Row) => Ignored,
+  options: TimerOptions = {},
+): Reducer<Row> {
+  checkDeclaration("a timer", options, ["background", "budgetUs"]);
+  const declaration = declarationOf(table);
+  if (declaration.due < 0) throw new TypeError(`\`${declaration.name}\` has no \`due\` column`);
+  const rest = { args: declaration.row, table: declaration, budgetUs: options.budgetUs };
+  return declare(options.background ? "background" : "timer", run, rest);
+}
+
+/** Converts each row of a world whose table has exactly the `old` columns. It sees nothing else. */
+export function migration<Row, Old extends Fields>(
+  table: AnyTable<Row>,
+  old: Old,
+  convert: (old: Values<Old>) => NoInfer<Row>,
+): Reducer<Values<Old>, Row> {
+  checkDeclaration("a migration", {}, []);
+  checkFunction(convert);
+  const declaration = declarationOf(table);
+  const rest = { args: t.struct(old), returns: declaration.row, table: declaration };
+  return declare("migration", (_: Tx, row: Values<Old>) => convert(row), rest);
+}
+
+function declarationOf(table: Declared<TableDeclaration> | undefined): TableDeclaration {
+  if (table?.declaration?.indexes?.length) return table.declaration;
+  throw new TypeError("the first argument must be a table that has already been declared");
+}
+
+function checkFunction(run: unknown): void {
+  if (typeof run !== "function") throw new TypeError("a reducer needs a function to run");
+  if (Object.getPrototypeOf(run) !== Function.prototype) {
+    throw new TypeError(
+      "a reducer cannot be `async` or a generator, because it runs to its end as one transaction; " +
+        "for work that comes later, use a timer",
+    );
+  }
+}
+
+function declare<Args, Result>(
+  trigger: ReducerDeclaration["trigger"],
+  run: ReducerDeclaration["run"],
+  rest: Partial<ReducerDeclaration>,
+): Reducer<Args, Result> {
+  checkFunction(run);
+  const { args = t.unit, returns = t.unit, budgetUs, table } = rest;
+  if (budgetUs !== undefined && budgetUs !== budgetUs >>> 0) {
+    throw new RangeError("`budgetUs` must be a whole number of microseconds");
+  }
+  const declaration = { trigger, run, args, returns, budgetUs, table, origin: new Error() };
+  const declared = { declaration, run: run as Reducer<Args, Result>["run"] };
+  registry.reducers.push(declared);
+  return declared;
+}

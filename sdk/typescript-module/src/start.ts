@@ -1,0 +1,36 @@
+// Hands a loaded script's tables and reducers to the engine. The bundle ends by calling this.
+
+import { engine } from "./engine.js";
+import { type Declared, type ReducerDeclaration, registry } from "./registry.js";
+import { describe, type NamedReducer } from "./schema.js";
+
+/** Numbering by name makes the schema the same however the source is arranged. */
+const byName = (left: { name: string }, right: { name: string }) =>
+  Number(left.name > right.name) - Number(left.name < right.name);
+
+export function start(exports: Record<string, unknown>): void {
+  registry.isClosed = true;
+  const tables = registry.tables.sort((left, right) => byName(left.declaration, right.declaration));
+  const reducers = registry.reducers.map((it) => nameReducer(it, exports)).sort(byName);
+
+  tables.forEach((table, id) => engine.numberTable(table, id));
+  for (const { name, run, args, returns } of reducers) {
+    engine.declareReducer(`${name}()`, run, args, returns);
+  }
+  const declarations = tables.map((table) => table.declaration);
+  engine.setDescription(describe(declarations, reducers));
+}
+
+function nameReducer(
+  reducer: Declared<ReducerDeclaration>,
+  exports: Record<string, unknown>,
+): NamedReducer {
+  const { declaration } = reducer;
+  const [name, second] = Object.keys(exports).filter((name) => exports[name] === reducer);
+  if (name !== undefined && name !== "default" && second === undefined)
+    return { ...declaration, name };
+
+  declaration.origin.message =
+    "a reducer is named by its export, so src/index.ts must export this one under exactly one name";
+  throw declaration.origin;
+}

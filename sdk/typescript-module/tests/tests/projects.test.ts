@@ -1,0 +1,92 @@
+// Each of these builds a module of its own, from a few lines.
+
+import assert from "node:assert/strict";
+import { mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { after, test } from "node:test";
+import { OWNER, reducer, t, table } from "@reprise/module";
+import { TestWorld } from "@reprise/module/testing";
+
+const home = mkdtempSync(join(tmpdir(), "reprise-projects-"));
+symlinkSync(resolve("../../../node_modules"), join(home, "node_modules"));
+after(() => rmSync(home, { recursive: true }));
+
+/** The source begins on the second line of `src/index.ts`. */
+function project(source: string): string {
+  const folder = mkdtempSync(join(home, "game-"));
+  const names = "migration, onInit, onUpgrade, reducer, t, table";
+  mkdirSync(join(folder, "src"));
+  writeFileSync(
+    join(folder, "src/index.ts"),
+    `import { ${names} } from "@reprise/module";\n${source}`,
+  );
+  return folder;
+}
+
+const TABLE = `const vein = table("vein", { columns: { id: t.u8, due: t.timestamp }, key: "id"`;
+
+const REFUSED: [source: string, message: RegExp][] = [
+  ["export const a = reducer({ async run() {} });", /cannot be `async`.*, at src\/index.ts:2$/],
+  ["\nconst a = reducer({ run() {} });", /must export this one.*, at src\/index.ts:3$/],
+  ["export const a = reducer({ onwer: true, run() {} });", /no option `onwer`.*index.ts:2$/],
+  ["export const a = reducer({ args: { x: Number }, run() {} });", /`x` needs a type.*index.ts:2$/],
+  [`${TABLE} });\nvein.count();`, /only while a reducer runs.*, at src\/index.ts:3$/],
+  [`${TABLE}, indexes: { a: "age" } });`, /`vein` has no column `age`, at src\/index.ts:2$/],
+  [`${TABLE}, due: "due" });`, /exactly one `timer` must take its rows/],
+  ["for (;;);", /budget/],
+  ["await 1;", /Top-level await[^]*src\/index.ts:2/],
+  ["let 1;", /src\/index.ts:2:4/],
+  ['import fs from "node:fs"; fs.rm;', /Could not resolve "node:fs"/],
+];
+
+for (const [source, message] of REFUSED) {
+  test(`a script is refused with ${message}`, () =>
+    assert.rejects(TestWorld.start({}, project(source)), message));
+}
+
+test("an upgrade renames, fills and converts columns", async () => {
+  const world = await TestWorld.start(
+    {},
+    project(`
+      const seam = table("seam", { columns: { id: t.u8, ore: t.u8 }, key: "id" });
+      const bag = table("bag", { columns: { id: t.u8, kilos: t.u8 }, key: "id" });
+      export const init = onInit(() => { seam.insert({ id: 1, ore: 9 }); bag.insert({ id: 1, kilos: 3 }); });`),
+  );
+
+  await world.upgrade(
+    {},
+    project(`
+      const columns = { id: t.u8, left: t.u8.was("ore"), name: t.string.default("old") };
+      const vein = table("vein", { columns, key: "id", was: "seam" });
+      const bag = table("bag", { columns: { id: t.u8, grams: t.u32 }, key: "id" });
+      export const weigh = migration(bag, { id: t.u8, kilos: t.u8 }, ({ id, kilos }) => ({ id, grams: kilos * 1000 }));
+      export const more = onUpgrade(() => bag.insert({ id: 2, grams: vein.count() }));`),
+  );
+
+  const veins = table("vein", { columns: { id: t.u8, left: t.u8, name: t.string }, key: "id" });
+  const bags = table("bag", { columns: { id: t.u8, grams: t.u32 }, key: "id" });
+  assert.deepEqual(await world.rows(veins), [{ id: 1, left: 9, name: "old" }]);
+  assert.deepEqual(await world.rows(bags), [
+    { id: 1, grams: 3000 },
+    { id: 2, grams: 1 },
+  ]);
+});
+
+test("libraries from npm run", async () => {
+  const game = { check: reducer({ returns: t.string, run: () => "" }) };
+  const folder = project(`
+    import _ from "lodash";
+    import { z } from "zod";
+    const Order = z.object({ items: z.array(z.object({ kind: z.string(), count: z.number().int() })) });
+    export const check = reducer({ returns: t.string, budgetUs: 5000, run() {
+      const { items } = Order.parse({ items: [{ kind: "ore", count: 2 }, { kind: "ore", count: 3 }] });
+      const totals = _.mapValues(_.groupBy(_.cloneDeep(items), "kind"), (it) => _.sumBy(it, "count"));
+      return JSON.stringify(totals) + Order.safeParse({}).success;
+    } });`);
+
+  assert.equal(
+    await (await TestWorld.start(game, folder)).call(OWNER, game.check),
+    '{"ore":5}false',
+  );
+});
