@@ -137,6 +137,12 @@ struct Options {
     token: Option<String>,
 }
 
+impl Options {
+    fn is_typescript(&self) -> bool {
+        self.language == "typescript"
+    }
+}
+
 fn main() -> ExitCode {
     let Arguments { scenario, options } = Arguments::parse();
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());

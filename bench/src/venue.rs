@@ -26,6 +26,8 @@ pub(crate) struct Venue {
     /// For the simulated players.
     pub(crate) threads: usize,
     pub(crate) generator: GeneratorSetup,
+    /// Whether the module is in TypeScript, and so does less within a budget.
+    pub(crate) is_typescript: bool,
     /// The one node that players may use, if they have no choice.
     only_node: Option<usize>,
     is_one_of_many: bool,
@@ -90,7 +92,7 @@ impl Venue {
         eprintln!("Building {example}");
         match &options.module {
             Some(file) => Ok(std::fs::read(file)?),
-            None if options.language == "typescript" => {
+            None if options.is_typescript() => {
                 reprise_builder::bundled_module(&format!("{example}/typescript"))
             }
             None => reprise_builder::bundled_module(example),
@@ -123,6 +125,7 @@ impl Venue {
             backup,
             threads: threads(options),
             generator: GeneratorSetup::of(options),
+            is_typescript: options.is_typescript(),
             only_node: None,
             is_one_of_many: false,
         })
@@ -144,6 +147,7 @@ impl Venue {
             backup: None,
             threads: threads(options),
             generator: GeneratorSetup::of(options),
+            is_typescript: options.is_typescript(),
             only_node: None,
             is_one_of_many: false,
         })
@@ -155,6 +159,7 @@ impl Venue {
             cluster: self.cluster.at(urls),
             world: world.to_owned(),
             local: None,
+            is_typescript: self.is_typescript,
             threads: (players as usize).div_ceil(PLAYERS_PER_THREAD).max(1),
             generator: GeneratorSetup {
                 processes: None,

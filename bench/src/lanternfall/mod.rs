@@ -41,6 +41,7 @@ pub(crate) use outage::Outage;
 
 const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 const SLEEPERS_PER_CALL: u64 = 200;
+const SLEEPERS_PER_TYPESCRIPT_CALL: u64 = 20;
 
 /// How long after the last arrival everyone must be in.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -236,8 +237,12 @@ fn load_sleepers(venue: &Venue, owner: &Owner, gigabytes: f64, seed: u64) -> Res
             "Loading {gigabytes} GB of players who are away"
         ));
     }
-    let firsts = (0..sleepers).step_by(SLEEPERS_PER_CALL as usize);
-    let count = |first| SLEEPERS_PER_CALL.min(sleepers - first) as u32;
+    let per_call = match venue.is_typescript {
+        true => SLEEPERS_PER_TYPESCRIPT_CALL,
+        false => SLEEPERS_PER_CALL,
+    };
+    let firsts = (0..sleepers).step_by(per_call as usize);
+    let count = |first| per_call.min(sleepers - first) as u32;
     let calls = firsts.map(|first| (first, count(first), seed));
     owner.call_all("load_sleepers", calls)
 }

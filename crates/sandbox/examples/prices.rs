@@ -1,7 +1,9 @@
 //! Compares what each kind of work costs with how long it takes on this machine. A ratio of 1 means
 //! that a nominal microsecond is a real one.
 //!
-//!     cargo run --release -p reprise-sandbox --example prices -- [ROWS]
+//!     cargo run --release -p reprise-sandbox --example prices -- [ROWS] [FILE]
+//!
+//! FILE is another build of the chores, such as that of `tests/modules/chores/typescript`.
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +26,10 @@ fn main() -> Result<()> {
     let rows = std::env::args()
         .nth(1)
         .map_or(Ok(100_000), |it| it.parse())?;
-    let wasm = reprise_builder::bundled_module("chores")?;
+    let wasm = match std::env::args().nth(2) {
+        Some(file) => std::fs::read(file)?,
+        None => reprise_builder::bundled_module("chores")?,
+    };
     let start = now();
     let module = Runtime::new(Compilation::Serial)?.load(&wasm, METERING_VERSION)?;
     println!("loaded {} bytes in {:.0?}", wasm.len(), start.elapsed());

@@ -277,6 +277,7 @@ fn outcome(notice: NoticeBody) -> Result<Bytes, Failure> {
             answer: Answer::Ran(outcome),
             ..
         } => outcome.result,
+        NoticeBody::Answered(Answer::NeverRuns(error)) => panic!("{}", error.message),
         notice => panic!("the call did not run: {notice:?}"),
     }
 }

@@ -69,6 +69,7 @@ mod throttling;
 mod time_alone;
 mod time_travel;
 mod tutorial;
+mod typescript;
 mod unindexed;
 mod unversioned;
 mod upgrades;

@@ -97,9 +97,19 @@ pub(crate) fn quoted(bytes: &[u8]) -> String {
 /// A module with `items` at its top level, whose reducer is `body`. Unless that says otherwise, it
 /// returns no bytes. The schema is at address 0, and memory from 1,000 on is free.
 pub(crate) fn module_for(schema: &[u8], items: &str, body: &str) -> Vec<u8> {
+    assemble("", schema, items, body)
+}
+
+/// As [`module`], but it also imports `$script`.
+pub(crate) fn interpreter(items: &str, body: &str) -> Vec<u8> {
+    let import = r#"(import "reprise_v1" "script" (func $script (param i32 i32) (result i32)))"#;
+    assemble(import, &wire::encode(&schema()), items, body)
+}
+
+fn assemble(imports: &str, schema: &[u8], items: &str, body: &str) -> Vec<u8> {
     let (length, schema) = (schema.len(), quoted(schema));
     let text = format!(
-        r#"(module {PRELUDE} {items}
+        r#"(module {imports} {PRELUDE} {items}
             (data (i32.const 0) {schema})
             (func (export "reprise_describe")
                 (call $finish (i32.const 0) (i32.const 0) (i32.const {length})))

@@ -2,6 +2,7 @@
 
 mod game;
 mod imports;
+mod interpreters;
 mod loading;
 mod reset;
 mod runaways;

@@ -62,6 +62,7 @@ test("an upgrade renames, fills and converts columns", async () => {
       const bag = table("bag", { columns: { id: t.u8, grams: t.u32 }, key: "id" });
       export const weigh = migration(bag, { id: t.u8, kilos: t.u8 }, ({ id, kilos }) => ({ id, grams: kilos * 1000 }));
       export const more = onUpgrade(() => bag.insert({ id: 2, grams: vein.count() }));`),
+    ["bag.kilos"],
   );
 
   const veins = table("vein", { columns: { id: t.u8, left: t.u8, name: t.string }, key: "id" });
