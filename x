@@ -14,7 +14,7 @@ Usage: ./x COMMAND
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
-  engine        Build again the engine that modules in TypeScript run on (--check only compares)
+  engine        Build again the engine that modules in TypeScript run on
   model         Check the model of replication, and see each broken variant fail
   mutants       Break each line of replication in turn, and list what its scenarios miss
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
@@ -183,7 +183,7 @@ check() {
     checked_targets+=(--locked --workspace --lib --bins)
 
     cargo fmt --all --check
-    if grep -qE '\.(ts|js|css|html)$|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
+    if grep -qE '\.(ts|js|css|html)$|^sdk/typescript-module/|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
         prepare_npm
         npm run --silent check
     fi

@@ -42,9 +42,13 @@ pub(crate) const INDEX_WRITE: i64 = 400 * NANOSECOND;
 /// An event or a log line.
 pub(crate) const MESSAGE: i64 = 50 * NANOSECOND;
 
-/// One instruction of an interpreter.
-pub(crate) fn interpreter_instruction(operator: &Operator<'_>) -> i64 {
-    instruction(operator)
+/// A run of instructions whose prices come to `units`. An interpreter's cost half as much again: its
+/// branches are hard to predict and each load waits for the last, so a processor overlaps less of its work.
+pub(crate) fn run(units: i64, is_interpreter: bool) -> i64 {
+    match is_interpreter {
+        true => units + (units + 1) / 2,
+        false => units,
+    }
 }
 
 /// One instruction, apart from any charge for its size.

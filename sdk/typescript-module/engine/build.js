@@ -1,11 +1,12 @@
 // Builds `engine.wasm`. `./x engine` runs this, having installed Clang 19 and the WASI C library.
 //
-//   --check          Fail unless the committed file is what the sources give
+//   --check          Only see that the committed file was built from the present sources
 //   --without EDIT   Leave out one of `edits.js`, to measure what it gains
 //   --out FILE       Write there instead
 
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createHash } from "node:crypto";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -63,18 +64,26 @@ function compile(scratch, without) {
   // Linking in the same step would run any `wasm-opt` on the path, and the bytes would depend on that.
   const objects = ["engine", ...LIBRARIES].map((name) => `${name}.o`);
   clang("-nostartfiles", `-Wl,${LINKER_FLAGS.join(",")}`, ...objects, "-o", "engine.wasm");
-  return Buffer.concat([readFileSync(join(scratch, "engine.wasm")), noticeSection()]);
+  return Buffer.concat([readFileSync(join(scratch, "engine.wasm")), lastSections()]);
 }
 
-/** Every module holds a copy of the engine, so its licences go with it, as a custom section. */
-function noticeSection() {
-  const body = Buffer.concat([Buffer.from("\x06NOTICE"), readFileSync(join(here, "../NOTICE"))]);
-  const length = [
-    (body.length & 0x7f) | 0x80,
-    ((body.length >> 7) & 0x7f) | 0x80,
-    body.length >> 14,
-  ];
+/** @type {(name: string, contents: Buffer) => Buffer} */
+function customSection(name, contents) {
+  const body = Buffer.concat([Buffer.of(name.length), Buffer.from(name), contents]);
+  // A length may take more groups of seven bits than it needs.
+  const length = [0, 7, 14].map(
+    (shift) => ((body.length >> shift) & 0x7f) | (shift < 14 ? 0x80 : 0),
+  );
   return Buffer.concat([Buffer.of(0, ...length), body]);
+}
+
+/** What ends the engine: its licences, which every module must carry, and a hash of its sources. */
+function lastSections() {
+  const hash = createHash("sha256");
+  const sources = readdirSync(here).filter((name) => /\.(c|h|js)$/.test(name));
+  for (const name of sources.sort()) hash.update(readFileSync(join(here, name)));
+  const notice = readFileSync(join(here, "../NOTICE"));
+  return Buffer.concat([customSection("NOTICE", notice), customSection("sources", hash.digest())]);
 }
 
 const { values: options } = parseArgs({
@@ -85,11 +94,16 @@ const { values: options } = parseArgs({
   },
 });
 const out = options.out ?? join(here, "engine.wasm");
-const scratch = mkdtempSync(join(tmpdir(), "reprise-engine-"));
-try {
-  const engine = compile(scratch, options.without ?? []);
-  if (!options.check) writeFileSync(out, engine);
-  else if (!engine.equals(readFileSync(out))) throw new Error(`${out} is stale: run ./x engine`);
-} finally {
-  rmSync(scratch, { recursive: true });
+if (options.check) {
+  const end = lastSections();
+  if (!readFileSync(out).subarray(-end.length).equals(end)) {
+    throw new Error(`${out} was built from other sources: run ./x engine`);
+  }
+} else {
+  const scratch = mkdtempSync(join(tmpdir(), "reprise-engine-"));
+  try {
+    writeFileSync(out, compile(scratch, options.without ?? []));
+  } finally {
+    rmSync(scratch, { recursive: true });
+  }
 }

@@ -164,6 +164,13 @@ export const EDITS = {
       "init_list_head(&h->link);",
     ),
 
+  // Most objects that die are rows, which hold no other object and so need no queue.
+  rows(source) {
+    const head = "static void js_free_value_rt(JSRuntime *rt, JSValue v)\n{";
+    const shortcut = "if (JS_IsObject(v) && free_flat_object(rt, JS_VALUE_GET_OBJ(v))) return;";
+    return replace(source, head, `#include "flat_objects.c"\n${head}\n${shortcut}`);
+  },
+
   // The sandbox stops a call that runs too long.
   interrupts: (source) => replaceBody(source, "js_poll_interrupts", "return 0;"),
 

@@ -129,6 +129,12 @@ static void refuse_promise(JSContext *ctx, JSPromiseHookType type, JSValueConst 
     panic_with(error);
 }
 
+NATIVE(native_queue_microtask) {
+    if (call.is_running)
+        refuse_promise(ctx, JS_PROMISE_HOOK_INIT, JS_UNDEFINED, JS_UNDEFINED, NULL);
+    return js_global_queueMicrotask(ctx, self, argc, argv);
+}
+
 static no_inline JSValue throw_outside_reducer(void) {
     return JS_ThrowPlainError(context, "tables and `tx` can be used only while a reducer runs; "
                                        "to fill a new world, use `onInit`");

@@ -173,6 +173,8 @@ static const JSCFunctionListEntry TX_MEMBERS[] = {
 static const JSCFunctionListEntry RANGE_MEMBERS[] = {
     LEAF_DEF("get", 0, range_get),
     LEAF_DEF("equal", 1, range_equal),
+    LEAF_DEF("range", 1, range_range),
+    LEAF_DEF("within", 2, range_within),
     LEAF_DEF("reverse", 0, range_reverse),
     LEAF_DEF("count", 1, range_count),
     LEAF_DEF("first", 0, range_first),
@@ -193,8 +195,6 @@ static const JSCFunctionListEntry ENGINE_MEMBERS[] = {
     LEAF_DEF("upsert", 1, table_upsert),
     LEAF_DEF("delete", 0, table_delete),
     LEAF_DEF("emit", 1, event_emit),
-    JS_CFUNC_DEF("between", 5, native_between),
-    JS_CFUNC_DEF("box", 5, native_box),
     JS_CFUNC_DEF("rowAfter", 2, native_row_after),
     JS_CFUNC_DEF("log", 2, native_log),
     JS_CFUNC_DEF("encodeText", 1, native_encode_text),
@@ -236,12 +236,15 @@ static void install_engine_object(void) {
     scan_class = new_class("Scan", close_scan, scan);
     tx = NEW_OBJECT_WITH(plain, TX_MEMBERS);
     tag_atom = JS_NewAtom(context, "tag");
+    for (int i = 0; i < countof(BOUND_NAMES); i++)
+        bound_atoms[i] = JS_NewAtom(context, BOUND_NAMES[i]);
 
     JS_SetPropertyStr(context, engine, "tx", js_dup(tx));
     JS_SetPropertyStr(context, engine, "rangePrototype", range);
-    JS_SetPropertyStr(context, engine, "scanPrototype", scan);
     JS_SetPropertyStr(context, engine, "Refusal", new_refusal_class());
     JS_SetPropertyStr(context, context->global_obj, "__reprise", engine);
+    JS_SetPropertyStr(context, context->global_obj, "queueMicrotask",
+                      JS_NewCFunction(context, native_queue_microtask, "queueMicrotask", 1));
     JS_SetPropertyStr(context, JS_GetPropertyStr(context, context->global_obj, "Math"), "random",
                       JS_NewCFunction(context, native_random, "random", 0));
 }

@@ -102,25 +102,65 @@ static JSValue bound(const Range *range, JSValueConst *values, bool is_box, uint
     return new_range(bounded);
 }
 
-// (range, lower, upper, excludesLower, excludesUpper)
-NATIVE(native_between) {
-    const Range *range = narrowable(argv[0], 1);
-    uint32_t flags = (argv[3] == JS_TRUE ? SCAN_EXCLUDE_LOWER : 0) |
-                     (argv[4] == JS_TRUE ? SCAN_EXCLUDE_UPPER : 0);
-    return range ? bound(range, argv + 1, false, flags) : JS_EXCEPTION;
+// The names that `range` takes: the two for the lower bound and then the two for the upper, each pair
+// with the exclusive one first.
+static const char *const BOUND_NAMES[] = {"gt", "gte", "lt", "lte"};
+static JSAtom bound_atoms[countof(BOUND_NAMES)];
+
+// Reads `{ gt, gte, lt, lte }` into two borrowed values and their flags, unless it has anything else.
+static bool read_bounds(JSValueConst bounds, JSValue *values, uint32_t *flags) {
+    if (JS_GetClassID(bounds) != JS_CLASS_OBJECT)
+        return false;
+    const JSObject *object = JS_VALUE_GET_OBJ(bounds);
+    for (int i = 0; i < object->shape->prop_count; i++) {
+        const JSShapeProperty *property = &get_shape_prop(object->shape)[i];
+        if (property->atom == JS_ATOM_NULL)
+            continue;
+        uint32_t name = 0;
+        while (name < countof(bound_atoms) && bound_atoms[name] != property->atom)
+            name++;
+        if (name == countof(bound_atoms) || (property->flags & JS_PROP_TMASK) != JS_PROP_NORMAL)
+            return false;
+        JSValue value = object->prop[i].u.value;
+        if (JS_IsUndefined(value))
+            continue;
+        if (!JS_IsUndefined(values[name / 2]))
+            return false;
+        values[name / 2] = value;
+        if (name % 2 == 0)
+            *flags |= name == 0 ? SCAN_EXCLUDE_LOWER : SCAN_EXCLUDE_UPPER;
+    }
+    return true;
 }
 
-// (range, left, right, top, bottom)
-NATIVE(native_box) {
-    const Range *range = narrowable(argv[0], 2);
+NATIVE(range_range) {
+    const Range *range = narrowable(self, 1);
     if (!range)
         return JS_EXCEPTION;
+    JSValue values[] = {JS_UNDEFINED, JS_UNDEFINED};
+    uint32_t flags = 0;
+    if (!read_bounds(argv[0], values, &flags))
+        return JS_ThrowTypeError(ctx, "`range` takes `gt` or `gte`, and `lt` or `lte`, as in "
+                                      "`range({ gte: 1, lt: 9 })`");
+    return bound(range, values, false, flags);
+}
+
+NATIVE(range_within) {
+    const Range *range = narrowable(self, 2);
+    if (!range)
+        return JS_EXCEPTION;
+    JSValue values[4];
     for (int i = 0; i < 2; i++) {
         Kind kind = free_column(range, i)->kind;
         if (kind < KIND_U8 || kind > KIND_I64)
             return JS_ThrowTypeError(ctx, "`within` needs two columns of whole numbers");
+        JSValue *ends;
+        uint32_t count;
+        if (!js_get_fast_array(ctx, argv[i], &ends, &count) || count != 2)
+            return JS_ThrowTypeError(ctx, "`within` takes two pairs: `within([0, 9], [0, 9])`");
+        memcpy(values + 2 * i, ends, 2 * sizeof(JSValue));
     }
-    return bound(range, argv + 1, true, 0);
+    return bound(range, values, true, 0);
 }
 
 NATIVE(range_reverse) {

@@ -10,9 +10,14 @@ WASI(clock_time_get, int32_t clock, int64_t precision, int32_t out) {
     return 0;
 }
 
-// The library wants these bytes only for the guards of its stack.
+// QuickJS keys its hash tables with these bytes. They must be the same on every copy, and must follow
+// no simple pattern: with zeros, nearly all keys collide.
 WASI(random_get, int32_t out, int32_t length) {
-    memset((void *)out, 0, length);
+    static uint64_t state;
+    for (int32_t i = 0; i < length; i++) {
+        state = state * 6364136223846793005 + 1442695040888963407;
+        ((uint8_t *)out)[i] = state >> 56;
+    }
     return 0;
 }
 

@@ -8,7 +8,6 @@ export interface Engine {
   tx: object;
   /** Every table, index and range has these methods. */
   rangePrototype: Record<"get", Method>;
-  scanPrototype: object;
   Refusal: new (message: string) => Error;
   ensure(condition: unknown, message: string): void;
   fail(message: string): never;
@@ -20,8 +19,6 @@ export interface Engine {
   delete: Method;
   emit: Method;
 
-  between(range: object, lower: unknown, upper: unknown, ...excludes: [boolean, boolean]): object;
-  box(range: object, ...leftRightTopBottom: unknown[]): object;
   /** The next row's key and the row. A key has one byte in each character. */
   rowAfter(table: object, key: string): [string, unknown] | undefined;
   log(level: number, text: string): void;

@@ -1,6 +1,4 @@
-// Searching an index, one column at a time. The engine has the methods that read rows.
-
-import { engine } from "./engine.js";
+// Searching an index, one column at a time. These are the types, and `engine/scans.c` has the methods.
 
 /**
  * Rows in an index's order. The table may be written while a loop goes over them: each row comes as
@@ -41,25 +39,3 @@ export interface Index<Row, Key extends unknown[]> extends Rows<Row> {
   /** The rows whose next two columns, which are whole numbers, lie in a box. Both ends are included. */
   within(x: Side<Key[0]>, y: Side<Key[1]>): Rows<Row>;
 }
-
-const BOUNDS = ["gt", "gte", "lt", "lte"];
-
-Object.assign(engine.rangePrototype, {
-  range(this: object, bounds: Bounds<unknown>): object {
-    const { gt, gte, lt, lte } = bounds;
-    const [excludesLower, excludesUpper] = [gt !== undefined, lt !== undefined];
-    let isValid = !(excludesLower && gte !== undefined) && !(excludesUpper && lte !== undefined);
-    for (const name in bounds) isValid &&= BOUNDS.includes(name);
-    if (!isValid || typeof bounds !== "object") {
-      throw new TypeError(
-        "`range` takes `gt` or `gte`, and `lt` or `lte`: `range({ gte: 1, lt: 9 })`",
-      );
-    }
-    const [lower, upper] = [excludesLower ? gt : gte, excludesUpper ? lt : lte];
-    return engine.between(this, lower, upper, excludesLower, excludesUpper);
-  },
-
-  within(this: object, x: Side<number>, y: Side<number>): object {
-    return engine.box(this, x[0], x[1], y[0], y[1]);
-  },
-});

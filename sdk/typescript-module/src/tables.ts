@@ -2,7 +2,6 @@
 
 import { engine } from "./engine.js";
 import { sweep } from "./jobs.js";
-import "./ranges.js";
 import type { Index, Rows } from "./ranges.js";
 import {
   checkDeclaration,

@@ -19,7 +19,7 @@ use super::frame::{Frame, Totals};
 use super::helpers::{check_fuel, in_panel, load_fuel, mark_card, pay, stop_if};
 use super::{Added, frame};
 use crate::limits::CARD_SHIFT;
-use crate::{LoadError, panel};
+use crate::{LoadError, panel, price};
 
 /// The locals that are added after the function's own, in the order of [`Local`].
 const LOCALS: [(u32, ValType); 4] = [
@@ -46,7 +46,7 @@ pub(super) fn rewrite(
     function: FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
     added: Added,
-    prices: fn(&Operator<'_>) -> i64,
+    is_interpreter: bool,
     totals: &mut Totals,
 ) -> Result<Function, LoadError> {
     let mut validator = function.into_validator(Default::default());
@@ -61,7 +61,7 @@ pub(super) fn rewrite(
     let mut writer = Writer {
         function: Function::new(locals),
         added,
-        prices,
+        is_interpreter,
         first_added_local: validator.len_locals(),
         run: Vec::new(),
         run_price: 0,
@@ -105,7 +105,7 @@ fn ends_run(operator: &Operator<'_>) -> bool {
 struct Writer {
     function: Function,
     added: Added,
-    prices: fn(&Operator<'_>) -> i64,
+    is_interpreter: bool,
     first_added_local: u32,
     /// The run so far, held back until its price is known.
     run: Vec<u8>,
@@ -144,7 +144,7 @@ impl Writer {
 
     fn instruction(&mut self, operator: &Operator<'_>, encoded: &[u8]) {
         let added = self.added;
-        self.run_price += (self.prices)(operator);
+        self.run_price += price::instruction(operator);
         match operator {
             Operator::Call { .. } | Operator::CallIndirect { .. } => {
                 let left = self.local(Local::StackLeft);
@@ -195,7 +195,8 @@ impl Writer {
     }
 
     fn end_run(&mut self) {
-        let (fuel, price) = (self.local(Local::Fuel), std::mem::take(&mut self.run_price));
+        let price = price::run(std::mem::take(&mut self.run_price), self.is_interpreter);
+        let fuel = self.local(Local::Fuel);
         let code = &mut self.function.instructions();
         if price > 0 {
             pay(code, fuel, |code| _ = code.i64_const(price));

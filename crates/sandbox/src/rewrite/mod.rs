@@ -27,7 +27,7 @@ use self::frame::Totals;
 use self::survey::Survey;
 pub(crate) use self::validate::check_size;
 use crate::limits::{CARD_SHIFT, MAX_MEMORY_PAGES, PAGE_BYTES};
-use crate::{LoadError, panel, price};
+use crate::{LoadError, panel};
 
 /// The names under which a rewritten module exports what the host needs.
 pub(crate) mod export {
@@ -67,14 +67,16 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Rewritten, LoadError> {
         enter: survey.function_count + 2,
     };
 
-    let prices = match survey.is_interpreter {
-        true => price::interpreter_instruction,
-        false => price::instruction,
-    };
     let mut code = CodeSection::new();
     let mut totals = Totals::default();
     for (function, body) in std::mem::take(&mut survey.bodies) {
-        code.function(&body::rewrite(function, &body, added, prices, &mut totals)?);
+        code.function(&body::rewrite(
+            function,
+            &body,
+            added,
+            survey.is_interpreter,
+            &mut totals,
+        )?);
     }
     code.function(&helpers::wrote());
     code.function(&helpers::grow(survey.max_pages));

@@ -117,3 +117,15 @@ fn an_interpreter_whose_memory_grew_pays_for_each_card_that_it_prepared() {
 
     assert_eq!(work_us(interpreter) - work_us(module), 40);
 }
+
+#[test]
+fn an_interpreters_instructions_cost_half_as_much_again() {
+    let count = "(loop (br_if 0 (i32.ne (i32.const 240000)
+        (local.tee $i (i32.add (local.get $i) (i32.const 1))))))";
+    let work_us = |wasm: Vec<u8>| Game::running(&load(&wasm).unwrap()).call(CONTEXT).work_us;
+
+    assert_eq!(
+        [module("", count), interpreter("", count)].map(work_us),
+        [161, 241]
+    );
+}

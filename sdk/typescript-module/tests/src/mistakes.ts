@@ -1,4 +1,4 @@
-import { fail, Refusal, reducer, t, table } from "@reprise/module";
+import { type Bounds, fail, Refusal, reducer, t, table } from "@reprise/module";
 import { bans } from "./hooks.js";
 
 class Outbid extends Refusal {}
@@ -40,8 +40,10 @@ const MISTAKES = {
       return;
     }
   },
+  microtask: () => queueMicrotask(() => {}),
   timeout: () => setTimeout(idle, 1),
   key: () => bans.get("ann"), // The line of `key`.
+  bounds: () => bans.by.key.range({ from: "" } as Bounds<string>),
   declaration: () => table("late", { columns: { id: t.u8 }, key: "id" }),
 };
 

@@ -55,6 +55,13 @@ export const assign = reducer({
   },
 });
 
+/** It fits in its budget only if the keys of a `Set` rarely collide. */
+export const distinct = reducer({
+  returns: t.u32,
+  budgetUs: 5000,
+  run: () => new Set(Array.from({ length: 2000 }, (_, key) => key)).size,
+});
+
 /** A getter reads another row while this one is being packed. */
 export const nest = reducer({
   run() {

@@ -24,8 +24,10 @@ const EXPECTED: Record<game.Mistake, [kind: string, message: string]> = {
   recursion: ["Panic", `Maximum call stack size exceeded, at ${at("const recurse")}`],
   memory: ["OutOfMemory", "32 MiB"],
   promise: ["Panic", `cannot use \`async\`.* use a timer, at .*${at("void idle()")}`],
+  microtask: ["Panic", "use a timer"],
   timeout: ["Panic", "setTimeout is not defined; use a table with a `due` column"],
   key: ["Panic", `\`ban.who\` must be 32 lower-case .*, not "ann", at ${at("line of `key`")},`],
+  bounds: ["Panic", "`range` takes `gt` or `gte`"],
   declaration: ["Panic", "declare a table at the top of a file"],
 };
 

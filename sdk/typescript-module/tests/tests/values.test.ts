@@ -110,3 +110,7 @@ test("a getter may use a table while its row is being written", async () => {
   assert.deepEqual(outer, { ...LEAST, id: 2, string: "xx" });
   assert.equal(inner?.list[0]?.tags[0]?.length, 9000);
 });
+
+test("a large set costs in proportion to its size", async () => {
+  assert.equal(await (await TestWorld.start(game)).call(ANN, game.distinct), 2000);
+});
