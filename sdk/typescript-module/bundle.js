@@ -114,7 +114,7 @@ function scriptSection(bundle, mappings) {
   const rows = mappings.flatMap((it) => [it.line, it.column, it.sourceLine, offsets.get(it.file)]);
   const words = [mappings.length, names.length, bundle.length].concat(rows);
   const head = Buffer.alloc(4 * words.length);
-  words.forEach((word, place) => head.writeUInt32LE(word, 4 * place));
+  for (const [place, word] of words.entries()) head.writeUInt32LE(word, 4 * place);
   return Buffer.concat([head, names, bundle, Buffer.of(0)]);
 }
 

@@ -13,7 +13,7 @@ export function start(exports: Record<string, unknown>): void {
   const tables = registry.tables.sort((left, right) => byName(left.declaration, right.declaration));
   const reducers = registry.reducers.map((it) => nameReducer(it, exports)).sort(byName);
 
-  tables.forEach((table, id) => engine.numberTable(table, id));
+  for (const [id, table] of tables.entries()) engine.numberTable(table, id);
   for (const { name, run, args, returns } of reducers) {
     engine.declareReducer(`${name}()`, run, args, returns);
   }

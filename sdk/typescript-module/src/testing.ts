@@ -47,7 +47,7 @@ interface Answer {
 
 /** The process of `reprise test --serve`. It answers each line with a line, in order. */
 class Server {
-  private readonly child = spawn(process.env["REPRISE_BIN"] ?? "reprise", ["test", "--serve"], {
+  private readonly child = spawn(process.env.REPRISE_BIN ?? "reprise", ["test", "--serve"], {
     stdio: ["pipe", "pipe", "inherit"],
   });
   private readonly waiting: ((answer: Answer) => void)[] = [];

@@ -35,7 +35,7 @@ const REFUSED: [source: string, message: RegExp][] = [
   [`${TABLE}, indexes: { a: "age" } });`, /`vein` has no column `age`, at src\/index.ts:2$/],
   [`${TABLE}, due: "due" });`, /exactly one `timer` must take its rows/],
   ["for (;;);", /budget/],
-  ["await 1;", /Top-level await[^]*src\/index.ts:2/],
+  ["await 1;", /Top-level await.*src\/index.ts:2/s],
   ["let 1;", /src\/index.ts:2:4/],
   ['import fs from "node:fs"; fs.rm;', /Could not resolve "node:fs"/],
 ];
