@@ -80,7 +80,7 @@ function readSegment(segment) {
 function readMappings({ sources, mappings }) {
   /** @type {Mapping[]} */
   const found = [];
-  const files = sources.map((it) => (isSdk(it) ? "" : it));
+  const files = sources.map((it) => (isSdk(it) ? "" : decodeURIComponent(it)));
   let [source, sourceLine] = [0, 1];
   mappings.split(";").forEach((segments, place) => {
     let column = 1;

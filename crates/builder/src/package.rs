@@ -50,7 +50,7 @@ impl Package {
     pub(crate) fn read(folder: &Path) -> Result<Self> {
         ensure!(
             folder.join("Cargo.toml").is_file(),
-            "{} is not a module's folder: it has no Cargo.toml",
+            "{} is not a module's folder: it has no Cargo.toml or src/index.ts",
             folder.display()
         );
         let folder = folder.canonicalize()?;

@@ -9,6 +9,8 @@ use reprise_builder::typescript;
 
 use super::{refresh_sdk, test_worlds};
 
+const NO_TESTS: &str = "there are no tests; put them in tests/NAME.test.ts";
+
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   reprise test
@@ -36,11 +38,9 @@ impl Test {
             self.folder.display()
         );
         refresh_sdk(&self.folder)?;
+        ensure!(self.folder.join("tests").is_dir(), NO_TESTS);
         let tests = typescript::bundle_tests(&self.folder)?;
-        ensure!(
-            !tests.files.is_empty(),
-            "there are no tests; put them in tests/NAME.test.ts"
-        );
+        ensure!(!tests.files.is_empty(), NO_TESTS);
 
         let mut node = Command::new("node");
         node.args(["--enable-source-maps", "--test"])

@@ -45,6 +45,14 @@ for (const [source, message] of REFUSED) {
     assert.rejects(TestWorld.start({}, project(source)), message));
 }
 
+test("an error names its line in a file with a BOM, Windows' line ends and an unusual name", async () => {
+  const folder = project('import "./my (é).js";');
+  const lines = ["\ufeff// 🦉", 'const owl = "🦉é";', "throw new Error(owl);"];
+  writeFileSync(join(folder, "src/my (é).ts"), lines.join("\r\n"));
+
+  await assert.rejects(TestWorld.start({}, folder), /🦉é, at src\/my \(é\).ts:3/);
+});
+
 test("an upgrade renames, fills and converts columns", async () => {
   const world = await TestWorld.start(
     {},
