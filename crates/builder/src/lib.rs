@@ -135,3 +135,18 @@ fn build_command(toolchain: &Toolchain, package: &Package) -> Command {
         .current_dir(&package.folder);
     command
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cargos_list_of_inputs_may_have_spaces_in_its_paths() {
+        let inputs = read_inputs("/my\\ game/a.wasm: /my\\ game/src/lib.rs /names.txt\n");
+
+        assert_eq!(
+            inputs,
+            ["/my game/src/lib.rs", "/names.txt"].map(PathBuf::from)
+        );
+    }
+}
