@@ -73,7 +73,27 @@ A transfer between two rows that are in the cache, with its reset, and with one 
 With the world's own bookkeeping, a transfer takes 1.85 µs beside Rust's 0.70, and a Lanternfall action 8.0 beside 1.9. A profile of Lanternfall is flat beyond the
 interpreter: its loop 28%, entering functions 8%, freeing 4%, unpacking 4%, and the reset's copying 6% at most.
 
-CLUSTERS
+## Whole clusters
+
+Three nodes and the players shared the machine with other builds, so none of this is a figure of record. No run gave a wrong answer.
+
+| `transfer`, 8 s | Load | TypeScript, a second | µs of the world's thread | Rust, a second | µs |
+|---|---|---|---|---|---|
+| First pair | 26 | 329,000 | 3.04 | 462,000 | 1.32 |
+| Second pair | 24 | 415,000 | 2.41 | 392,000 | 1.51 |
+| Three pairs | 84 to 170 | 100,000 to 141,000, and the slowest refused 400,000 calls | 6.1 to 9.3 | 104,000 to 157,000 | 3.9 to 5.3 |
+
+At the lower loads TypeScript's world thread was fully busy, and Rust's was not. So the engine is what limits it, near the target of 330,000 or above.
+
+| `busy-world` | Load | Misses | Reply p99 | µs of the world's thread |
+|---|---|---|---|---|
+| TypeScript, 2,500 players, 1 GB | 34 | 0 | 38 ms | 28 |
+| TypeScript, 2,500 players, 0.05 GB | 26 | 0 | 33 ms | 27 |
+| Rust, the same | 46 | 0 | 153 ms | 19 |
+| TypeScript, 5,000 players | 69 | 321,000 | | 83 |
+| Rust, the same | 72 | 146,000 | | 35 |
+
+2,500 players were all answered, but neither language met the 10 ms that a size needs in order to hold. Whether TypeScript holds 2,500 or 5,000 needs a quiet machine.
 
 ## The glue is in C
 
