@@ -83,8 +83,8 @@ impl Running {
             bytes: self.world.room().used_bytes,
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
-            partial_index_bytes: self.world.partial_index_bytes(),
-            draft_partial_index_bytes: self.world.draft_partial_index_bytes(),
+            partial_index_reserve: self.world.tables().partial_index_reserve(),
+            draft_partial_index_reserve: self.world.draft_partial_index_reserve(),
             receipt_bytes: self.world.receipt_bytes(),
             receipt_limit_bytes: self.world.receipt_limit_bytes(),
             staged_bytes: self.world.staged_bytes(),
@@ -104,11 +104,16 @@ impl Running {
         }
         if let Some(agreed) = self.checks.take_agreed_directory() {
             let audited = self.directory.clone().filter(|it| agreed.is_at(it));
-            self.agreed_directory = Some(audited.map_or_else(|| self.audit(agreed), Ok)?);
+            let agreed = audited.map_or_else(|| self.audit(agreed), Ok)?;
+            self.agreed_directory = Some(agreed.into_agreed());
         }
         let latest = UnauditedDirectory::of(&self.world);
-        if !self.directory.as_ref().is_some_and(|it| latest.is_at(it)) {
-            let directory = self.audit(latest)?;
+        let unchanged = self.directory.clone().filter(|it| latest.is_at(it));
+        let has_moved = unchanged.is_none();
+        let mut directory = unchanged.map_or_else(|| self.audit(latest), Ok)?;
+        let has_risen =
+            (self.agreed_directory.as_ref()).is_some_and(|it| directory.adopt_revision(it));
+        if has_moved || has_risen {
             self.directory = Some(directory.clone());
             let world = WorldId::DIRECTORY;
             self.process.metrics.on_listed(&directory);

@@ -3,7 +3,8 @@
 //!
 //! The primary sends the log as it grows, and now and then a snapshot. But no copy relies on that:
 //! each looks for itself before it drops an entry, and sends what it finds missing. So a failover
-//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it.
+//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it:
+//! a disk that is full drops its unsent entries at once, and they are sent from memory.
 //!
 //! One life in the archive holds one history. Each era has its own, and a primary that finds another history
 //! in it, as after every disk has been put back from an image, begins the next.
@@ -11,6 +12,7 @@
 //! What a copy has found there goes in its log, ahead of any trim that relies on it. So a restart does not make
 //! an archive that has been emptied pass for one that has just been turned on.
 
+mod access;
 mod alarm;
 mod backlog;
 mod log;
@@ -28,6 +30,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, WorldId};
 use reprise_wal::{Archived, RecordBody};
 
+use self::access::AccessMarker;
 use self::alarm::Alarm;
 pub(crate) use self::backlog::{Backlog, Share};
 use self::log::{LogSender, Mark, News};
@@ -48,6 +51,9 @@ pub(crate) struct Archiver {
     known: Option<Archived>,
     log: LogSender,
     salvage: Salvage,
+    /// Whether the world was closed to players when the directory last listed it.
+    is_closed: bool,
+    marker: AccessMarker,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -87,6 +93,11 @@ impl Archiver {
         }
     }
 
+    /// Takes the directory's word on whether the world is closed to players. Returns whether that is news.
+    pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
+        std::mem::replace(&mut self.is_closed, is_closed) != is_closed
+    }
+
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         let is_wanted = context.config().archiving.is_some() && context.world != WorldId::DIRECTORY;
@@ -94,7 +105,9 @@ impl Archiver {
         let is_in_debt = self.is_on_duty && self.settled(copy) < self.log.owed();
         if !is_wanted || !(context.votes() || is_in_debt && self.is_current(copy)) {
             if self.is_on_duty {
+                let is_closed = self.is_closed;
                 *self = Self::new(self.known);
+                self.is_closed = is_closed;
             }
             return copy.dispensable;
         }
@@ -119,6 +132,7 @@ impl Archiver {
                 settings,
                 copy,
             };
+            self.marker.advance(&brief, self.is_closed, context);
             let mut known = self.known_of(archive.life());
             (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
             if known != self.known_of(archive.life()) {
@@ -207,7 +221,7 @@ impl Archiver {
     fn move_to(&mut self, life: Timeline, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
-        self.salvage = Salvage::default();
+        (self.salvage, self.marker) = Default::default();
     }
 
     /// Once a later era has begun, it may be what has committed this one's last entries.
@@ -242,8 +256,9 @@ impl Archiver {
         let is_counted = is_held && copy.log.base().index >= self.settled(copy);
         let held = if is_counted { copy.log.bytes() } else { 0 };
         let total = self.share.set(held, &context.host.backlog);
-        if is_counted && total > settings.backlog_bytes || is_held && context.host.writes.is_full()
-        {
+        let is_full = is_held && context.host.writes.is_full();
+        let skips = is_full && planted("full-disk-skips-the-archive");
+        if is_counted && total > settings.backlog_bytes || skips {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.salvage.forsake(copy.dispensable);
@@ -253,7 +268,10 @@ impl Archiver {
             let world = context.world;
             context.report(Report::Archive { world, news });
         }
-        context.host.is_leaving || !context.votes() || is_held && total > settings.backlog_bytes / 4
+        let is_only_in_memory = is_held && copy.log.stored_base() > self.settled(copy);
+        let is_at_risk = is_full || is_only_in_memory;
+        let is_short_of_room = is_held && total > settings.backlog_bytes / 4;
+        context.host.is_leaving || !context.votes() || is_at_risk || is_short_of_room
     }
 
     /// An entry may just miss one round, and so wait for two.
@@ -279,7 +297,7 @@ impl Archiver {
             .loss()
             .or(self.snapshots.problem())
             .or(self.log.problem());
-        let problem = problem.or(self.salvage.problem());
+        let problem = problem.or(self.salvage.problem()).or(self.marker.problem());
         self.alarm.set(problem.or(lateness), context);
     }
 
@@ -303,7 +321,9 @@ impl Archiver {
         match &self.alarm.reason {
             _ if context.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
-            None if self.log.has_just_found(last) => Ok(()),
+            None if self.log.has_just_found(last) && self.marker.has_recorded(self.is_closed) => {
+                Ok(())
+            }
             None => Err("its archive has yet to catch up".to_owned()),
         }
     }

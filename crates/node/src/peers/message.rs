@@ -13,6 +13,7 @@ use reprise_wal::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::controller::NodeReport;
+use crate::fleet::founding::EarlierCluster;
 use crate::fleet::fullness::Memory;
 
 /// Every message, with what the receiver needs to tell whether it is current.
@@ -93,16 +94,26 @@ pub(crate) struct Health {
     pub lacks_addresses: bool,
     /// The newest that it can run.
     pub revision: Revision,
+    /// What a voter of the directory has heard from every node, if it reaches them all.
+    pub fleet_revision: Option<FleetRevision>,
     /// Whether it has been given an archive.
     pub archives: bool,
-    /// Whether the cluster must not be founded, even if every founder is empty.
-    pub objects_to_founding: bool,
+    /// Why it thinks that the cluster has been founded, even if every founder is empty.
+    pub earlier_cluster: Option<EarlierCluster>,
     /// The era and the position that it knows the directory up to.
     pub directory: (u64, Position),
     /// That of its directory.
     pub growth: Option<Growth>,
     /// Whether it has stopped, because the cluster has two histories.
     pub has_rival: bool,
+}
+
+/// A revision that every listed node has told the sender that it can run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FleetRevision {
+    pub revision: Revision,
+    /// The last node that the sender lists. Ids only rise, so it says nothing of any that joined later.
+    pub last_node: NodeId,
 }
 
 /// From one copy of a world to another.
