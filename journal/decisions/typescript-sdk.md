@@ -18,3 +18,17 @@ The bank, Lanternfall and the fault test's witness were each written again with 
 witness's chain of hashes in Rust, and 30 s of it with the TypeScript witness broke no promise.
 
 Lanternfall's `load_sleepers` takes 20 sleepers a call and not 200, and draws their bytes from a 32-bit generator, because 64-bit arithmetic on bigints does not fit the budget. The rows are as large, and as random.
+
+## Columns that a migration reads
+
+Rust's macro reads a migration's source, and a column that goes into the new row may then be dropped without `--destroy`. Two ways to do that for a script were weighed, and neither was built.
+Reading its source needs a parser of TypeScript, which esbuild does not offer. Running it on made-up rows that differ in one column would prove a use, but a function that loops on
+such a row would use up the budget for loading, which nothing can catch, and one that changes a variable would change what every call starts from. So TypeScript still asks for `--destroy`, which errs on the safe side.
+
+## What a second reading tried
+
+A new game with a rule, a timer and a migration was written from the guide, and given about 60 hostile reducers: recursion through calls, getters, proxies, `JSON`, `eval` and regular expressions; allocations up to 2 GB;
+getters and proxies that write to the table or change the row while it is packed; detached buffers; and writes in nested loops. None gave a wrong value. With a budget of 10 ms, the longest took 16 ms on a machine at load 80.
+Three real nodes ran them all and an upgrade, their hashes agreed, and `reprise verify` agreed with each folder.
+
+An idle node on 32 cores has 67 threads with the larger stack. Those take 1.4 GB of addresses and 0.95 MB of memory in all, and 2.5 MB after the deepest of those calls. Transparent huge pages were set to `madvise`.

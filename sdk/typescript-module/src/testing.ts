@@ -38,6 +38,13 @@ export interface LogLine {
   message: string;
 }
 
+/** A timer whose reducer failed. The world keeps it until it is retried or dropped. */
+export interface FailedTimer<Row> {
+  row: Row;
+  kind: CallFailure["kind"];
+  message: string;
+}
+
 /** One of these is set. An `error` is a mistake in the test, such as an unknown reducer. */
 interface Answer {
   value?: unknown;
@@ -185,6 +192,20 @@ export class TestWorld {
   /** The events of one kind from the last call, connection or wait. */
   events<Row>(event: Event<Row>): Promise<Row[]> {
     return this.read("events", event);
+  }
+
+  /** The failed timers of one table, from the oldest on. A row that an upgrade could not convert is left out. */
+  async failedTimers<Row>({ declaration }: AnyTable<Row>): Promise<FailedTimer<Row>[]> {
+    const timers = await this.ask("failed_timers", { table: declaration.name });
+    return (timers as FailedTimer<unknown>[]).map((timer) => ({
+      ...timer,
+      row: fromJson(declaration.row, timer.row) as Row,
+    }));
+  }
+
+  /** Puts every failed timer back, to fire in the next `wait`, or throws why one had to stay. */
+  async retryFailedTimers(): Promise<void> {
+    await this.ask("retry_failed_timers", {});
   }
 
   /** What the last call, connection or wait logged. */

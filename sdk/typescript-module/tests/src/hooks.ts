@@ -15,6 +15,7 @@ export const notes = table("note", {
   columns: { id: t.u64, owner: t.identity, text: t.string },
   key: "id",
   auto: "id",
+  indexes: { owner: "owner" },
   visible: "owner = :caller",
 });
 export const shouts = event("shout", { columns: { text: t.string }, public: true });

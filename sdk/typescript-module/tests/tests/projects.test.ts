@@ -5,7 +5,7 @@ import { mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { after, test } from "node:test";
-import { OWNER, reducer, t, table } from "@reprise/module";
+import { OWNER, reducer, seconds, t, table } from "@reprise/module";
 import { TestWorld } from "@reprise/module/testing";
 
 const home = mkdtempSync(join(tmpdir(), "reprise-projects-"));
@@ -15,7 +15,7 @@ after(() => rmSync(home, { recursive: true }));
 /** The source begins on the second line of `src/index.ts`. */
 function project(source: string): string {
   const folder = mkdtempSync(join(home, "game-"));
-  const names = "migration, onInit, onUpgrade, reducer, t, table";
+  const names = "migration, onInit, onUpgrade, reducer, t, table, timer";
   mkdirSync(join(folder, "src"));
   writeFileSync(
     join(folder, "src/index.ts"),
@@ -34,6 +34,10 @@ const REFUSED: [source: string, message: RegExp][] = [
   [`${TABLE} });\nvein.count();`, /only while a reducer runs.*, at src\/index.ts:3$/],
   [`${TABLE}, indexes: { a: "age" } });`, /`vein` has no column `age`, at src\/index.ts:2$/],
   [`${TABLE}, due: "due" });`, /exactly one `timer` must take its rows/],
+  [
+    'table("note", { columns: { id: t.u8, owner: t.identity }, key: "id", visible: "owner = :caller" });',
+    /Declare an index/,
+  ],
   ["for (;;);", /budget/],
   ["await 1;", /Top-level await.*src\/index.ts:2/s],
   ["let 1;", /src\/index.ts:2:4/],
@@ -80,6 +84,41 @@ test("an upgrade renames, fills and converts columns", async () => {
     { id: 1, grams: 3000 },
     { id: 2, grams: 1 },
   ]);
+});
+
+test("an upgrade is refused if its migration takes other columns than the world has", async () => {
+  const bag = (columns: string) => `const bag = table("bag", { columns: ${columns}, key: "id" });`;
+  const world = await TestWorld.start({}, project(bag("{ id: t.u8, kilos: t.u8 }")));
+
+  const upgrading = world.upgrade(
+    {},
+    project(`${bag("{ id: t.u8, kilos: t.u32 }")}
+      export const weigh = migration(bag, { id: t.u8, kilos: t.u16 }, (old) => old);`),
+  );
+
+  await assert.rejects(upgrading, /`weigh`.*`kilos/s);
+});
+
+test("a timer that fails is kept with its line, and runs when it is retried after a fix", async () => {
+  const hatching = (body: string) =>
+    project(`const egg = table("egg", { columns: { id: t.u64, due: t.timestamp }, key: "id", due: "due" });
+      export const init = onInit((tx) => egg.insert({ id: 2n ** 60n, due: tx.time + 1n }));
+      export const hatch = timer(egg, (tx, { id }) => { ${body} });`);
+  const eggs = table("egg", { columns: { id: t.u64, due: t.timestamp }, key: "id", due: "due" });
+  const world = await TestWorld.start({}, hatching('throw new Error("cold");'));
+
+  await world.wait(seconds(1));
+  const failed = await world.failedTimers(eggs);
+  await world.upgrade({}, hatching("console.log(String(id));"));
+  await world.retryFailedTimers();
+  await world.wait(seconds(1));
+
+  assert.deepEqual(
+    failed.map(({ row, kind, message }) => [row.id, kind, message]),
+    [[2n ** 60n, "Panic", "Error: cold, at src/index.ts:4"]],
+  );
+  assert.equal((await world.logs())[0]?.message, String(2n ** 60n));
+  assert.deepEqual(await world.failedTimers(eggs), []);
 });
 
 test("libraries from npm run", async () => {
