@@ -21,6 +21,7 @@ mod sql;
 mod subscribe;
 mod tables;
 mod text;
+mod timers;
 mod tokens;
 mod verify;
 
@@ -76,6 +77,9 @@ enum Command {
     Subscribe(subscribe::Subscribe),
     /// Show what a world's module has logged
     Logs(requests::Logs),
+    /// List the timers whose reducers failed, and put them back or drop them
+    #[command(subcommand)]
+    Timers(timers::Timers),
     /// Show each node's copy of a world
     Status(requests::Status),
     /// Show how large a world is, or set how large it may grow
@@ -134,6 +138,7 @@ impl Command {
             Self::Sql(sql) => sql.run(output),
             Self::Subscribe(subscribe) => subscribe.run(output),
             Self::Logs(logs) => logs.run(output),
+            Self::Timers(command) => command.run(output),
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),

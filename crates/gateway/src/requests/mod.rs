@@ -8,6 +8,7 @@ mod by_name;
 mod cut_off;
 mod deletion;
 mod edits;
+mod failed_timers;
 mod fleet;
 mod inquiry;
 mod load;
@@ -318,6 +319,9 @@ impl Gateway {
                     pending.requester,
                     Ok(describe::logs(since, position, &lines)),
                 );
+            }
+            (Done::FailedTimers(page), _) => {
+                self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
             (Done::Founded(it), _) => {

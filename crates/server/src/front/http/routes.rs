@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::HttpRequest;
 use super::bodies::{Collector, put_off};
+use super::failed_timers;
 use super::options::{flag, header, json_body, list, malformed, parameter, text_body};
 use super::restoration::restoration;
 use crate::limits::{
@@ -186,7 +187,7 @@ async fn of_world(
             RequestKind::Publish(Publication {
                 module: module.into(),
                 ceiling_us: parameter(http, "ceiling_us")?,
-                destroy: list(http, "destroy")?.unwrap_or_default(),
+                destroy: consents(http)?,
                 key: idempotency_key(http)?,
                 until: until(http)?,
             })
@@ -212,6 +213,7 @@ async fn of_world(
         (method @ ("PUT" | "DELETE"), ["fence"]) => {
             RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
         }
+        (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),
     })
@@ -276,14 +278,22 @@ fn steps(path: &str) -> Vec<&str> {
     path.trim_matches('/').splitn(6, '/').collect()
 }
 
-fn unknown_path(http: &HttpRequest) -> Error {
+pub(super) fn unknown_path(http: &HttpRequest) -> Error {
     let (method, path) = (http.method(), http.uri().path());
     ErrorCode::UnknownPath.because(format!(
         "there is no `{method} {path}`; see docs/reference/http.md"
     ))
 }
 
-fn idempotency_key(http: &HttpRequest) -> Result<Option<String>, Error> {
+/// What a publish may destroy, and which of its declarations it may leave unused.
+fn consents(http: &HttpRequest) -> Result<Vec<String>, Error> {
+    let mut consents = list(http, "destroy")?.unwrap_or_default();
+    let unused = list::<String>(http, "allow_unused")?.unwrap_or_default();
+    consents.extend(unused.iter().map(|it| reprise_types::upgrade::waiver(it)));
+    Ok(consents)
+}
+
+pub(super) fn idempotency_key(http: &HttpRequest) -> Result<Option<String>, Error> {
     match header(http, "Idempotency-Key")? {
         Some("") => Err(malformed("the Idempotency-Key header is empty")),
         key => Ok(key.map(str::to_owned)),
