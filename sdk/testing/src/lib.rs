@@ -12,9 +12,7 @@ use std::time::Duration;
 
 use reprise_module::{Event, Row, Timer};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
-use reprise_types::failed_timers::{
-    Disposal, FailedTimer, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder,
-};
+use reprise_types::failed_timers::{Disposal, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
@@ -206,14 +204,18 @@ impl TestWorld {
     /// The timers of one table whose reducers have failed, from the oldest on, each with its failure. A row
     /// that an upgrade could not convert is left out.
     pub fn failed_timers<R: Timer>(&self) -> Vec<(R, Failure)> {
+        let timers = self.packed_failed_timers(R::declaration().name);
+        Vec::from_iter(timers.map(|(row, failure)| (unpacked(row), failure)))
+    }
+
+    /// The same, with their rows still packed.
+    pub fn packed_failed_timers(&self, table: &str) -> impl Iterator<Item = (&[u8], Failure)> {
         let groups = self.world.failed_timers().groups();
-        let own = groups
-            .filter(|(form, _)| form.table == R::declaration().name && form.obstacle.is_none());
-        let show = |timer: &Arc<FailedTimer>| {
+        let own = groups.filter(move |(form, _)| form.table == table && form.obstacle.is_none());
+        own.flat_map(|(_, timers)| timers).map(|timer| {
             let (kind, message) = (timer.kind, timer.message.clone());
-            (unpacked(&timer.row), Failure { kind, message })
-        };
-        own.flat_map(|(_, timers)| timers.map(show)).collect()
+            (&timer.row[..], Failure { kind, message })
+        })
     }
 
     /// Puts every failed timer back, as `reprise timers retry --all` does. They fire in the next

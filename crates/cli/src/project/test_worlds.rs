@@ -40,6 +40,8 @@ enum Action {
     CheckInvariants,
     Rows { table: String },
     Events { table: String },
+    FailedTimers { table: String },
+    RetryFailedTimers,
     Logs,
 }
 
@@ -111,6 +113,16 @@ impl Server {
                 let (id, ty) = find_table(world, &table)?;
                 let events = world.packed_events(id);
                 events.map(|row| show(&ty, row)).collect::<Result<_>>()?
+            }
+            Action::FailedTimers { table } => {
+                let (_, ty) = find_table(world, &table)?;
+                let timers = world.packed_failed_timers(&table).map(|(row, it)| {
+                    Ok(json!({"row": show(&ty, row)?, "kind": it.kind, "message": it.message}))
+                });
+                timers.collect::<Result<_>>()?
+            }
+            Action::RetryFailedTimers => {
+                json!(world.retry_failed_timers().map_err(anyhow::Error::msg)?)
             }
             Action::Logs => (world.logs().iter())
                 .map(|it| json!({"level": it.level, "reducer": it.reducer, "message": it.message}))

@@ -315,7 +315,7 @@ impl Review<'_> {
             };
             return Err(format!(
                 "`was({was})` on `{column}` would be passed over, since {obstacle}; remove it, rename \
-                 in two upgrades, or write a `#[migration]` function"
+                 in two upgrades, or write a migration function"
             ));
         }
         let could_be_meant = |&(old_place, field): &(u16, &Field)| {
