@@ -32,7 +32,7 @@ impl Simulation {
     pub(crate) fn harass_move(&mut self, primary: NodeId, world: WorldId, next: &Configuration) {
         let mut members: Vec<_> = next.nodes().collect();
         members.retain(|node| self.settings.has_machine(*node));
-        if self.dice.one_in(3) {
+        if !self.is_growing() && self.dice.one_in(3) {
             let node = *self.dice.pick(&members);
             let machine = self.machine(node);
             machine.backups.push(machine.disk.back_up());
@@ -45,7 +45,7 @@ impl Simulation {
         let newcomer = newcomers.next().map(|it| it.node);
         match (newcomer, self.dice.within(0..6)) {
             (Some(joiner), 0) if joiner != primary => self.orphan_step(primary, joiner, &members),
-            (Some(joiner), 1) if next.outgoing.of(joiner).is_none() => {
+            (Some(joiner), 1) if self.settings.is_fleet() && next.outgoing.of(joiner).is_none() => {
                 self.countermand(joiner, primary, world)
             }
             _ => self.strike_members(&members),
@@ -168,7 +168,8 @@ impl Simulation {
 
     /// Whether no copy of any world is harmed.
     pub(super) fn is_sound(&self) -> bool {
-        self.checker.ledger.harmed().is_empty()
+        !self.is_growing()
+            && self.checker.ledger.harmed().is_empty()
             && self.storm.holed.is_empty()
             && self.has_sound_memory()
     }
