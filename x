@@ -347,10 +347,12 @@ nightly_seeds() {
 }
 
 nightly_chaos() {
-    local kind status=0
+    local kind status=0 witness=$target/witness-typescript.wasm
     prepare_known_bugs
+    prepare_npm
     build --bin reprise-chaos
-    for kind in "" --fleet --operator --machines --lives; do
+    "$target/release/reprise" build tests/modules/witness/typescript --out "$witness"
+    for kind in "" --fleet --operator --machines --lives "--module=$witness"; do
         "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
     done
     return $status
@@ -405,8 +407,9 @@ sim_modules() {
 # Another release of Clang or of the C library gives other bytes, which run just as well.
 engine() {
     prepare_npm
-    have clang-19 && have wasm-ld-19 && [ -d /usr/include/wasm32-wasi ] ||
+    if ! have clang-19 wasm-ld-19 || [ ! -d /usr/include/wasm32-wasi ]; then
         install_packages clang-19 lld-19 libclang-rt-19-dev-wasm32 wasi-libc
+    fi
     node sdk/typescript-module/engine/build.js "$@"
 }
 

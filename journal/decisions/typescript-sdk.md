@@ -32,3 +32,6 @@ getters and proxies that write to the table or change the row while it is packed
 Three real nodes ran them all and an upgrade, their hashes agreed, and `reprise verify` agreed with each folder.
 
 An idle node on 32 cores has 67 threads with the larger stack. Those take 1.4 GB of addresses and 0.95 MB of memory in all, and 2.5 MB after the deepest of those calls. Transparent huge pages were set to `madvise`.
+
+The one fault was in the test kit, for both languages. It publishes straight into a world, and visibility rules are checked in the gateway. So a module whose rule named no column, or lacked its index,
+passed its tests and was then refused by a node. The kit now makes both checks. A `.wasm` file that a test starts from is spared the one for indexes, since it stands for a release that is already live.

@@ -11,6 +11,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_module::{Event, Row, Timer};
+use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::failed_timers::{Disposal, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
@@ -260,10 +261,15 @@ impl TestWorld {
         &self.world
     }
 
-    fn publish(&mut self, module: &Path, destroy: &[&str]) {
-        let module = reprise_builder::read_module(module);
+    fn publish(&mut self, path: &Path, destroy: &[&str]) {
+        let module = reprise_builder::read_module(path).unwrap_or_else(|error| panic!("{error:#}"));
+        // A file that a world starts from stands for a release that is live already.
+        let is_live = path.is_file() && self.world.declarations().is_none();
+        check_rules(&module, is_live)
+            .unwrap_or_else(|error| panic!("cannot publish: {}", error.message));
+
         let publish = Action::Publish {
-            module: module.unwrap_or_else(|error| panic!("{error:#}")).into(),
+            module: module.into(),
             metering: METERING_VERSION,
             ceiling_us: None,
             destroy: destroy.iter().map(|&name| name.to_owned()).collect(),
@@ -322,4 +328,19 @@ fn outcome(notice: NoticeBody) -> Result<Bytes, Failure> {
 
 fn unpacked<T: Data>(bytes: &[u8]) -> T {
     T::from_packed(bytes).expect("the test expects the type that the module gives")
+}
+
+/// Checks a module's visibility rules as a node does before it logs a publish. One that is live already
+/// may lack an index that its rules need.
+fn check_rules(wasm: &[u8], is_live: bool) -> Result<(), Error> {
+    // The publish itself says why a module cannot be loaded.
+    let Ok(module) = RUNTIME.load(wasm, METERING_VERSION) else {
+        return Ok(());
+    };
+    let catalog = Catalog::new(module.schema().clone())?;
+    if is_live {
+        Ok(())
+    } else {
+        catalog.check_indexes()
+    }
 }

@@ -1,6 +1,7 @@
 // Each of these builds a module of its own, from a few lines.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -38,6 +39,7 @@ const REFUSED: [source: string, message: RegExp][] = [
     'table("note", { columns: { id: t.u8, owner: t.identity }, key: "id", visible: "owner = :caller" });',
     /Declare an index/,
   ],
+  ['table("note", { columns: { id: t.u8 }, key: "id", visible: "onwer = :caller" });', /`onwer`/],
   ["for (;;);", /budget/],
   ["await 1;", /Top-level await.*src\/index.ts:2/s],
   ["let 1;", /src\/index.ts:2:4/],
@@ -97,6 +99,19 @@ test("an upgrade is refused if its migration takes other columns than the world 
   );
 
   await assert.rejects(upgrading, /`weigh`.*`kilos/s);
+});
+
+test("a release whose rule lacks its index can be upgraded from, and not to", async () => {
+  const note = (more: string) =>
+    project(`table("note", { columns: { id: t.u8, owner: t.identity }, key: "id",
+      visible: "owner = :caller", ${more} });`);
+  const release = join(home, "release.wasm");
+  execFileSync(process.env.REPRISE_BIN ?? "reprise", ["build", note(""), "--out", release]);
+  const world = await TestWorld.start({}, release);
+
+  await world.upgrade({}, note('indexes: { owner: "owner" }'));
+
+  await assert.rejects(world.upgrade({}, release), /Declare an index/);
 });
 
 test("a timer that fails is kept with its line, and runs when it is retried after a fix", async () => {
