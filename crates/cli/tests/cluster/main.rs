@@ -77,6 +77,7 @@ mod typescript;
 mod unindexed;
 mod unversioned;
 mod upgrades;
+mod users_files;
 mod verify;
 mod views;
 mod visibility;
