@@ -263,8 +263,9 @@ impl TestWorld {
 
     fn publish(&mut self, path: &Path, destroy: &[&str]) {
         let module = reprise_builder::read_module(path).unwrap_or_else(|error| panic!("{error:#}"));
-        // A file that a world starts from stands for a release that is live already.
-        let is_live = path.is_file() && self.world.declarations().is_none();
+        // A `.wasm` file that a world starts from stands for a release that is live already.
+        let is_release = path.extension().is_some_and(|it| it == "wasm");
+        let is_live = is_release && self.world.declarations().is_none();
         check_rules(&module, is_live)
             .unwrap_or_else(|error| panic!("cannot publish: {}", error.message));
 

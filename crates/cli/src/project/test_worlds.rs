@@ -133,13 +133,17 @@ impl Server {
 }
 
 impl Modules {
-    fn built(&mut self, path: PathBuf) -> Result<&NamedTempFile> {
+    /// The file that holds a module. A release keeps its own name, by which the test kit knows it for one.
+    fn built(&mut self, path: PathBuf) -> Result<PathBuf> {
+        if path.is_file() {
+            return Ok(path);
+        }
         if !self.0.contains_key(&path) {
             let mut file = NamedTempFile::new()?;
             file.write_all(&reprise_builder::read_module(&path)?)?;
             self.0.insert(path.clone(), file);
         }
-        Ok(&self.0[&path])
+        Ok(self.0[&path].path().to_owned())
     }
 }
 
