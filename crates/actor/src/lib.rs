@@ -14,7 +14,6 @@ mod divergence;
 mod effect;
 mod idempotency_key;
 pub mod limits;
-mod memory_pool;
 pub mod metrics;
 mod offenders;
 mod pending;
@@ -46,7 +45,6 @@ pub use directory_snapshot::{DirectorySnapshot, UnauditedDirectory, unknown_worl
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use idempotency_key::{date_of_key, dated_key};
-pub use memory_pool::{Leaving, MemoryPool, PoolPermit, Principal};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Crowding, LostDisks, Process, empty_world};

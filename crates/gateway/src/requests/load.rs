@@ -22,12 +22,12 @@ impl Gateway {
         ticket: Ticket,
         pending: &PendingRequest,
     ) -> Stepped {
-        let packed = self.pack_import(world, ticket, pending);
+        let packed = self.pack_import(world, pending);
         let packed = packed.or_else(|error| pending.look_for_receipt(world, error))?;
         self.propose_packed(world, ticket, pending, packed)
     }
 
-    fn pack_import(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Packed {
+    fn pack_import(&mut self, world: WorldId, pending: &PendingRequest) -> Packed {
         let RequestKind::Import {
             table: name,
             rows,
@@ -66,7 +66,7 @@ impl Gateway {
         }
         let row_bytes = rows.iter().map(|row| size_of_val(row) + row.len());
         let column_bytes = table.columns.iter().map(Field::footprint);
-        self.take_room(world, ticket, pending, row_bytes.chain(column_bytes).sum())?;
+        self.take_room(world, pending, row_bytes.chain(column_bytes).sum())?;
         let import = Import {
             table: name.to_owned(),
             columns,

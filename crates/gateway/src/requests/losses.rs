@@ -35,6 +35,9 @@ impl Gateway {
                 return self.ask_replicator(ToReplicator::Init { ticket, replace });
             }
             RecoveryRequest::Survey => return self.ask_replicator(ToReplicator::Survey(ticket)),
+            &RecoveryRequest::AcceptClock(time) => {
+                return self.ask_replicator(ToReplicator::AcceptClock(ticket, time));
+            }
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
             &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),
             &RecoveryRequest::Fence(is_up) => Loss::Fence(world()?, is_up),

@@ -237,8 +237,7 @@ impl Gateway {
     fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Step {
         let admit = Admit {
             ticket,
-            player: pending.caller,
-            party: pending.awaited.recipient().party(),
+            player: pending.awaited.recipient().principal(),
             time: self.wall,
         };
         self.ask(world, ToExecutor::Admit(admit))
@@ -258,14 +257,13 @@ impl Gateway {
             .query_with(sql, arguments, viewer);
         self.planning.end(query.as_ref().ok().map(Query::footprint));
         let query = Box::new(query?);
-        self.take_room(world, ticket, pending, query.footprint())?;
+        self.take_room(world, pending, query.footprint())?;
         let catalog_version = self.routes.get(world).catalog_version;
         Ok(self.ask(
             world,
             ToExecutor::Query {
                 ticket,
                 catalog_version,
-                viewer,
                 recipient: pending.awaited.recipient(),
                 query,
             },
@@ -304,7 +302,7 @@ impl Gateway {
             return self.any_voter(pending.world).map(Step::Redirect);
         }
         (self.routes.get(world)).check_room(0, 0, &self.process.config.tuning)?;
-        self.take_share(ticket, pending, &action)?;
+        self.take_share(pending, &action)?;
         let payer = self.payer(world, pending, &action);
 
         // Without the client's key, one of our own still makes our own retries safe.

@@ -106,6 +106,7 @@ pub(crate) struct Health {
     pub growth: Option<Growth>,
     /// Whether it has stopped, because the cluster has two histories.
     pub has_rival: bool,
+    pub calendar: crate::commit::time::Trust,
 }
 
 /// A revision that every listed node has told the sender that it can run.

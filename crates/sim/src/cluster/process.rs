@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use reprise_limits::MemoryPool;
 use reprise_node::{
-    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, MemoryPool, Node,
-    Now, Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
+    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
+    Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::Log;
@@ -32,6 +33,8 @@ pub(crate) struct Process {
     pub(crate) is_exiting: bool,
     pub(crate) has_flipped_entry: bool,
     pub(crate) will_flip_input: bool,
+    /// Whether it has said that its calendar has leapt, and not yet that this is over.
+    pub(crate) has_clock_alarm: bool,
     /// The operator's orders that it has yet to answer, and how many of those a wrong directory has seen.
     pub(crate) open_orders: usize,
     pub(crate) doubtful_orders: usize,
@@ -147,6 +150,7 @@ impl Process {
             is_exiting: false,
             has_flipped_entry: false,
             will_flip_input: false,
+            has_clock_alarm: false,
             open_orders: 0,
             doubtful_orders: 0,
         }
