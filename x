@@ -18,6 +18,7 @@ Usage: ./x COMMAND
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
+  engine        Build again the engine that modules in TypeScript run on
   model         Check the model of replication, and see each broken variant fail
   mutants       Break each line of replication in turn, and list what its scenarios miss
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
@@ -214,7 +215,7 @@ check() {
     checked_targets+=(--locked --workspace --lib --bins)
 
     cargo fmt --all --check
-    if grep -qE '\.(ts|js|css|html)$|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
+    if grep -qE '\.(ts|js|css|html)$|^sdk/typescript-module/|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
         prepare_npm
         npm run --silent check
     fi
@@ -346,10 +347,12 @@ nightly_seeds() {
 }
 
 nightly_chaos() {
-    local kind status=0
+    local kind status=0 witness=$target/witness-typescript.wasm
     prepare_known_bugs
+    prepare_npm
     build --bin reprise-chaos
-    for kind in "" --fleet --operator --machines --lives; do
+    "$target/release/reprise" build tests/modules/witness/typescript --out "$witness"
+    for kind in "" --fleet --operator --machines --lives "--module=$witness"; do
         "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
     done
     return $status
@@ -401,6 +404,15 @@ sim_modules() {
     exec cargo test --locked -p reprise-sim --test modules -- --ignored
 }
 
+# Another release of Clang or of the C library gives other bytes, which run just as well.
+engine() {
+    prepare_npm
+    if ! have clang-19 wasm-ld-19 || [ ! -d /usr/include/wasm32-wasi ]; then
+        install_packages clang-19 lld-19 libclang-rt-19-dev-wasm32 wasi-libc
+    fi
+    node sdk/typescript-module/engine/build.js "$@"
+}
+
 model() {
     exec cargo run --locked -p reprise-model -- "$@"
 }
@@ -443,6 +455,7 @@ case $command in
     known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
     sim-modules) prepare; sim_modules ;;
+    engine) prepare; engine "$@" ;;
     model) prepare; model "$@" ;;
     mutants) prepare; mutants "$@" ;;
     chaos) prepare; chaos "$@" ;;

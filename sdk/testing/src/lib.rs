@@ -11,10 +11,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_module::{Event, Row, Timer};
+use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
-use reprise_types::failed_timers::{
-    Disposal, FailedTimer, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder,
-};
+use reprise_types::failed_timers::{Disposal, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
@@ -206,14 +205,18 @@ impl TestWorld {
     /// The timers of one table whose reducers have failed, from the oldest on, each with its failure. A row
     /// that an upgrade could not convert is left out.
     pub fn failed_timers<R: Timer>(&self) -> Vec<(R, Failure)> {
+        let timers = self.packed_failed_timers(R::declaration().name);
+        Vec::from_iter(timers.map(|(row, failure)| (unpacked(row), failure)))
+    }
+
+    /// The same, with their rows still packed.
+    pub fn packed_failed_timers(&self, table: &str) -> impl Iterator<Item = (&[u8], Failure)> {
         let groups = self.world.failed_timers().groups();
-        let own = groups
-            .filter(|(form, _)| form.table == R::declaration().name && form.obstacle.is_none());
-        let show = |timer: &Arc<FailedTimer>| {
+        let own = groups.filter(move |(form, _)| form.table == table && form.obstacle.is_none());
+        own.flat_map(|(_, timers)| timers).map(|timer| {
             let (kind, message) = (timer.kind, timer.message.clone());
-            (unpacked(&timer.row), Failure { kind, message })
-        };
-        own.flat_map(|(_, timers)| timers.map(show)).collect()
+            (&timer.row[..], Failure { kind, message })
+        })
     }
 
     /// Puts every failed timer back, as `reprise timers retry --all` does. They fire in the next
@@ -239,8 +242,13 @@ impl TestWorld {
     /// The events of one kind from the last call, connection or wait.
     pub fn events<E: Event>(&self) -> Vec<E> {
         let table = self.table(E::declaration().name);
-        let events = self.output.events.iter().filter(|it| it.table == table);
-        events.map(|event| unpacked(&event.row)).collect()
+        self.packed_events(table).map(unpacked).collect()
+    }
+
+    /// The same, still packed.
+    pub fn packed_events(&self, table: TableId) -> impl Iterator<Item = &[u8]> {
+        let events = self.output.events.iter();
+        events.filter_map(move |it| (it.table == table).then_some(&it.row[..]))
     }
 
     /// What the last call, connection or wait logged.
@@ -253,10 +261,16 @@ impl TestWorld {
         &self.world
     }
 
-    fn publish(&mut self, module: &Path, destroy: &[&str]) {
-        let module = reprise_builder::read_module(module);
+    fn publish(&mut self, path: &Path, destroy: &[&str]) {
+        let module = reprise_builder::read_module(path).unwrap_or_else(|error| panic!("{error:#}"));
+        // A `.wasm` file that a world starts from stands for a release that is live already.
+        let is_release = path.extension().is_some_and(|it| it == "wasm");
+        let is_live = is_release && self.world.declarations().is_none();
+        check_rules(&module, is_live)
+            .unwrap_or_else(|error| panic!("cannot publish: {}", error.message));
+
         let publish = Action::Publish {
-            module: module.unwrap_or_else(|error| panic!("{error:#}")).into(),
+            module: module.into(),
             metering: METERING_VERSION,
             ceiling_us: None,
             destroy: destroy.iter().map(|&name| name.to_owned()).collect(),
@@ -308,10 +322,26 @@ fn outcome(notice: NoticeBody) -> Result<Bytes, Failure> {
             answer: Answer::Ran(outcome),
             ..
         } => outcome.result,
+        NoticeBody::Answered(Answer::NeverRuns(error)) => panic!("{}", error.message),
         notice => panic!("the call did not run: {notice:?}"),
     }
 }
 
 fn unpacked<T: Data>(bytes: &[u8]) -> T {
     T::from_packed(bytes).expect("the test expects the type that the module gives")
+}
+
+/// Checks a module's visibility rules as a node does before it logs a publish. One that is live already
+/// may lack an index that its rules need.
+fn check_rules(wasm: &[u8], is_live: bool) -> Result<(), Error> {
+    // The publish itself says why a module cannot be loaded.
+    let Ok(module) = RUNTIME.load(wasm, METERING_VERSION) else {
+        return Ok(());
+    };
+    let catalog = Catalog::new(module.schema().clone())?;
+    if is_live {
+        Ok(())
+    } else {
+        catalog.check_indexes()
+    }
 }

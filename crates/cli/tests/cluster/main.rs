@@ -73,6 +73,7 @@ mod throttling;
 mod time_alone;
 mod time_travel;
 mod tutorial;
+mod typescript;
 mod unindexed;
 mod unversioned;
 mod upgrades;

@@ -46,6 +46,7 @@ pub(super) fn rewrite(
     function: FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
     added: Added,
+    is_interpreter: bool,
     totals: &mut Totals,
 ) -> Result<Function, LoadError> {
     let mut validator = function.into_validator(Default::default());
@@ -60,6 +61,7 @@ pub(super) fn rewrite(
     let mut writer = Writer {
         function: Function::new(locals),
         added,
+        is_interpreter,
         first_added_local: validator.len_locals(),
         run: Vec::new(),
         run_price: 0,
@@ -103,6 +105,7 @@ fn ends_run(operator: &Operator<'_>) -> bool {
 struct Writer {
     function: Function,
     added: Added,
+    is_interpreter: bool,
     first_added_local: u32,
     /// The run so far, held back until its price is known.
     run: Vec<u8>,
@@ -192,7 +195,8 @@ impl Writer {
     }
 
     fn end_run(&mut self) {
-        let (fuel, price) = (self.local(Local::Fuel), std::mem::take(&mut self.run_price));
+        let price = price::run(std::mem::take(&mut self.run_price), self.is_interpreter);
+        let fuel = self.local(Local::Fuel);
         let code = &mut self.function.instructions();
         if price > 0 {
             pay(code, fuel, |code| _ = code.i64_const(price));

@@ -25,6 +25,7 @@ use wasm_encoder::{
 pub(crate) use self::body::stored;
 use self::frame::Totals;
 use self::survey::Survey;
+pub(crate) use self::validate::check_size;
 use crate::limits::{CARD_SHIFT, MAX_MEMORY_PAGES, PAGE_BYTES};
 use crate::{LoadError, panel};
 
@@ -69,7 +70,13 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Rewritten, LoadError> {
     let mut code = CodeSection::new();
     let mut totals = Totals::default();
     for (function, body) in std::mem::take(&mut survey.bodies) {
-        code.function(&body::rewrite(function, &body, added, &mut totals)?);
+        code.function(&body::rewrite(
+            function,
+            &body,
+            added,
+            survey.is_interpreter,
+            &mut totals,
+        )?);
     }
     code.function(&helpers::wrote());
     code.function(&helpers::grow(survey.max_pages));
