@@ -1,5 +1,5 @@
 //! The manual's links, paths and commands must match the repository and the binary.
-//! `tests/modules/manual` compiles its samples of Rust.
+//! `tests/manual` compiles its samples of Rust.
 
 mod page;
 

@@ -12,7 +12,7 @@ const PAGES: [(&str, &str); 3] = [
 fn main() {
     let out = env::var("OUT_DIR").unwrap();
     for (name, page) in PAGES {
-        let page = Path::new("../../..").join(page);
+        let page = Path::new("../..").join(page);
         println!("cargo::rerun-if-changed={}", page.display());
 
         let text = fs::read_to_string(&page).unwrap();
