@@ -143,7 +143,10 @@ impl Simulation {
             nodes.into_iter().partition(|it| others.contains(it));
         let is_harmed = |&it: &NodeId| ledger.is_harmed(it) && !ledger.has_caught_up(it, world);
         match gone[..] {
-            [] => true,
+            // A voter that has been moved off still counts until a copy knows that the change has ended.
+            [] => {
+                ledger.is_enough(world, &others) || !ledger.is_enough(world, &self.sound_machines())
+            }
             // A joiner may be seated at any moment, by a primary that has yet to hear of either fault.
             [gone] if !ledger.members(world).contains(&gone) && present.iter().any(is_harmed) => {
                 false
