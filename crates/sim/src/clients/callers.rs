@@ -5,12 +5,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_directory as directory;
 use reprise_node::{Request, Until};
 use reprise_query::Catalog;
 use reprise_sandbox::{METERING_VERSION, Runtime};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, Revision, probe,
+    Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, Revision, WorldNonce, probe,
 };
 use serde_json::Value as Json;
 
@@ -62,6 +63,8 @@ struct Task {
     is_in_doubt: bool,
     /// For a publish that has been refused for the cluster's revision, the one that its module needs.
     refused_revision: Option<Revision>,
+    /// For a publish that has been refused for lack of one, the nonce of its world.
+    nonce: Option<WorldNonce>,
 }
 
 pub(crate) enum CallerEvent {
@@ -313,6 +316,7 @@ impl Simulation {
                 attempt: None,
                 is_in_doubt: false,
                 refused_revision: None,
+                nonce: None,
             });
         }
         let Some(task) = &mut caller.task else {
@@ -321,7 +325,7 @@ impl Simulation {
 
         let request = *task.attempt.insert(self.requests.next_id());
         let body = Box::new(Request {
-            nonce: None,
+            nonce: task.nonce,
             address: super::address_of(id),
             world: history.name.clone(),
             token: caller.credentials.as_ref().map(|(_, token)| token.clone()),
@@ -359,11 +363,20 @@ impl Simulation {
         {
             (task.refused_revision).get_or_insert_with(|| needed_revision(&self.runtime, module));
         }
-        if caller.answered(
-            &mut task,
-            response,
-            &mut self.checker.histories[caller.realm],
-        )? {
+        // After an accepted loss any name may have been used before, so the publisher must say which world it means.
+        let (tables, history) = (
+            self.checker.directory().tables(),
+            &self.checker.histories[caller.realm],
+        );
+        let lacks_nonce = matches!(task.goal, Goal::Publish(..))
+            && task.nonce.is_none()
+            && directory::last_position(tables, &history.name).is_some()
+            && (response.as_ref()).is_err_and(|it| it.code == ErrorCode::NonceRequired);
+        if lacks_nonce {
+            task.nonce = directory::find(tables, &history.name).map(|it| WorldNonce(it.nonce));
+        }
+        let history = &mut self.checker.histories[caller.realm];
+        if !lacks_nonce && caller.answered(&mut task, response, history)? {
             self.retry_late(id, request);
             self.act_later(id);
         } else {
