@@ -21,12 +21,13 @@ The missing rule: an import overwrites only what its sender has seen or has aske
 | One hash of the row, in its line | It cannot tell a purchase of gems from a conflicting change of gold, so `--columns gold` would be refused for an active player nearly always |
 | **A hash of each column, in its line** | Chosen. It takes 8 digits a column, and misses a change once in 2³² |
 
-The stamp, `@exported`, also has the world's nonce, a hash of its name and a hash of the whole table.
+The stamp, `@exported`, also has the world's nonce and a hash of the whole table.
 
-- The stamps of a world of another name are passed over, which keeps staging-to-production easy. The first version went by the nonce alone, since a developer's cluster and the live one use the same names.
+- Every stamp is checked, whichever world it comes from. That took three tries. The first version passed over the stamps of any other nonce, to keep staging-to-production easy, since a developer's cluster and the live one use the same names.
   But a restore or a rewind changes the nonce, and is just when people mend rows: a purchase made after the restore was erased, with a note printed afterwards, and none over HTTP.
-  So the stamp has a hash of the name too, and a namesake's rows are checked. Copying a table from a developer's cluster then needs `--plain` or `--overwrite`, and the refusal says so, which is the cheaper mistake.
-  A namesake's rows may fill an empty table, as when a world has been made again. Letting them add any missing row would bring back an item that had been spent.
+  The second put a hash of the name in the stamp, and checked a namesake's rows. The promise check then tried a mend on a fork, imported it into the live world, and erased a purchase in the same way.
+  So the name went again, with the note and its counting. Copying a table from another world needs `--plain` or `--overwrite`, and the refusal says so, which is the cheaper mistake.
+  Another world's rows may fill an empty table, as when a world has been made again. Letting them add any missing row would bring back an item that had been spent.
 - The table's hash is for `--replace`. A row that the file lacks may have been taken out of it, or added to the table since, and nothing in the lines that remain can say which.
 - A value that is already what the import would write is never a conflict, so importing a file again after an unknown outcome works.
 - A line whose key has been edited is a new row, which people make by copying one. It may not land on an existing row.

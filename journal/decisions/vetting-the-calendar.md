@@ -51,6 +51,15 @@ Calendars that are wrong for more than four seconds as a world's voters start ca
 founded. That needs all the voters within reach, or two of them for a minute. A restart therefore also accepts a leap. An error of under a minute is followed, and
 the world loses it again at 5%.
 
+## A wrong start that was put right
+
+The promise check restarted two nodes in turn with their clocks a day ahead for six seconds, which did no harm. Then it put all three a day ahead for two seconds, and the world followed with no alarm.
+Each of the two had settled on the wrong lead, and kept it as a place to which it might return. Together they confirmed the third.
+
+The first mend lowered the bar whenever a calendar fell to where most peers were. That would have sent an operator to a cluster whose clocks had all been behind for a moment.
+So the bar is lowered only by a calendar that was outvoted just before it fell. If all fall together, only the last few see that, and the others confirm their return.
+A node that had no peers while it was wrong still keeps its old bar for up to two hours.
+
 ## What checks it
 
 The simulator's storms put every calendar five days ahead for up to two seconds, beside their other faults, and leave that out of the bound on a world's time.

@@ -5,7 +5,7 @@ use reprise_types::{
     Bytes, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce, json, row,
     wire,
 };
-use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp, StampedWorld};
+use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp};
 
 use crate::limits::MAX_IMPORT_BYTES;
 
@@ -15,7 +15,7 @@ pub(crate) struct EditReader<'a> {
     fields: Vec<Field>,
     /// A bit for each column that is written, or is in the primary key.
     given: u64,
-    world: Option<StampedWorld>,
+    world: Option<WorldNonce>,
     /// Whether the request may have been meant for an earlier world of the name.
     is_ambiguous: bool,
 }
@@ -24,7 +24,7 @@ impl<'a> EditReader<'a> {
     pub(crate) fn new(
         table: &Table,
         options: &'a ImportOptions,
-        world: Option<StampedWorld>,
+        world: Option<WorldNonce>,
         is_ambiguous: bool,
     ) -> Result<Self, Error> {
         let given = given_columns(table, options)?;
@@ -100,8 +100,8 @@ impl<'a> EditReader<'a> {
             Some((Provenance::Same, version)) => Expected::Exported(version),
             _ if self.is_ambiguous => Expected::NoRow,
             Some((Provenance::Unknown, version)) => Expected::Exported(version),
-            Some((Provenance::Namesake, version)) => Expected::Inherited(version),
-            Some((Provenance::Foreign, _)) | None => Expected::Anything,
+            Some((Provenance::Other, version)) => Expected::Inherited(version),
+            None => Expected::Anything,
         };
         Ok(Edit {
             columns: self.given,

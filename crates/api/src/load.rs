@@ -5,7 +5,7 @@ use reprise_directory::{self as directory, Duty};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Import, Packing, Restoration, Staging};
 use reprise_types::{ErrorCode, Field, Identity, TableKind, Type, WorldId, WorldNonce};
-use reprise_world::edit::{StampedWorld, edit_columns, empty_replacement};
+use reprise_world::edit::{edit_columns, empty_replacement};
 use reprise_world::import_columns;
 
 use crate::Api;
@@ -44,8 +44,8 @@ impl Api<'_> {
         let table = (table.filter(|it| it.kind != TableKind::Events)).ok_or_else(|| {
             ErrorCode::BadArguments.because(format!("there is no stored table `{name:.64}`"))
         })?;
-        let stamped = directory::world(self.directory.tables(), world)
-            .map(|it| StampedWorld::new(&it.name, WorldNonce(it.nonce)));
+        let stamped =
+            directory::world(self.directory.tables(), world).map(|it| WorldNonce(it.nonce));
         let reader = EditReader::new(table, options, stamped, self.may_mean_a_namesake(pending))?;
         let (columns, rows) = match self.features_of(world).imports_edit_rows {
             true => (

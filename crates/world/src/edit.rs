@@ -21,17 +21,9 @@ const OPTIONS_MARK: &str = "@options ";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// `None` if that is not known, in which case the row is checked in any world.
-    pub world: Option<StampedWorld>,
+    pub world: Option<WorldNonce>,
     /// What the row and its table held.
     pub version: Version,
-}
-
-/// What a stamp says of its world.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StampedWorld {
-    nonce: WorldNonce,
-    /// A restore or a rewind changes the nonce, and keeps this.
-    name_hash: u32,
 }
 
 /// Where a stamped row comes from, as seen from the world that it is imported into.
@@ -39,11 +31,9 @@ pub struct StampedWorld {
 pub enum Provenance {
     /// That very world.
     Same,
-    /// Another of its name, such as the one from which it was restored.
-    Namesake,
-    /// A world of another name. Its rows are written as a hand-written file's are.
-    Foreign,
-    /// Any of those.
+    /// Another, such as a fork of it, or the one from which it was restored.
+    Other,
+    /// Either.
     Unknown,
 }
 
@@ -76,7 +66,7 @@ pub enum Expected {
     NoRow,
     /// Only the values that were exported.
     Exported(Version),
-    /// Only the values that were exported from another world of this name. It may also fill an empty table.
+    /// Only the values that were exported from another world. It may also fill an empty table.
     Inherited(Version),
 }
 
@@ -91,29 +81,12 @@ pub struct Counts {
 
 impl Stamp {
     /// Where its row comes from, for an import into this world.
-    pub fn provenance(&self, world: Option<StampedWorld>) -> Provenance {
+    pub fn provenance(&self, world: Option<WorldNonce>) -> Provenance {
         match self.world.zip(world) {
             None => Provenance::Unknown,
-            Some((from, to)) if from.nonce == to.nonce => Provenance::Same,
-            Some((from, to)) if from.name_hash == to.name_hash => Provenance::Namesake,
-            Some(_) => Provenance::Foreign,
+            Some((from, to)) if from == to => Provenance::Same,
+            Some(_) => Provenance::Other,
         }
-    }
-}
-
-impl StampedWorld {
-    /// The world that has this name and nonce.
-    pub fn new(name: &str, nonce: WorldNonce) -> Self {
-        let name_hash = xxh3_64(name.as_bytes()) as u32;
-        Self { nonce, name_hash }
-    }
-
-    fn parse(text: &str) -> Option<Self> {
-        let (nonce, name_hash) = text.split_once('.')?;
-        Some(Self {
-            nonce: nonce.parse().ok()?,
-            name_hash: u32::from_str_radix(name_hash, 16).ok()?,
-        })
     }
 }
 
@@ -162,7 +135,7 @@ pub fn empty_replacement() -> Error {
 
 /// The stamp of each row of a whole table.
 pub fn stamps<'a, Rows: Iterator<Item = &'a [u8]>>(
-    world: Option<StampedWorld>,
+    world: Option<WorldNonce>,
     columns: &'a [Field],
     rows: impl Fn() -> Rows,
 ) -> impl Iterator<Item = Result<Stamp, Malformed>> {
@@ -190,7 +163,7 @@ pub(crate) fn hash_value(column: &Field, value: &[u8]) -> u32 {
 impl fmt::Display for Stamp {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.world {
-            Some(world) => write!(out, "{}.{:08x}", world.nonce, world.name_hash)?,
+            Some(nonce) => write!(out, "{nonce}")?,
             None => out.write_str(ANY_WORLD)?,
         }
         write!(out, "-{:016x}-", self.version.table)?;
@@ -215,7 +188,7 @@ impl FromStr for Stamp {
             };
             let world = match world {
                 ANY_WORLD => None,
-                known => Some(StampedWorld::parse(known)?),
+                known => Some(known.parse().ok()?),
             };
             Some(Self { world, version })
         };

@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::{Context, Result};
 use reprise_past::Point;
 use reprise_types::{Escaped, Type, json};
-use reprise_world::edit::{STAMP_FIELD, StampedWorld, stamps};
+use reprise_world::edit::{STAMP_FIELD, stamps};
 
 use crate::api::{Request, Target, path_step};
 use crate::output::list;
@@ -64,7 +64,7 @@ impl Export {
         let columns = &tables.schema().table(id).columns;
 
         let ty = Type::Struct(columns.clone());
-        let world = (past.recording.nonce()).map(|it| StampedWorld::new(&self.target.world, it));
+        let world = past.recording.nonce();
         let stamps = stamps(world, columns, || tables.rows(id));
         for (row, stamp) in tables.rows(id).zip(stamps) {
             let mut row = json::from_packed(&ty, row)?;

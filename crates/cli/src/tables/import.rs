@@ -6,7 +6,6 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use reprise_world::edit::StampedWorld;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
@@ -23,8 +22,7 @@ const NOTHING: &str = "nothing was imported";
   reprise import recipe recipes.jsonl --replace --world meadow
   reprise import account mended.jsonl --columns gold --world meadow")]
 pub(crate) struct Import {
-    /// The table. A row takes the place of any that has its primary key, unless it was exported from a world of this name and
-    /// that has changed since
+    /// The table. A row takes the place of any that has its primary key, unless it was exported and that row is not as it was then
     #[arg(value_parser = path_step)]
     table: String,
     /// JSON objects, one for each row [default: the standard input]
@@ -61,23 +59,20 @@ struct Counts {
 /// The rows that one transaction was to write, and what came of it.
 struct Transaction {
     rows: u64,
-    foreign_rows: u64,
     answer: Result<Json, Refusal>,
 }
 
 impl Import {
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
         self.target = self.target.pinned().context(NOTHING)?;
-        let world = (self.target.nonce).map(|it| StampedWorld::new(&self.target.world, it));
-        let mut parts = Parts::new(self.open()?, world);
-        let (mut rows, mut foreign_rows) = (0, 0);
+        let mut parts = Parts::new(self.open()?);
+        let mut rows = 0;
         let (mut position, mut counts) = (Json::Null, Some(Counts::default()));
         while position.is_null() || parts.has_more() {
             let first = parts.next_part().with_context(|| imported(rows))?;
             let transaction = match self.piecemeal || !parts.has_more() {
                 true => Transaction {
                     rows: first.rows,
-                    foreign_rows: first.foreign_rows,
                     answer: self.send("?", first.text),
                 },
                 false => self.send_in_parts(first, &mut parts)?,
@@ -91,18 +86,13 @@ impl Import {
             position = answer["position"].take();
             counts = counts.and_then(|it| it.plus(&answer["counts"]));
             rows += transaction.rows;
-            foreign_rows += transaction.foreign_rows;
         }
 
         let report = json!({"rows": rows, "position": position, "counts": counts});
         output.show(&report, || {
             let (rows, table) = (show::count(rows, "row"), &self.table);
             let counts = counts.map(Counts::describe).unwrap_or_default();
-            let note = match foreign_rows {
-                0 => "",
-                _ => "\nthe file was exported from another world, so its rows were not checked for changes",
-            };
-            format!("imported {rows} into {table} at position {position}{counts}{note}")
+            format!("imported {rows} into {table} at position {position}{counts}")
         })
     }
 
@@ -117,13 +107,12 @@ impl Import {
     /// It fails if a part does. Only the last step writes any rows.
     fn send_in_parts(&self, first: Part, parts: &mut Parts) -> Result<Transaction> {
         let (id, mut next) = (rand::random::<u128>(), Some(Ok(first)));
-        let (mut rows, mut foreign_rows, mut sent) = (0, 0, 0);
+        let (mut rows, mut sent) = (0, 0);
         while let Some(part) = next {
             let staged = part.and_then(|part| {
                 let answer = self.send(&format!("/part?id={id}&after={sent}&"), part.text);
                 answer.map_err(|refusal| refusal.after(&stopped_after(rows)))?;
                 rows += part.rows;
-                foreign_rows += part.foreign_rows;
                 Ok(())
             });
             // If this is lost too, the parts expire.
@@ -133,7 +122,6 @@ impl Import {
         }
         Ok(Transaction {
             rows,
-            foreign_rows,
             answer: self.send(&format!("/apply?id={id}&after={sent}&"), Vec::new()),
         })
     }

@@ -6,7 +6,6 @@ use std::io::BufRead;
 use std::iter::Peekable;
 
 use anyhow::{Result, anyhow};
-use reprise_world::edit::{Provenance, STAMP_FIELD, Stamp, StampedWorld};
 use serde_json::{Map, Value};
 
 /// The most that a part has, unless one row is larger. It is nginx's default limit on a body.
@@ -34,8 +33,6 @@ pub(super) struct Part {
     /// JSON lines.
     pub(super) text: Vec<u8>,
     pub(super) rows: u64,
-    /// Those that were exported from a world of another name, and so are not checked for changes.
-    pub(super) foreign_rows: u64,
 }
 
 pub(super) struct Parts {
@@ -44,21 +41,11 @@ pub(super) struct Parts {
 }
 
 impl Parts {
-    pub(super) fn new(rows: Rows, world: Option<StampedWorld>) -> Self {
-        let rows: Box<dyn Iterator<Item = _>> = Box::new(rows.map(move |row| {
-            let row = row?;
-            let stamp = row
-                .get(STAMP_FIELD)
-                .and_then(|it| it.as_str()?.parse::<Stamp>().ok());
-            let mut text = serde_json::to_vec(&row)?;
+    pub(super) fn new(rows: Rows) -> Self {
+        let rows: Box<dyn Iterator<Item = _>> = Box::new(rows.map(|row| {
+            let mut text = serde_json::to_vec(&row?)?;
             text.push(b'\n');
-            Ok(Part {
-                text,
-                rows: 1,
-                foreign_rows: stamp
-                    .is_some_and(|it| it.provenance(world) == Provenance::Foreign)
-                    .into(),
-            })
+            Ok(Part { text, rows: 1 })
         }));
         let rows = rows.peekable();
         Self { rows }
@@ -78,7 +65,6 @@ impl Parts {
             let row = row?;
             part.text.extend(row.text);
             part.rows += row.rows;
-            part.foreign_rows += row.foreign_rows;
         }
         Ok(part)
     }
@@ -92,7 +78,7 @@ mod tests {
     use crate::text::decoded;
 
     fn parts(file: Vec<u8>) -> Parts {
-        Parts::new(json_rows(decoded(Cursor::new(file))), None)
+        Parts::new(json_rows(decoded(Cursor::new(file))))
     }
 
     #[test]

@@ -124,7 +124,12 @@ fn mending_a_row_by_export_and_import_erases_no_change_made_meanwhile() {
     assert_eq!(row("live"), json!([{"points": 500, "ticket": 3}]));
 
     pipe(&stage, "import score -w staging", score(77, 1).to_string()).unwrap();
-    pipe(&stage, "import score -w staging", &mended).unwrap();
+    assert_says(
+        pipe(&stage, "import score -w staging", &mended).unwrap_err(),
+        "it comes from another world",
+    );
+    assert_eq!(row("staging"), json!([{"points": 77, "ticket": 1}]));
+    pipe(&stage, "import score -w staging --overwrite", &mended).unwrap();
     pipe(&stage, "import score --overwrite", &mended).unwrap();
     for world in ["live", "staging"] {
         assert_eq!(row(world), json!([{"points": 5, "ticket": 9}]));

@@ -57,6 +57,8 @@ pub(crate) struct VettedCalendar {
     greatest: Timestamp,
     window_ends_at: Moment,
     is_settled: bool,
+    /// Whether the lead that was last accepted was far ahead of most nodes' calendars.
+    is_outvoted: bool,
 }
 
 impl VettedCalendar {
@@ -68,6 +70,7 @@ impl VettedCalendar {
             greatest: lead,
             window_ends_at: now.steady + SETTLING_TIME,
             is_settled: false,
+            is_outvoted: false,
         }
     }
 
@@ -90,12 +93,17 @@ impl VettedCalendar {
         self.trust(now).reading(now.wall)
     }
 
-    /// Takes the calendar's present reading. The peers' readings are looked at only during a leap.
+    /// Takes the calendar's present reading.
     pub(crate) fn observe(&mut self, now: Now, peers: impl Iterator<Item = Reading>) {
         if self.trust(now).withheld.is_zero() {
+            if self.is_outvoted && self.accepted.since(lead(now)) > MAX_STEP {
+                // It has been put right, so what it read before is no evidence for a later leap.
+                (self.baseline, self.greatest) = (self.baseline.min(lead(now)), lead(now));
+            }
             self.accepted = lead(now);
             self.greatest = self.greatest.max(self.accepted);
-        } else if is_confirmed(now.wall, peers) {
+            self.is_outvoted = most_agree(peers, |it| now.wall.since(it) > MAX_STEP);
+        } else if most_agree(peers, |it| now.wall.since(it) <= MAX_STEP) {
             reached("node: peers confirm a calendar's leap");
             self.accept(now);
         }
@@ -125,12 +133,12 @@ fn lead(now: Now) -> Timestamp {
     now.wall - now.steady.since(Moment(0))
 }
 
-/// Whether a majority of the nodes, among which this one does not agree, already read about this time.
-fn is_confirmed(time: Timestamp, peers: impl Iterator<Item = Reading>) -> bool {
+/// Whether a majority of the nodes have settled on a time that agrees. This one counts as a node that does not.
+fn most_agree(peers: impl Iterator<Item = Reading>, agrees: impl Fn(Timestamp) -> bool) -> bool {
     let (mut nodes, mut agreeing) = (1, 0);
     for peer in peers {
         nodes += 1;
-        agreeing += usize::from(peer.is_settled && time.since(peer.time) <= MAX_STEP);
+        agreeing += usize::from(peer.is_settled && agrees(peer.time));
     }
     agreeing > nodes / 2
 }
@@ -244,6 +252,24 @@ mod tests {
             assert_eq!(node.run(1, 0), -DAY);
         }
         node.peers = vec![(0, true), (0, true)];
+        assert_eq!(node.run(1, 0), 0);
+    }
+
+    #[test]
+    fn a_calendar_that_was_alone_in_being_ahead_may_not_leap_there_again() {
+        let mut node = Node::settled(DAY);
+        node.peers = vec![(0, true), (0, true)];
+        assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
+        assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
+    }
+
+    #[test]
+    fn calendars_that_fell_behind_together_come_back_by_themselves() {
+        let mut node = Node::settled(0);
+        node.peers = vec![(0, true), (0, true)];
+        node.run(1, 0);
+        node.peers = vec![(-DAY, true), (-DAY, true)];
+        node.run(10, -DAY);
         assert_eq!(node.run(1, 0), 0);
     }
 

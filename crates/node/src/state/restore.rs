@@ -42,7 +42,7 @@ pub(super) struct Restore {
 
 enum Step {
     Waiting(Moment),
-    DirectorySnapshot(Pending<Result<Stock, SnapshotError>>),
+    Listing(Pending<Result<Stock, SnapshotError>>),
     /// One of them is of a history that was given up. Its files will have this prefix.
     SettingAside(String, Pending<io::Result<()>>),
     /// Among these, the newest first.
@@ -219,10 +219,10 @@ impl Restore {
             Step::Waiting(until) if context.has_come(*until) => {
                 let (folder, world) = (context.folder(), context.world);
                 let list = move || Stock::of(&*folder, world);
-                self.step = Step::DirectorySnapshot(context.spawn("find a snapshot", list));
+                self.step = Step::Listing(context.spawn("find a snapshot", list));
             }
             Step::Waiting(_) => {}
-            Step::DirectorySnapshot(stock) => match stock.take()? {
+            Step::Listing(stock) => match stock.take()? {
                 Ok(stock) => return Some(self.on_listed(stock, sources, context)),
                 Err(error) => self.fail(None, error.to_string(), context),
             },

@@ -3,7 +3,7 @@
 use reprise_node::{Request, RequestKind};
 use reprise_types::protocol::Rows;
 use reprise_types::{Data, Error, ErrorCode, Field, Identity, Malformed, Type};
-use reprise_world::edit::{STAMP_FIELD, StampedWorld, stamps};
+use reprise_world::edit::{STAMP_FIELD, stamps};
 
 use super::{Answer, Front};
 
@@ -27,7 +27,7 @@ impl Front {
             query.nonce = status["nonce"].as_str().and_then(|it| it.parse().ok());
         }
         let gone = || ErrorCode::UnknownWorld.because("that world has just been deleted");
-        let world = StampedWorld::new(&query.world, query.nonce.ok_or_else(gone)?);
+        let world = query.nonce.ok_or_else(gone)?;
         let mut found = match self.ask(query).await? {
             Answer::Rows(found) => found,
             elsewhere => return Ok(elsewhere),
