@@ -154,7 +154,7 @@ fn an_export_erases_nothing_in_a_world_that_has_been_restored_under_its_name() {
         let refusal = pipe(&stage, words, &mended).unwrap_err();
         assert_says(
             &refusal,
-            "as from before a restore, and `balance` has changed",
+            "from before a restore, and `balance` has changed",
         );
     }
     assert_eq!(balances(&stage), [10, 10, 500]);

@@ -55,7 +55,7 @@ impl<'a> CheckedEdit<'a> {
         self.merge(current, !was_empty)
             .map_err(|error| match error.code {
                 ErrorCode::RowChanged => error.code.because(format!(
-                    "it comes from another world, such as a fork or this one before a restore, and {}",
+                    "it comes from another world, as from a fork or from before a restore, and {}",
                     error.message
                 )),
                 _ => error,
