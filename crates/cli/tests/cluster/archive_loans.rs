@@ -124,10 +124,14 @@ fn nothing_is_taken_from_an_archive_of_another_history() {
 /// It has room for 750 kB of rows or of borrowed entries.
 const SMALL_NODE: [&str; 2] = ["--memory-mb=1", "--archive-backlog-bytes=100000"];
 
-/// Logs 2 MB, by writing so many different rows again and again.
+/// Logs two entries of 1 MB, and leaves so many different rows. An import that repeats a row is logged before it is refused.
 fn log_much(stage: &Stage, rows: u32) {
     for tickets in [0..2000, 2000..4000] {
-        stage.add_scores(tickets.map(|it| it % rows));
+        let answer = stage.import_scores(tickets.map(|it| it % rows));
+        assert_eq!(answer.status, if rows < 2000 { 400 } else { 200 });
+    }
+    if rows < 2000 {
+        stage.add_scores(0..rows);
     }
 }
 

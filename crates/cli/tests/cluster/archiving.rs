@@ -153,6 +153,8 @@ fn calendars_that_leap_ahead_again_and_again_expire_nothing() {
             .set_len(months * MONTH)
             .unwrap();
         wait_until("a snapshot from that month", || {
+            // The nodes withhold each leap until an operator, whose clock is as wrong, accepts it.
+            _ = operator.reads(&["node", "accept-clocks"]);
             let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
             stage.run("post", letter);
             life().join("packs").exists() && files(&life().join("packs"), "").len() as u64 >= months

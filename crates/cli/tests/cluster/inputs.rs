@@ -152,10 +152,7 @@ fn an_export_erases_nothing_in_a_world_that_has_been_restored_under_its_name() {
 
     for words in ["import account", "import account --replace"] {
         let refusal = pipe(&stage, words, &mended).unwrap_err();
-        assert_says(
-            &refusal,
-            "from before a restore, and `balance` has changed",
-        );
+        assert_says(&refusal, "from before a restore, and `balance` has changed");
     }
     assert_eq!(balances(&stage), [10, 10, 500]);
     pipe(&stage, "import account", mended.lines().next().unwrap()).unwrap();

@@ -146,6 +146,10 @@ impl Stage {
 
     /// Writes rows of about 500 bytes into a world of `mischief`.
     pub(crate) fn add_scores(&self, tickets: impl Iterator<Item = u32>) {
+        self.import_scores(tickets).success().unwrap();
+    }
+
+    pub(crate) fn import_scores(&self, tickets: impl Iterator<Item = u32>) -> Response {
         let row = |ticket| {
             let player = format!("{ticket}{}", "a".repeat(500));
             serde_json::json!({"player": player, "level": 0, "points": 0, "ticket": ticket})
@@ -154,7 +158,7 @@ impl Stage {
         let rows = String::from_iter(tickets.map(row));
         let path = format!("worlds/{}/import/score", self.world());
         let import = |node| self.http(node, "POST", &path, &self.token, rows.as_bytes());
-        self.insist(self.running(), import).success().unwrap();
+        self.insist(self.running(), import)
     }
 
     #[track_caller]

@@ -238,13 +238,17 @@ fn full_nodes_take_new_code_under_the_same_rule_and_let_its_table_be_made_privat
     let rule = Visibility::Rule("id <> 0".into());
     (publish_notes_as(&stage, rule.clone(), 3, 0).success()).unwrap();
     stage.worlds = vec!["notes"];
-    let mut steps = 0..;
-    let refusal = find("a refusal", || {
-        let first = steps.next().unwrap() * 500;
-        let row = |it| json!({"id": first + it, "text": "a".repeat(500)}).to_string();
+    let write = |step: u32| {
+        let row = |it| json!({"id": step * 500 + it, "text": "a".repeat(500)}).to_string();
         let (request, rows) = ("POST worlds/notes/import/note", (0..500).map(row));
         let rows = String::from_iter(rows);
-        Some(ask(&stage, &stage.token, request, rows.as_bytes())).filter(|it| it.status != 200)
+        ask(&stage, &stage.token, request, rows.as_bytes())
+    };
+    // A world that grows fast is held back for a moment before it is full. At 11 MB, a second rule cannot fit.
+    (0..11).for_each(|step| wait_until("room", || write(step).status == 200));
+    let mut steps = 11..;
+    let refusal = find("a refusal", || {
+        Some(write(steps.next().unwrap())).filter(|it| it.status != 200)
     });
     assert_says(refusal.body, "nearly full");
     let another = publish_notes_as(&stage, Visibility::Rule("id <> 1".into()), 3, 0);
