@@ -154,7 +154,11 @@ fn calendars_that_leap_ahead_again_and_again_expire_nothing() {
             .unwrap();
         wait_until("a snapshot from that month", || {
             // The nodes withhold each leap until an operator, whose clock is as wrong, accepts it.
-            _ = operator.reads(&["node", "accept-clocks"]);
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + months * MONTH;
+            let accept = format!("accept-clock?time_us={}", now * 1_000_000);
+            for node in NODES {
+                stage.http(node, "POST", &accept, &stage.token, b"");
+            }
             let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
             stage.run("post", letter);
             life().join("packs").exists() && files(&life().join("packs"), "").len() as u64 >= months

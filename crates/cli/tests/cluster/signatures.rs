@@ -311,6 +311,11 @@ fn a_receipt_that_a_restore_has_forged_harms_no_node() {
 
     assert_eq!(import("outdated").0, 200);
     // No limit would bound the tree of an import's value.
-    assert_eq!(import("typed").1, json!({"position": 1, "value": null}));
+    let omitted =
+        "the call ran under an earlier module, and the type of its value is no longer known";
+    assert_eq!(
+        import("typed").1,
+        json!({"position": 1, "value": null, "omitted": omitted})
+    );
     assert_eq!(statuses, [400, 400, 200]);
 }
