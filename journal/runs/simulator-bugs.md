@@ -540,3 +540,17 @@ This has the archive's fix, and not the fence's. Twenty failed, and none lost an
 | 1 | 41506438 | A forced election gives a seat in the directory to a node that had been retired two seconds before, and that node then exits. We guess that the winner chose the seats by an old listing. Not mended |
 | 5 | 41406198, 41600488, 41909382, 42007390, 42500874 | A random view has too many comparisons, as above |
 | 11 | 41100894, 41102156, 41503641, 41809699, 41900033, 41904439, 42008299, 42500145, 42609890, 42701005, 42808379 | Someone is left waiting. Not diagnosed |
+
+## 11,000 seeds at revision 6
+
+All 101 planted bugs were caught, both before and after the node was put in layers. At `7f3c79bb` 4 of 6,000 fresh seeds failed, and at `2b50d855` none of 5,000.
+New modules had reshuffled the seeds in between, so the causes were only hidden. Each was the simulator's, and none lost a write.
+
+| Seed at `7f3c79bb` | What happens |
+|---|---|
+| 1799420214875 | A voter is cut off for good while a joint change still needs it, which is beyond the model. Mended: such a fault no longer strikes where it is what leaves a world short |
+| 1799420216358 | After an accepted loss a destroying publish needs its nonce, and the simulated publisher sent none. Mended: it does so when the refusal was due |
+| 1799420216130 | Damage puts a founder back in its time alone. It sets its copy aside, as designed, but `may_drop` and `count_vote` know nothing of that. Not mended. The node's message wrongly said that a loss had been accepted |
+| 1799420217433 | A voter that has just become the only one proves a right snapshot from within the joint change. `may_be_proven` asks whether it was alone at that entry. Not mended |
+
+The last two seeds keep every other promise when those checks are excused.

@@ -229,7 +229,7 @@ const CORRUPT_INPUT: &str =
 const TIMER_FAILED: &str = "has failed on a timer, whose row is kept; see `reprise timers list`";
 const TIMERS_LOST: &str = "failed timers have been discarded for lack of room; mend the module, and retry or drop the rest";
 const SET_ASIDE: &str =
-    "a loss has been accepted, and what this node held is set aside in the files";
+    "the world has gone on without what this node held, which is set aside in the files";
 const DISPUTED: &str = "stopped: its copies have different hashes, and no two agree";
 
 fn two_histories(out: &mut fmt::Formatter<'_>, voters: &[String]) -> fmt::Result {

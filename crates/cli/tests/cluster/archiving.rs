@@ -157,7 +157,7 @@ fn calendars_that_leap_ahead_again_and_again_expire_nothing() {
             let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + months * MONTH;
             let accept = format!("accept-clock?time_us={}", now * 1_000_000);
             for node in NODES {
-                stage.http(node, "POST", &accept, &stage.token, b"");
+                _ = stage.http(node, "POST", &accept, &stage.token, b"");
             }
             let letter = json!({"recipient": "0".repeat(32), "text": "x".repeat(50_000)});
             stage.run("post", letter);
