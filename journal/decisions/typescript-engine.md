@@ -95,6 +95,9 @@ At the lower loads TypeScript's world thread was fully busy, and Rust's was not.
 
 2,500 players were all answered, but neither language met the 10 ms that a size needs in order to hold. Whether TypeScript holds 2,500 or 5,000 needs a quiet machine.
 
+[On a machine of its own](../runs/figures-at-revision-6.md), that guess about the target proved wrong: a transfer took 4.1 µs of the thread, which is 232,000 a second, and five runs of six had refusals.
+Rust's took 1.9 µs there, against 1.4 above, so that machine's cores are slower. 2,500 players held in the one run without stolen time, at a p99 of 9.9 ms.
+
 ## The glue is in C
 
 It builds rows from QuickJS's private shapes, takes blocks straight from the allocator, and is called from inside the loop. All of that is `static` in `quickjs.c`, and is inlined because the two are
