@@ -103,3 +103,28 @@ Each ran at 2b50d855, and at least once before.
 - **Tokens.** Eleven odd claims of worlds opened no other world. A fork stayed closed to patterns, and after a restore into a new cluster.
 - **PostgreSQL's protocol** refused 13 settings that would change what answers mean.
 - **Files.** `generate`, `build` and `cluster secrets` left a user's file alone.
+
+## After the fixes
+
+The check was repeated at 29538a99, once, on fresh seeds. Findings 1 and 3 were answered in code. Findings 2 and 4 were answered only by rewording RUN-16, TIME-2 and TIME-3, which now promise less, so their scripts were not run again.
+
+| What ran | Result |
+|---|---|
+| Finding 1's script, with one, two and three nodes that start wrong | Held, and all three raised the alarm |
+| The same with two, whose clocks are put right while the third node is down | **TIME-14 is broken** (5) |
+| Finding 3's script | Held. The import is refused, and the purchase stays |
+| A piecemeal import of another world's export into an empty table | **It stops after its first part** (6) |
+| The scripts for imports, clocks, PostgreSQL's protocol and files | Held |
+| Record 6011: 25 faults of every kind, and 40,539 requests | Held |
+| Record 6012: 19 faults, all of clocks, and 41,636 requests | Held |
+| The fault test, for 120 s each. `--rate 1000`: 8357010. `--fleet`: 8357020. `--operator`: 8357030. `--machines`: 8357040. `--lives`: 8357050 | All held, with 277,889 calls and 171 episodes. The longest wait was 6.9 s |
+
+5. **Finding 1 remains if a peer is down when the clock is put right (TIME-14).** Restart a node a day ahead, kill the third node after 6 s, put the clock right 3 s later, and start the third again. Do the same to a second node.
+   A leap of all three clocks for 2 s then fires the timer for twelve hours, with no alarm. `is_outvoted` is worked out afresh at every reading, from the peers that are up, so the node forgets that it was outvoted.
+6. **`import --piecemeal` no longer copies a stamped table into another world.** Of 50 rows in 2.5 MB, 20 went in, and the next was refused as "deleted since it was exported". Such rows may fill an empty table, but the first part has filled it.
+   Nothing is lost, and the error says how many rows went in. The manual advises `export --plain` for a copy.
+
+**The changed tests,** as far as 087f7c3f, were read by one who did not write them, and are as strict as before. Six of the cluster's, which cover each changed file, were run there and passed. Two things are taken on trust:
+
+- `log_much` relies on a refused import being logged, and does not assert it. It is so today: one of 2,000 rows with repeated keys added 431 kB to the archive.
+- The simulated publisher accepts `nonce_required` wherever the name may have been used before, without asking whether its publish destroys anything.
