@@ -128,3 +128,6 @@ The check was repeated at 29538a99, once, on fresh seeds. Findings 1 and 3 were 
 
 - `log_much` relies on a refused import being logged, and does not assert it. It is so today: one of 2,000 rows with repeated keys added 431 kB to the archive.
 - The simulated publisher accepts `nonce_required` wherever the name may have been used before, without asking whether its publish destroys anything.
+
+Finding 5 was then [mended](../decisions/vetting-the-calendar.md#a-wrong-start-that-was-put-right). Its script, finding 1's with two and three nodes, and that for clocks held afterwards, run by the mend's author.
+The records and the fault test above were not repeated for it. Finding 6 stands: the error names `--overwrite`, and the manual and the changelog say so.

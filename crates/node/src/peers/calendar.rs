@@ -57,7 +57,7 @@ pub(crate) struct VettedCalendar {
     greatest: Timestamp,
     window_ends_at: Moment,
     is_settled: bool,
-    /// Whether the lead that was last accepted was far ahead of most nodes' calendars.
+    /// Whether the lead that was last accepted was far ahead of half the calendars in reach, when any last were.
     is_outvoted: bool,
 }
 
@@ -99,11 +99,15 @@ impl VettedCalendar {
             if self.is_outvoted && self.accepted.since(lead(now)) > MAX_STEP {
                 // It has been put right, so what it read before is no evidence for a later leap.
                 (self.baseline, self.greatest) = (self.baseline.min(lead(now)), lead(now));
+                self.is_outvoted = false;
             }
             self.accepted = lead(now);
             self.greatest = self.greatest.max(self.accepted);
-            self.is_outvoted = most_agree(peers, |it| now.wall.since(it) > MAX_STEP);
-        } else if most_agree(peers, |it| now.wall.since(it) <= MAX_STEP) {
+            let (behind, nodes) = count(peers, |it| now.wall.since(it) > MAX_STEP);
+            if nodes > 1 {
+                self.is_outvoted = 2 * behind >= nodes;
+            }
+        } else if is_confirmed(now.wall, peers) {
             reached("node: peers confirm a calendar's leap");
             self.accept(now);
         }
@@ -133,14 +137,23 @@ fn lead(now: Now) -> Timestamp {
     now.wall - now.steady.since(Moment(0))
 }
 
-/// Whether a majority of the nodes have settled on a time that agrees. This one counts as a node that does not.
-fn most_agree(peers: impl Iterator<Item = Reading>, agrees: impl Fn(Timestamp) -> bool) -> bool {
+/// Whether a majority of the nodes, among which this one does not agree, already read about this time.
+fn is_confirmed(time: Timestamp, peers: impl Iterator<Item = Reading>) -> bool {
+    let (agreeing, nodes) = count(peers, |it| time.since(it) <= MAX_STEP);
+    agreeing > nodes / 2
+}
+
+/// How many peers have settled on a time that agrees, and how many nodes there are with this one.
+fn count(
+    peers: impl Iterator<Item = Reading>,
+    agrees: impl Fn(Timestamp) -> bool,
+) -> (usize, usize) {
     let (mut nodes, mut agreeing) = (1, 0);
     for peer in peers {
         nodes += 1;
         agreeing += usize::from(peer.is_settled && agrees(peer.time));
     }
-    agreeing > nodes / 2
+    (agreeing, nodes)
 }
 
 #[cfg(test)]
@@ -257,10 +270,14 @@ mod tests {
 
     #[test]
     fn a_calendar_that_was_alone_in_being_ahead_may_not_leap_there_again() {
-        let mut node = Node::settled(DAY);
-        node.peers = vec![(0, true), (0, true)];
-        assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
-        assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
+        for (peers_at_first, peers_later) in [(2, 2), (2, 1), (2, 0), (1, 1), (1, 0)] {
+            let mut node = Node::settled(DAY);
+            node.peers = vec![(0, true); peers_at_first];
+            node.run(2, DAY);
+            node.peers.truncate(peers_later);
+            assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
+            assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
+        }
     }
 
     #[test]
