@@ -129,5 +129,9 @@ The check was repeated at 29538a99, once, on fresh seeds. Findings 1 and 3 were 
 - `log_much` relies on a refused import being logged, and does not assert it. It is so today: one of 2,000 rows with repeated keys added 431 kB to the archive.
 - The simulated publisher accepts `nonce_required` wherever the name may have been used before, without asking whether its publish destroys anything.
 
-Finding 5 was then [mended](../decisions/vetting-the-calendar.md#a-wrong-start-that-was-put-right). Its script, finding 1's with two and three nodes, and that for clocks held afterwards, run by the mend's author.
-The records and the fault test above were not repeated for it. Finding 6 stands: the error names `--overwrite`, and the manual and the changelog say so.
+Finding 5 was then [mended](../decisions/vetting-the-calendar.md#a-wrong-start-that-was-put-right), and the check was repeated at bc6ecca8, once, on fresh seeds.
+Record 6013 (22 faults of every kind, 35,878 requests) and record 6014 (21 faults of clocks, 40,171 requests) held. So did the fault test, for 90 s each, with 205,790 calls, 130 episodes and a longest wait of 6.9 s
+(`--rate 1000`: 8359010, `--fleet`: 8359020, `--operator`: 8359030, `--machines`: 8359040, `--lives`: 8359050). Finding 5's script held, also with the third node paused and with both peers down.
+**TIME-14 is still broken if a peer has just restarted (finding 7).** Restart a node a day ahead, restart the third node after 6 s, and put the clock right 2 s later. Do the same to a second node.
+A leap of all three clocks for 2 s then fires the timer for twelve hours, with no alarm. By the code, a peer that has not yet settled counts among the nodes but never as behind, so for those 4 s it clears `is_outvoted`.
+Finding 6 stands: the error names `--overwrite`, and the manual and the changelog say so.
