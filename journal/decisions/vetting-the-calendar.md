@@ -59,6 +59,7 @@ Each of the two had settled on the wrong lead, and kept it as a place to which i
 The first mend lowered the bar whenever a calendar fell to where most peers were. That would have sent an operator to a cluster whose clocks had all been behind for a moment.
 So the bar is lowered only by a calendar that was outvoted just before it fell. If all fall together, only the last few see that, and the others confirm their return.
 A second reader broke that by taking the third node down meanwhile, which left no majority to outvote anyone. So a tie now outvotes too, and the verdict stands while no peer is in reach.
+The next check restarted the third node instead. Its unsettled calendar counted as a node but not as a vote, which undid the tie. So only settled calendars are counted.
 At worst that withholds an honest return until the peers confirm it, which can be undone.
 A node that had no peers at all while it was wrong still keeps its old bar for up to two hours.
 

@@ -135,3 +135,5 @@ Record 6013 (22 faults of every kind, 35,878 requests) and record 6014 (21 fault
 **TIME-14 is still broken if a peer has just restarted (finding 7).** Restart a node a day ahead, restart the third node after 6 s, and put the clock right 2 s later. Do the same to a second node.
 A leap of all three clocks for 2 s then fires the timer for twelve hours, with no alarm. By the code, a peer that has not yet settled counts among the nodes but never as behind, so for those 4 s it clears `is_outvoted`.
 Finding 6 stands: the error names `--overwrite`, and the manual and the changelog say so.
+
+Finding 7 was then mended by counting only settled peers. The author of the mend ran the scripts of findings 1, 5 and 7 and that for clocks, and they held. The records and the fault test were not repeated after it.

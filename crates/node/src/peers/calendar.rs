@@ -57,7 +57,7 @@ pub(crate) struct VettedCalendar {
     greatest: Timestamp,
     window_ends_at: Moment,
     is_settled: bool,
-    /// Whether the lead that was last accepted was far ahead of half the calendars in reach, when any last were.
+    /// Whether the lead that was last accepted was far ahead of half the settled calendars in reach, when any last were.
     is_outvoted: bool,
 }
 
@@ -103,7 +103,8 @@ impl VettedCalendar {
             }
             self.accepted = lead(now);
             self.greatest = self.greatest.max(self.accepted);
-            let (behind, nodes) = count(peers, |it| now.wall.since(it) > MAX_STEP);
+            let settled = peers.filter(|it| it.is_settled);
+            let (behind, nodes) = count(settled, |it| now.wall.since(it) > MAX_STEP);
             if nodes > 1 {
                 self.is_outvoted = 2 * behind >= nodes;
             }
@@ -275,6 +276,8 @@ mod tests {
             node.peers = vec![(0, true); peers_at_first];
             node.run(2, DAY);
             node.peers.truncate(peers_later);
+            // A peer that has just started has no say.
+            node.peers.push((0, false));
             assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
             assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
         }
