@@ -176,6 +176,7 @@ Those that are still open are in the [known issues](../../KNOWN-ISSUES.md).
 | [N47](fleet/N47-drain-to-one-voter.md) | A cluster that was still growing could be drained to one voter |
 | [N83](fleet/N83-a-repair-does-not-end.md) | A node whose empty disk stalled never said so, and held up a repair for ever |
 | [N106](fleet/N106-revision-by-a-wrong-directory.md) | A wrong copy of the directory can raise a world's revision too soon |
+| [N107](fleet/N107-a-full-node-turns-a-returning-player-away.md) | A full node turns a returning player away |
 | [P1](fleet/P1-forgotten-request.md) | A request to a node that had just started was forgotten |
 | [P6](fleet/P6-repair-never-ends.md) | A repair onto a stalled disk, or across a cut link, never ended |
 | [P7](fleet/P7-two-full-disks.md) | Two full disks gave the wrong error |

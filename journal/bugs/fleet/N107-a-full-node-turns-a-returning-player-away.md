@@ -1,0 +1,13 @@
+# N107: a full node turns a returning player away
+
+Open. It has no test of its own yet.
+
+**How it showed.** `archive_loans::a_primary_that_is_killed_once_it_has_let_go_of_its_state_begins_again` failed once in a whole run of the tests, whose output was lost, and then in 2 of 129 runs beside a build.
+In both of those a player's client ended with `forbidden`, "a node that holds this world is nearly full", and so did not know the outcome of its last call. The test stopped there, before it compared the tallies.
+
+**The likely cause,** from the code alone. The test's world is larger than its small node allows, so it is capped, and it is out of service for over ten seconds.
+A player whose presence lapses meanwhile must run the connect reducer again. That adds rows, the cap refuses them, and a failed connect reducer is `forbidden`, which no client retries.
+Timers and disconnects may go a little beyond a cap, and connects may not.
+
+**What might mend it.** A connect that fails for lack of room could get an error that clients retry, or a returning session could have the leeway that its disconnect had. Neither was tried.
+Whether efa92482 does the same was not measured. The test is unchanged.
