@@ -126,7 +126,8 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     /// In place of that: the rows do not allow for the view's query at this place.
     Spoilt(usize, Error),
-    Inspected(Position, Hashes, QuotaUsage),
+    /// The number is that of the clients on all nodes.
+    Inspected(Position, Hashes, QuotaUsage, usize),
     /// The copy has run what lies after `since` and up to `position`, and can have no other lines.
     Logs {
         since: Position,

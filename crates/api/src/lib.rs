@@ -358,9 +358,10 @@ impl Api<'_> {
                 self.fail(pending.requester, error)
             }
             (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
-            (Done::Inspected(position, hashes, room), _) => {
+            (Done::Inspected(position, hashes, room, clients), _) => {
                 let state = Some((position, hashes, room));
-                let status = self.describe_copy(pending.world, pending.caller, state);
+                let mut status = self.describe_copy(pending.world, pending.caller, state);
+                status["clients"] = pending.caller.is_owner().then_some(clients).into();
                 self.respond(pending.requester, Ok(status));
             }
             (

@@ -86,7 +86,7 @@ impl Api<'_> {
         }
         // The world will check this too, but only once every copy has compiled the module.
         let consent = pending
-            .plan(live, &publication.destroy)
+            .plan(live, &publication.destroy, revision)
             .and_then(|(plan, _)| {
                 let consent = plan.check_consent(&publication.destroy, revision);
                 consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
@@ -172,6 +172,7 @@ impl PendingRequest {
         &self,
         live: Option<&Catalog>,
         consents: &[String],
+        revision: Revision,
     ) -> Result<(Plan, Vec<String>), Error> {
         let module = self.compiled.as_ref().expect("a publish is compiled first");
         let refuse = |problem| ErrorCode::BadModule.because(problem);
@@ -181,7 +182,7 @@ impl PendingRequest {
         let unused = reviewed.transpose().map_err(refuse)?.unwrap_or_default();
 
         let old = live.map(|it| it.schema().clone()).unwrap_or_default();
-        let plan = Plan::new(old, module.schema().clone(), module.heritage());
+        let plan = Plan::at(revision, old, module.schema().clone(), module.heritage());
         Ok((plan.map_err(refuse)?, unused))
     }
 
@@ -192,7 +193,7 @@ impl PendingRequest {
         revision: Revision,
         nonce: Option<String>,
     ) -> Stepped {
-        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live, consents)?);
+        let (is_new, (plan, unused)) = (live.is_none(), self.plan(live, consents, revision)?);
         let mut steps = if is_new {
             Vec::new()
         } else {

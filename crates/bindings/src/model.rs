@@ -29,6 +29,8 @@ struct Shape {
     is_plain: bool,
     /// What a variant's class calls its payload, which in C# no variant may be called.
     payload: String,
+    /// The variant that stands for those which the module gains later.
+    unrecognized: String,
 }
 
 /// A field, a column, a variant or a parameter.
@@ -171,8 +173,13 @@ impl Speller<'_> {
         while is_taken(&payload) {
             payload.push('_');
         }
+        let mut unrecognized = "Unrecognized".to_owned();
+        while is_taken(&unrecognized) || unrecognized == *name {
+            unrecognized.push('_');
+        }
         Shape {
             payload,
+            unrecognized,
             name: name.to_owned(),
             is_plain: members.iter().all(|member| member.is_unit),
             members,

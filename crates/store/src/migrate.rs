@@ -354,10 +354,10 @@ fn convert<E>(
             return Ok(work_us);
         }
         None if descent.keeps_rows => out.extend_from_slice(row),
-        None => upgrade::reshape(
+        None => descent.reshape(
             out,
-            &descent.columns,
-            &plan.old.table(descent.from).columns,
+            plan.old.table(descent.from),
+            plan.new.table(table),
             row,
         ),
     }

@@ -126,6 +126,8 @@ features! {
     reviews_upgrade_declarations: 6,
     /// A column that a migration function reads may be dropped without consent to destroy it.
     migrations_consume_columns: 6,
+    /// A number may become wider, and a struct may gain optional fields, without a migration function.
+    upgrades_widen_columns: 6,
 
     // The directory.
 

@@ -10,6 +10,7 @@ mod data;
 mod decoder;
 mod error;
 mod escape;
+pub mod evolution;
 pub mod failed_timers;
 mod features;
 mod guarded;

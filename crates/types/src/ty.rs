@@ -65,7 +65,7 @@ impl Type {
     /// Nothing, in no bytes.
     pub const UNIT: Self = Self::Struct(Vec::new());
 
-    const SCALARS: [(Self, &str); 16] = [
+    pub(crate) const SCALARS: [(Self, &str); 16] = [
         (Self::Bool, "bool"),
         (Self::U8, "u8"),
         (Self::U16, "u16"),

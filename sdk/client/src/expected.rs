@@ -1,8 +1,18 @@
 //! The tables and reducers that generated bindings were built for, and whether a world still has them.
 //!
-//! They are matched by name, so a game goes on working when its world gains new ones, or new columns.
+//! They are matched by name, so a game goes on working when its world gains new ones, or their types grow.
 
-use reprise_types::{Error, ErrorCode, Field, Schema, Table};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reprise_types::evolution::{can_read, can_widen, parse_type, project, widen};
+use reprise_types::{Bytes, Error, ErrorCode, Field, Reader, Reducer, Schema, Table, Type};
+
+/// Ends the variants of an enum for which the bindings can hold others too.
+const MORE_VARIANTS: &str = " | ..";
+
+/// Each reducer that is not as the bindings know it, with the way to call it or the reason why there is none.
+pub(crate) type ChangedReducers = BTreeMap<&'static str, Result<Arc<Adapter>, Error>>;
 
 /// What a game relies on. Types are in the words of [`Type`](reprise_types::Type)'s `Display`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,20 +43,76 @@ impl Expected {
         })
     }
 
-    /// The reducers that must not be called under this schema, and why.
-    pub(crate) fn misfits(&self, schema: &Schema) -> Vec<(&'static str, Error)> {
-        let misfit = |&(name, expected): &(&'static str, &str)| {
-            let found = (schema.reducer_id(name)).map(|id| schema.reducer(id).signature());
-            Some((name, compare(name, expected, found).err()?))
+    pub(crate) fn changed_reducers(&self, schema: &Schema) -> ChangedReducers {
+        let changed = |&(name, expected): &(&'static str, &str)| {
+            let live = schema.reducer_id(name).map(|id| schema.reducer(id));
+            let misfit = compare(name, expected, live.map(Reducer::signature)).err()?;
+            let adapter = live.and_then(|it| Adapter::new(expected, it));
+            Some((name, adapter.map(Arc::new).ok_or(misfit)))
         };
-        self.reducers.iter().filter_map(misfit).collect()
+        self.reducers.iter().filter_map(changed).collect()
     }
+}
+
+/// Translates the calls of a reducer whose types have grown since the bindings were written.
+#[derive(Debug)]
+pub(crate) struct Adapter {
+    known_parameters: Type,
+    known_result: Type,
+    parameters: Type,
+    result: Type,
+}
+
+impl Adapter {
+    fn new(signature: &str, live: &Reducer) -> Option<Self> {
+        let (takes, returns) = signature.split_once(" -> ")?;
+        let (known_parameters, known_result) = (growable(takes)?, growable(returns)?);
+        let (parameters, result) = (Type::Struct(live.parameters.clone()), live.returns.clone());
+        let fits = can_widen(&known_parameters, &parameters) && can_read(&known_result, &result);
+        fits.then_some(Self {
+            known_parameters,
+            known_result,
+            parameters,
+            result,
+        })
+    }
+
+    pub(crate) fn arguments(&self, packed: &[u8]) -> Result<Bytes, Error> {
+        let (mut reader, mut out) = (Reader::new(packed), Vec::new());
+        widen(
+            &self.known_parameters,
+            &self.parameters,
+            &mut reader,
+            &mut out,
+        )
+        .and_then(|()| reader.finish())
+        .map_err(|problem| ErrorCode::BadArguments.because(problem.0))?;
+        Ok(out.into())
+    }
+
+    pub(crate) fn result(&self, packed: &[u8]) -> Option<Bytes> {
+        let (mut reader, mut out) = (Reader::new(packed), Vec::new());
+        project(&self.known_result, &self.result, &mut reader, &mut out).ok()?;
+        reader.finish().ok().map(|()| out.into())
+    }
+}
+
+/// The type that bindings describe, unless it has an enum with no room for an unrecognized variant.
+pub(crate) fn growable(description: &str) -> Option<Type> {
+    let has_room = description.contains(MORE_VARIANTS) || !description.contains('(');
+    parse_type(&description.replace(MORE_VARIANTS, "")).filter(|_| has_room)
 }
 
 impl Shape {
     /// Where each of its columns is among these.
     pub(crate) fn places_in(&self, live: &[Field]) -> Result<Vec<usize>, Error> {
-        let place = |&(name, ty): &(&str, &str)| place_in(self.table, name, ty, live);
+        let place = |&(name, ty): &(&str, &str)| {
+            let has_grown = |it: &Field| {
+                it.name == name && growable(ty).is_some_and(|known| can_read(&known, &it.ty))
+            };
+            place_in(self.table, name, ty, live)
+                .or_else(|misfit| live.iter().position(has_grown).ok_or(misfit))
+        };
         self.columns.iter().map(place).collect()
     }
 }
@@ -73,6 +139,7 @@ fn check_key<'a>(expected: impl Iterator<Item = &'a str>, live: &Table) -> Resul
 }
 
 fn compare(name: &str, expected: &str, found: Option<String>) -> Result<(), Error> {
+    let expected = expected.replace(MORE_VARIANTS, "");
     match found.as_deref().unwrap_or("gone") {
         found if found == expected => Ok(()),
         found => Err(ErrorCode::OutdatedClient.because(format!(

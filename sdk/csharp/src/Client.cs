@@ -133,26 +133,27 @@ namespace Reprise
         public Call<T> Call<T>(string reducer, string signature, Writer arguments, Func<Reader, T> read)
         {
             var call = new Call<T>(callbacks);
-            session.Calls.Add(new Invocation
+            var invocation = new Invocation
             {
                 Problem = arguments.Problem,
                 Reducer = reducer,
                 Signature = signature,
                 Arguments = arguments.ToArray(),
                 Deadline = session.Now + (CallTimeout?.TotalMilliseconds ?? double.PositiveInfinity),
-                Settle = verdict => callbacks.Add(() => call.Settle(Unpack(verdict, read))),
-            });
+            };
+            invocation.Settle = verdict => callbacks.Add(() => call.Settle(Unpack(invocation, verdict, read)));
+            session.Calls.Add(invocation);
             session.SendRequests();
             return call;
         }
 
         /// <summary>A result that cannot be read still settles its call.</summary>
-        private static Verdict<T> Unpack<T>(Verdict<byte[]> verdict, Func<Reader, T> read)
+        private static Verdict<T> Unpack<T>(Invocation call, Verdict<byte[]> verdict, Func<Reader, T> read)
         {
             if (verdict.Error != null) return new Verdict<T>(verdict.Outcome, verdict.Error, verdict.Position);
-            var reader = new Reader(verdict.Value);
             try
             {
+                var reader = new Reader(call.TranslateResult(verdict.Value));
                 var value = read(reader);
                 if (reader.IsAtEnd) return new Verdict<T>(verdict.Outcome, null, verdict.Position, value);
             }

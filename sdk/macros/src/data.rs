@@ -70,37 +70,55 @@ fn for_struct(fields: &Fields) -> Bodies {
 }
 
 fn for_enum(name: &Ident, item: &DataEnum) -> Result<Bodies> {
-    if !(1..=MAX_VARIANTS).contains(&item.variants.len()) {
+    let (others, known): (Vec<_>, Vec<_>) = item.variants.iter().partition(|it| is_catch_all(it));
+    if !(1..=MAX_VARIANTS).contains(&known.len()) {
         let message = format!("an enum needs between 1 and {MAX_VARIANTS} variants");
         return Err(Error::new(name.span(), message));
     }
     let each = |write: fn(&Fields) -> TokenStream| -> Vec<_> {
-        item.variants.iter().map(|it| write(&it.fields)).collect()
+        known.iter().map(|it| write(&it.fields)).collect()
     };
     let (types, patterns, packs, unpacks) = (each(ty), each(pattern), each(pack), each(unpack));
-    let variants: Vec<_> = item.variants.iter().map(|it| &it.ident).collect();
+    let variants: Vec<_> = known.iter().map(|it| &it.ident).collect();
     let names = variants.iter().map(|it| plain_name(it));
     let tags: Vec<_> = (0..=u8::MAX).take(variants.len()).collect();
+    let other = others.first().map(|it| &it.ident);
+    let pack_other = other.map(|it| quote! { Self::#it(number) => out.push(*number), });
+    let unpack_other = other.map_or_else(
+        || quote! { _ => ::std::result::Result::Err(__types::Malformed("an enum has no such variant")), },
+        |it| quote! { number => ::std::result::Result::Ok(Self::#it(number)), },
+    );
 
     Ok(Bodies {
         ty: quote! { __types::Type::Enum(::std::vec![#(__types::Field::new(#names, #types)),*]) },
         pack: quote! {
-            match self { #(Self::#variants #patterns => { out.push(#tags); #packs })* }
+            match self { #(Self::#variants #patterns => { out.push(#tags); #packs })* #pack_other }
         },
         unpack: quote! {
             match reader.byte()? {
                 #(#tags => ::std::result::Result::Ok(Self::#variants #unpacks),)*
-                _ => ::std::result::Result::Err(__types::Malformed("an enum has no such variant")),
+                #unpack_other
             }
         },
     })
+}
+
+/// Bindings mark with `#[data(other)]` the variant that holds the number of any which they do not know.
+fn is_catch_all(variant: &syn::Variant) -> bool {
+    let mut options = variant.attrs.iter().filter(|it| it.path().is_ident("data"));
+    options.any(|it| it.parse_args::<Ident>().is_ok_and(|word| word == "other"))
 }
 
 /// Implements `KeyPart` for the types whose packed form has an order.
 fn key_part(input: &DeriveInput) -> Option<TokenStream> {
     let (bound, body) = match &input.data {
         _ if !input.generics.params.is_empty() => return None,
-        syn::Data::Enum(item) if item.variants.iter().all(|it| it.fields.is_empty()) => {
+        syn::Data::Enum(item)
+            if item
+                .variants
+                .iter()
+                .all(|it| it.fields.is_empty() || is_catch_all(it)) =>
+        {
             (None, quote! { __types::Data::pack(self, out) })
         }
         syn::Data::Struct(item) => {

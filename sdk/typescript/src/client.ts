@@ -10,6 +10,7 @@ import type { Update } from "./session/view.js";
 import type { Unsubscribe } from "./signal.js";
 import { Events, type LiveResult, Table } from "./tables.js";
 import { Reader, Writer } from "./wire/bytes.js";
+import { canCall } from "./wire/evolution.js";
 import type { Freshness, Rows } from "./wire/messages.js";
 import { isUnit, type ReducerSchema, type Schema, signature } from "./wire/schema.js";
 import { type Fields, pack, unpack } from "./wire/values.js";
@@ -195,7 +196,8 @@ export class Client {
   #findReducer(name: string, expected: string | undefined): ReducerSchema | RepriseError {
     const reducer = this.schema.reducers.find((it) => it.name === name);
     const found = reducer ? signature(reducer) : "gone";
-    if (expected !== undefined && found !== expected) return outdated(name, expected, found);
+    if (expected !== undefined && found !== expected && !(reducer && canCall(expected, reducer))) {
+return outdated(name, expected, found);}
     return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
   }
 

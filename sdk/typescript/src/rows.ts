@@ -3,6 +3,7 @@
 import { badArguments, mention, RepriseError } from "./errors.js";
 import { valueText } from "./matching.js";
 import { Signal } from "./signal.js";
+import { canRead } from "./wire/evolution.js";
 import { describe, type Field, type TableSchema } from "./wire/schema.js";
 import { type Fields, isRecord, isSame } from "./wire/values.js";
 
@@ -77,7 +78,8 @@ export class RowSet {
     for (const [name, expected] of Object.entries(this.expected)) {
       const column = columns.find((it) => it.name === name);
       const found = column ? describe(column.type) : "gone";
-      if (found !== expected) throw outdated(`${this.name}.${name}`, expected, found);
+      if (found === expected || (column && canRead(expected, column.type))) continue;
+      throw outdated(`${this.name}.${name}`, expected, found);
     }
   }
 

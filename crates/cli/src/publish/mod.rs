@@ -1,5 +1,6 @@
 //! `reprise publish`: a module goes to one world, or to many in stages.
 
+mod clients;
 mod plan;
 mod stages;
 mod upgrade;
@@ -34,6 +35,9 @@ pub(crate) struct Publish {
     /// Go ahead although the plan drops tables or columns, and their data
     #[arg(long)]
     destroy: bool,
+    /// Go ahead without asking, although connected clients that have not been rebuilt may be closed
+    #[arg(long)]
+    break_clients: bool,
     /// Go ahead although this migration function, or the `was` that gives this name, does nothing
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = path_step)]
     allow_unused: Vec<String>,
@@ -81,6 +85,9 @@ impl Publish {
         plans
             .iter()
             .try_for_each(|plan| plan.check_consent(self.destroy))?;
+        if !self.break_clients {
+            clients::confirm(&plans)?;
+        }
 
         if let [only] = &plans[..] {
             let position = release.carry_out(only, &output.spinner("publishing"))?;

@@ -23,7 +23,7 @@ pub(crate) struct Plan {
 pub(super) struct Step {
     text: String,
     destroys: Option<String>,
-    breaks_clients: bool,
+    pub(super) breaks_clients: bool,
 }
 
 impl Plan {

@@ -89,7 +89,8 @@ impl Running {
 
     fn inspect(&self) -> Done {
         let world = &self.world;
-        Done::Inspected(world.position(), world.hashes(), world.room())
+        let clients = world.attached_processes().map(|(.., count)| count).sum();
+        Done::Inspected(world.position(), world.hashes(), world.room(), clients)
     }
 
     fn permit(

@@ -35,6 +35,8 @@ struct Heir {
     keeps_cover: bool,
     /// Whether it has the same number and definition, and each column is the one that it was.
     is_untouched: bool,
+    /// Whether an enum in one of its columns has gained variants.
+    has_grown: bool,
 }
 
 impl Passage {
@@ -63,6 +65,7 @@ impl Passage {
             let is_same = (&old.name, &old.visibility) == (&new.name, &new.visibility)
                 && old_key.eq(key(new).unwrap_or_default().into_iter().map(Some))
                 && descent.function.is_none()
+                && !descent.widens
                 && (!is_written(id) || probe::planted("carry-written-view"));
             // Every client is told the sources, so they may not give away a private default.
             let is_secret = new.visibility == Visibility::Private && !descent.keeps_rows;
@@ -70,7 +73,12 @@ impl Passage {
             let sources = sources.collect();
             let is_unmoved = (0..).zip(&places).all(|(was, &is)| is == Some(was));
             let is_untouched = id == from && old == new && keeps_cover && is_unmoved;
+            let has_grown =
+                old.columns.iter().zip(&places).any(|(was, is)| {
+                    is.is_some_and(|it| new.columns[usize::from(it)].ty != was.ty)
+                });
             (is_same && !is_secret).then_some(Heir {
+                has_grown,
                 is_untouched,
                 id,
                 places,
@@ -164,6 +172,8 @@ impl Passage {
         };
         let heir = self.heir(query.table())?;
         let form = match query.form() {
+            // A client reads such rows by the types that it was given with them, which lack any new variant.
+            Some(_) if heir.has_grown => return None,
             Some(form) => Some(form.with_columns(|column| heir.column(column))?),
             None => None,
         };

@@ -186,3 +186,17 @@ fn a_join_under_a_rule_carries_on_as_a_subquery_if_its_column_is_no_longer_uniqu
     assert_eq!(told(&game.advance(), feed), ["put 1"]);
     assert_eq!(game.watch(ANN, sql), feed);
 }
+
+#[test]
+fn a_new_variant_ends_only_the_feeds_whose_rows_have_types_of_their_own() {
+    let (mut game, mut new) = (Game::with_crowd(30), schema());
+    let named = game.watch(ANN, "SELECT id, kind FROM item");
+    game.watch(ANN, "SELECT * FROM item");
+    for column in &mut table(&mut new, "item").columns {
+        if let Type::Enum(variants) = &mut column.ty {
+            variants.push(Field::new("Potion", Type::UNIT));
+        }
+    }
+
+    assert_eq!(carry_over(&mut game, new), [named]);
+}

@@ -4,8 +4,10 @@
 use std::sync::Arc;
 
 use super::{Heritage, Source};
+use crate::evolution::{can_widen, widen};
 use crate::{
-    Field, IndexId, Reducer, ReducerId, Schema, Table, TableId, TableKind, Trigger, Type, row,
+    Features, Field, IndexId, Reader, Reducer, ReducerId, Revision, Schema, Table, TableId,
+    TableKind, Trigger, Type, row,
 };
 
 /// How the tables of one schema become those of another.
@@ -32,13 +34,25 @@ pub struct Descent {
     pub read: Vec<u16>,
     /// Whether the rows need nothing done to their bytes.
     pub keeps_rows: bool,
+    /// Whether some column's values are packed anew as a wider type, with no function.
+    pub widens: bool,
     /// For each new index, the old one that already holds its entries.
     pub indexes: Vec<Option<IndexId>>,
 }
 
 impl Plan {
-    /// Both schemas must have passed their checks.
+    /// The plan under the newest revision.
     pub fn new(old: Arc<Schema>, new: Arc<Schema>, heritage: &[Heritage]) -> Result<Self, String> {
+        Self::at(Revision::NEWEST, old, new, heritage)
+    }
+
+    /// The plan for a world at `revision`. Both schemas must have passed their checks.
+    pub fn at(
+        revision: Revision,
+        old: Arc<Schema>,
+        new: Arc<Schema>,
+        heritage: &[Heritage],
+    ) -> Result<Self, String> {
         let silent = Heritage::default();
         let said_of = |table: &Table| {
             let said = heritage.iter().find(|it| it.table == table.name);
@@ -48,7 +62,7 @@ impl Plan {
             let Some(from) = ancestor else {
                 return Ok(None);
             };
-            match Descent::new(from, old.table(from), table, said_of(table), &new) {
+            match Descent::new(from, old.table(from), table, said_of(table), &new, revision) {
                 // There are no old events to convert.
                 Err(_) if !is_stored(table) => Ok(None),
                 Err(problem) => Err(format!("table `{}`: {problem}", table.name)),
@@ -80,12 +94,11 @@ impl Descent {
         new: &Table,
         heritage: &Heritage,
         schema: &Schema,
+        revision: Revision,
     ) -> Result<Self, String> {
         let function = find_function(old, new, schema);
         let columns = sources(old, new, heritage)?;
-        if function.is_none() {
-            check_types(old, new, &columns)?;
-        }
+        let widens = function.is_none() && check_types(old, new, &columns, revision)?;
         if let Some(place) = new.auto_increment.map(usize::from)
             && old.auto_increment.map(Source::Column).as_ref() != Some(&columns[place])
         {
@@ -105,7 +118,7 @@ impl Descent {
             .collect();
 
         let unmoved = (0..old.columns.len() as u16).map(Source::Column);
-        let keeps_rows = function.is_none() && columns.iter().cloned().eq(unmoved);
+        let keeps_rows = function.is_none() && !widens && columns.iter().cloned().eq(unmoved);
         // Every index names its rows by their primary keys.
         let kept = |index| {
             let has_key = keeps_rows && old.index_like(new, IndexId::PRIMARY).is_some();
@@ -118,7 +131,26 @@ impl Descent {
             function,
             read,
             keeps_rows,
+            widens,
         })
+    }
+
+    /// Appends what a checked row of `old` becomes, where there is no function.
+    pub fn reshape(&self, out: &mut Vec<u8>, old: &Table, new: &Table, row: &[u8]) {
+        if !self.widens {
+            return super::reshape(out, &self.columns, &old.columns, row);
+        }
+        let values = row::Located::new(&old.columns, row);
+        for (source, column) in self.columns.iter().zip(&new.columns) {
+            match *source {
+                Source::Value(ref value) => out.extend_from_slice(value),
+                Source::Column(place) => {
+                    let before = &old.columns[usize::from(place)].ty;
+                    let value = &mut Reader::new(values.column(place));
+                    widen(before, &column.ty, value, out).expect("the row was checked");
+                }
+            }
+        }
     }
 
     /// The new place of an old column, unless it is dropped.
@@ -220,12 +252,23 @@ fn sources(old: &Table, new: &Table, heritage: &Heritage) -> Result<Vec<Source>,
     new.columns.iter().zip(ancestors).map(source).collect()
 }
 
-fn check_types(old: &Table, new: &Table, sources: &[Source]) -> Result<(), String> {
+/// Returns whether any column must be widened.
+fn check_types(
+    old: &Table,
+    new: &Table,
+    sources: &[Source],
+    revision: Revision,
+) -> Result<bool, String> {
+    let mut widens = false;
     for (Field { name, ty }, source) in new.columns.iter().zip(sources) {
         if let Source::Column(place) = source
             && let before = &old.columns[usize::from(*place)].ty
             && !is_within(before, ty)
         {
+            if Features::at(revision).upgrades_widen_columns && can_widen(before, ty) {
+                widens = true;
+                continue;
+            }
             let row = Type::Struct(old.columns.clone());
             return Err(format!(
                 "`{name}` changes from {before} to {ty}; add a `#[migration]` function that takes \
@@ -233,7 +276,7 @@ fn check_types(old: &Table, new: &Table, sources: &[Source]) -> Result<(), Strin
             ));
         }
     }
-    Ok(())
+    Ok(widens)
 }
 
 /// Whether every packed value of one type means the same in the other, which it does if enums have

@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
+use crate::evolution::{can_call, can_read};
 use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value};
 
 /// One thing that an upgrade does.
@@ -126,8 +127,10 @@ impl Plan {
                 Some(new) if signature(old) != signature(new) => "change the signature of",
                 Some(_) => continue,
             };
+            let still_fits =
+                new.is_some_and(|new| new.trigger == old.trigger && can_call(old, new));
             steps.push(Step {
-                breaks_clients: is_called(old),
+                breaks_clients: is_called(old) && !still_fits,
                 ..Step::harmless(format!("{verb} reducer `{}`", old.name))
             });
         }
@@ -181,7 +184,10 @@ fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<
         }
         if before.ty != *ty {
             let text = format!("change column `{name}` from {} to {ty}", before.ty);
-            steps.push(Step::breaking(text));
+            steps.push(Step {
+                breaks_clients: !can_read(&before.ty, ty),
+                ..Step::harmless(text)
+            });
         }
     }
 }

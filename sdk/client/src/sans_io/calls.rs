@@ -5,6 +5,7 @@
 //! run, including one that is still on its way through a node that the client has left.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use reprise_types::input::Invocation;
 use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_NAME_BYTES, MAX_UNSETTLED_CALLS};
@@ -15,6 +16,7 @@ use reprise_types::{
 
 use super::verdicts::{Held, Verdicts};
 use super::{Outbox, View, pause_after};
+use crate::expected::{Adapter, ChangedReducers};
 use crate::limits::MAX_QUEUED_CALLS;
 use crate::{Event, Verdict};
 
@@ -29,7 +31,7 @@ pub(super) struct Calls {
     /// When to send the current link each withdrawal that is not on its way.
     withdrawals: BTreeSet<(Moment, Sequence)>,
     /// The reducers that are no longer what their arguments would be packed for.
-    barred: Vec<(&'static str, Error)>,
+    changed: ChangedReducers,
     /// Each reducer's, in the newest schema that a node has sent.
     signatures: Option<BTreeMap<String, Signature>>,
 }
@@ -40,6 +42,8 @@ struct Call {
     invocation: Invocation,
     /// What it was packed for. `None` until the client has been told of its reducer.
     signature: Option<Signature>,
+    /// What translated its arguments, and so must translate its result.
+    adapter: Option<Arc<Adapter>>,
     deadline: Option<Moment>,
     stage: Stage,
 }
@@ -68,25 +72,35 @@ impl Calls {
         let (name, signature) = invocation.target();
         let signature = signature.or_else(|| self.signatures.as_ref()?.get(name).copied());
         invocation.reducer.truncate(name.len());
-        if let Err(error) = self.admit(&invocation, signature) {
+        let adapter = self
+            .changed
+            .get(&*invocation.reducer)
+            .and_then(|it| it.clone().ok());
+        let adapted = adapter.iter().try_for_each(|it| {
+            it.arguments(&invocation.arguments)
+                .map(|packed| invocation.arguments = packed)
+        });
+        let unsent = Call {
+            invocation,
+            signature,
+            adapter,
+            deadline,
+            stage: Stage::Unsent,
+        };
+        if let Err(error) = adapted.and_then(|()| self.admit(&unsent)) {
             let verdict = Verdict::Refused(error);
             outbox.tell(Event::Settled { call, verdict });
             return call;
         }
 
         self.deadlines.extend(deadline.map(|at| (at, call)));
-        let unsent = Call {
-            invocation,
-            signature,
-            deadline,
-            stage: Stage::Unsent,
-        };
         self.unsettled.insert(call, unsent);
         call
     }
 
-    fn admit(&self, invocation: &Invocation, signature: Option<Signature>) -> Result<(), Error> {
-        if let Some(misfit) = self.misfit(&invocation.reducer, signature) {
+    fn admit(&self, call: &Call) -> Result<(), Error> {
+        let invocation = &call.invocation;
+        if let Some(misfit) = self.misfit(call) {
             Err(misfit)
         } else if invocation.reducer.len() > MAX_NAME_BYTES {
             Err(ErrorCode::UnknownReducer.because("no reducer has so long a name"))
@@ -100,35 +114,28 @@ impl Calls {
         }
     }
 
-    fn misfit(&self, reducer: &str, signature: Option<Signature>) -> Option<Error> {
-        if let Some((_, misfit)) = self.barred.iter().find(|it| it.0 == reducer) {
-            return Some(misfit.clone());
+    fn misfit(&self, call: &Call) -> Option<Error> {
+        let reducer = &*call.invocation.reducer;
+        match self.changed.get(reducer) {
+            Some(Err(misfit)) => return Some(misfit.clone()),
+            Some(Ok(_)) if call.adapter.is_none() => return Some(Signature::misfit(reducer)),
+            _ => {}
         }
         let live = self.signatures.as_ref()?.get(reducer);
-        (live != Some(&signature?)).then(|| Signature::misfit(reducer))
+        (live != Some(&call.signature?)).then(|| Signature::misfit(reducer))
     }
 
-    /// Makes no further attempt on the `barred` reducers, nor at a call that was packed for another
+    /// Makes no further attempt on the reducers that no longer fit, nor at a call that was packed for another
     /// signature than this schema's. A call in doubt is withdrawn instead.
-    pub(super) fn adopt(
-        &mut self,
-        schema: &Schema,
-        barred: Vec<(&'static str, Error)>,
-        outbox: &mut Outbox,
-    ) {
+    pub(super) fn adopt(&mut self, schema: &Schema, changed: ChangedReducers, outbox: &mut Outbox) {
         let names = schema.reducers.iter().map(|it| it.name.clone());
         let signatures = BTreeMap::from_iter(names.zip(schema.signatures()));
         for call in self.unsettled.values_mut() {
             call.signature = (call.signature).or(signatures.get(&call.invocation.reducer).copied());
         }
-        (self.barred, self.signatures) = (barred, Some(signatures));
+        (self.changed, self.signatures) = (changed, Some(signatures));
 
-        let misfit = |(&sequence, call): (_, &Call)| {
-            Some((
-                sequence,
-                self.misfit(&call.invocation.reducer, call.signature)?,
-            ))
-        };
+        let misfit = |(&sequence, call): (_, &Call)| Some((sequence, self.misfit(call)?));
         let misfits: Vec<_> = self.unsettled.iter().filter_map(misfit).collect();
         for (sequence, misfit) in misfits {
             match self
@@ -229,7 +236,11 @@ impl Calls {
         let call = self.unsettled.get_mut(&sequence)?;
         let verdict = match (answer, &call.stage) {
             (Answer::Ran(Outcome { position, result }), _) => match result {
-                Ok(value) => Verdict::Committed { position, value },
+                Ok(value) => match call.adapter.as_ref().map(|it| it.result(&value)) {
+                    None => Verdict::Committed { position, value },
+                    Some(Some(value)) => Verdict::Committed { position, value },
+                    Some(None) => Verdict::Unknown(Signature::misfit(&call.invocation.reducer)),
+                },
                 Err(failure) => Verdict::Failed { position, failure },
             },
             (Answer::Refused(error), Stage::Unsent | Stage::Sent) => Verdict::Refused(error),

@@ -33,8 +33,8 @@ impl Core {
             }
             _ => return Ok(()),
         }
-        let barred = expected.misfits(&self.schema);
-        self.calls.adopt(&self.schema, barred, &mut self.outbox);
+        let changed = expected.changed_reducers(&self.schema);
+        self.calls.adopt(&self.schema, changed, &mut self.outbox);
         Ok(())
     }
 

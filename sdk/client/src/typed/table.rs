@@ -4,8 +4,10 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use reprise_types::{Data, Error, ErrorCode, Field, KeyPart, Schema, TableId, row};
+use reprise_types::evolution::project;
+use reprise_types::{Data, Error, ErrorCode, Field, KeyPart, Reader, Schema, TableId, Type, row};
 
+use crate::expected::growable;
 use crate::{Cache, RowChange, Shape};
 
 /// A row of a table, or an event.
@@ -89,20 +91,36 @@ impl<R: Row> Table<R> {
 /// Where each of a row type's columns is in a row as the node sends it.
 pub(super) struct Layout {
     columns: Vec<Field>,
-    places: Vec<usize>,
+    /// Each has the type that the bindings know, if the column's has grown since.
+    places: Vec<(usize, Option<Type>)>,
 }
 
 impl Layout {
     pub(super) fn of<R: Row>(columns: &[Field]) -> Result<Self, Error> {
         let (places, columns) = (R::SHAPE.places_in(columns)?, columns.to_vec());
+        let known = places.into_iter().zip(R::SHAPE.columns);
+        let places = known
+            .map(|(place, (_, ty))| (place, growable(ty).filter(|it| *it != columns[place].ty)))
+            .collect();
         Ok(Self { columns, places })
     }
 
     pub(super) fn unpack<R: Row>(&self, packed: &[u8]) -> Result<R, Error> {
         let unpacked = row::check(&self.columns, packed).and_then(|()| {
             let values: Vec<_> = row::columns(&self.columns, packed).collect();
-            let known: Vec<_> = self.places.iter().map(|&place| values[place]).collect();
-            R::from_packed(&known.concat())
+            let mut known = Vec::with_capacity(packed.len());
+            for &(place, ref older) in &self.places {
+                match older {
+                    None => known.extend_from_slice(values[place]),
+                    Some(ty) => project(
+                        ty,
+                        &self.columns[place].ty,
+                        &mut Reader::new(values[place]),
+                        &mut known,
+                    )?,
+                }
+            }
+            R::from_packed(&known)
         });
         unpacked.map_err(|problem| ErrorCode::Malformed.because(problem.to_string()))
     }

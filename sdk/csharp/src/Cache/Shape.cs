@@ -44,19 +44,29 @@ namespace Reprise
         internal Layout Within(IReadOnlyList<Field> live)
         {
             var names = live.Select(column => column.Name).ToList();
+            var layout = new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray());
             foreach (var column in columns)
             {
-                var found = live.ElementAtOrDefault(names.IndexOf(column.Key))?.Type.ToString();
-                if (found == column.Value) continue;
-                throw RepriseException.Outdated($"{Table}.{column.Key}", column.Value, found);
+                var place = names.IndexOf(column.Key);
+                var found = live.ElementAtOrDefault(place)?.Type;
+                if (found?.ToString() == column.Value) continue;
+                var known = DataType.Parse(column.Value);
+                if (found == null || !known.Fits(found, isSent: false))
+                {
+                    throw RepriseException.Outdated($"{Table}.{column.Key}", column.Value, found?.ToString());
+                }
+                layout.Translations[place] = value => known.Project(found, value);
             }
-            return new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray());
+            return layout;
         }
     }
 
     /// <summary>Where each of the bindings' columns is in a row as the node sends it.</summary>
     internal sealed class Layout
     {
+        /// <summary>By place, for the columns whose types have grown since the bindings were written.</summary>
+        public readonly Dictionary<int, Func<Slice, Slice>> Translations = new Dictionary<int, Func<Slice, Slice>>();
+
         private readonly int[] places;
 
         public Layout(int[] places) { this.places = places; }
@@ -72,6 +82,9 @@ namespace Reprise
         /// <summary>The row, packed as the bindings expect it.</summary>
         public Slice Project(Slice[] row)
         {
+            if (Translations.Count > 0) row = (Slice[])row.Clone();
+            foreach (var grown in Translations) row[grown.Key] = grown.Value(row[grown.Key]);
+
             var size = 0;
             foreach (var place in places) size += row[place].Length;
             var packed = new byte[size];

@@ -24,6 +24,8 @@ namespace Reprise
         /// <summary>When to stop trying.</summary>
         public double Deadline;
         public Action<Verdict<byte[]>> Settle;
+        /// <summary>Packs its result as the bindings expect it.</summary>
+        public Func<byte[], byte[]> TranslateResult = packed => packed;
 
         public long Sequence;
         public Stage Stage;
@@ -102,6 +104,8 @@ namespace Reprise
 
         private void Attempt(ISocket socket, Schema schema, Invocation call)
         {
+            schema.Signatures.TryGetValue(call.Reducer, out var live);
+            if (call.Stage == Stage.Unsent && live != null && live != call.Signature) Adapter.Adapt(call, live);
             call.Refusal = call.Refusal ?? schema.Misfit(call.Reducer, call.Signature);
             if (call.Refusal == null)
             {

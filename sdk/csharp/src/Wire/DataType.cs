@@ -17,7 +17,7 @@ namespace Reprise
         public override string ToString() => Type.IsUnit ? Name : $"{Name}: {Type}";
     }
 
-    internal sealed class DataType
+    internal sealed partial class DataType
     {
         /// <summary>The scalars and then the others, each in the order of their numbers.</summary>
         private enum Kind

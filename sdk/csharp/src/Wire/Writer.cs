@@ -61,6 +61,9 @@ namespace Reprise
         /// <summary>Notes a null where the type is not optional.</summary>
         public Writer Null() => Refuse("has a null where a value is needed");
 
+        /// <summary>Stands for a variant that the bindings do not know, and so cannot send.</summary>
+        public Writer Unrecognized() => Refuse("has an unrecognized variant");
+
         /// <summary>Why the first value that could not be written was refused, or null if none was.</summary>
         internal string Problem { get; private set; }
 

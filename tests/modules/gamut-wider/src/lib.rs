@@ -2,6 +2,8 @@
 
 #[path = "../../gamut/src/awkward.rs"]
 mod awkward;
+#[path = "../../gamut/src/kinds.rs"]
+mod kinds;
 #[path = "../../gamut/src/lasting.rs"]
 mod lasting;
 

@@ -2,6 +2,8 @@
 
 use reprise_module::prelude::*;
 
+use crate::kinds::{Figure, Mood};
+
 /// A key that needs escaping, with an option that is empty for even tags.
 pub(crate) fn key_of(tag: u32) -> (String, Option<i16>) {
     (format!("é\0{tag}"), (tag % 2 == 1).then_some(-7))
@@ -54,25 +56,6 @@ fn stumble(tx: &mut Tx, excuse: String) -> Result {
 struct Secret {
     #[key]
     id: u32,
-}
-
-#[derive(Data)]
-enum Mood {
-    Calm,
-    Wild,
-}
-
-#[derive(Data)]
-struct Point {
-    x: f32,
-    y: f32,
-}
-
-#[derive(Data)]
-enum Figure {
-    Nothing,
-    Circle(u32),
-    Path(Vec<Point>),
 }
 
 /// Has every type, and names that are keywords in one language or another.

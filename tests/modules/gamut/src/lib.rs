@@ -1,6 +1,7 @@
 //! What every client is tested against: see `tests/conformance`.
 
 mod awkward;
+mod kinds;
 mod lasting;
 
 use reprise_module::prelude::*;

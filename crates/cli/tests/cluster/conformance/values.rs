@@ -29,7 +29,7 @@ pub(super) fn extremes() -> Json {
 }
 
 /// A sample as the world holds it, without its id.
-fn stored(stage: &Stage, id: u32) -> Json {
+pub(super) fn stored(stage: &Stage, id: u32) -> Json {
     let mut sample = stage.rows(&format!("SELECT * FROM sample WHERE id = {id}"))[0].take();
     sample.as_object_mut().unwrap().remove("id");
     sample

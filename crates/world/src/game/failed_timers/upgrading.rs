@@ -10,7 +10,7 @@ use reprise_sandbox::LoadError;
 use reprise_store::Functions;
 use reprise_types::failed_timers::{FailedTimer, TimerForm};
 use reprise_types::limits::MAX_ROW_BYTES;
-use reprise_types::upgrade::{self, Descent, Plan};
+use reprise_types::upgrade::{Descent, Plan};
 use reprise_types::{Bytes, TableId};
 
 use super::kept::{TimerBatch, weigh};
@@ -147,7 +147,11 @@ impl Converter<'_, '_> {
             },
             None => {
                 let mut row = Vec::with_capacity(timer.row.len());
-                upgrade::reshape(&mut row, &descent.columns, &old.columns, &timer.row);
+                let (heir, _) = self
+                    .plan
+                    .heir_of(descent.from)
+                    .expect("the descent is the plan's");
+                descent.reshape(&mut row, old, self.plan.new.table(heir), &timer.row);
                 (Bytes::from(row), 0)
             }
         };

@@ -52,7 +52,12 @@ impl Conversion {
             )?;
         }
         let schema = module.schema().clone();
-        let plan = Plan::new(tables.schema().clone(), schema.clone(), module.heritage())?;
+        let plan = Plan::at(
+            revision,
+            tables.schema().clone(),
+            schema.clone(),
+            module.heritage(),
+        )?;
         let void = Box::new(Store::new(schema));
         Ok(Self {
             converter: Converter {

@@ -1,0 +1,69 @@
+// How a type may have grown since bindings were written, and still suit them.
+//
+// Values are packed and unpacked by the world's own types. So a game sees new fields and variants
+// under their names, and all that is needed here is to tell growth from any other change.
+
+import { type Field, isUnit, type ReducerSchema, type Scalar, type Type } from "./schema.js";
+
+const WIDER: Partial<Record<Type["kind"], Type["kind"][]>> = {
+  u8: ["u16", "u32", "u64", "i16", "i32", "i64"],
+  u16: ["u32", "u64", "i32", "i64"],
+  u32: ["u64", "i64"],
+  i8: ["i16", "i32", "i64"],
+  i16: ["i32", "i64"],
+  i32: ["i64"],
+  f32: ["f64"],
+};
+
+/** Whether a game that knows a type by this description can read values of `live`. */
+export function canRead(description: string, live: Type): boolean {
+  return fits(parse(description), live, "read");
+}
+
+/** Whether a game that knows a reducer by this signature can call `live`. */
+export function canCall(signature: string, live: ReducerSchema): boolean {
+  const [takes = "", returns = ""] = signature.split(" -> ");
+  const parameters: Type = { kind: "struct", fields: live.parameters };
+  return fits(parse(takes), parameters, "send") && canRead(returns, live.returns);
+}
+
+function fits(known: Type, live: Type, use: "read" | "send"): boolean {
+  if (known.kind !== live.kind) return use === "send" && !!WIDER[known.kind]?.includes(live.kind);
+  if ("inner" in known && "inner" in live) return fits(known.inner, live.inner, use);
+  if (!("fields" in known && "fields" in live)) return true;
+
+  const isKnown = ({ name }: Field) => known.fields.some((it) => it.name === name);
+  const kept = known.kind === "enum" ? live.fields : live.fields.filter(isKnown);
+  const keepsAll = known.fields.every(({ name, type }, place) => {
+    const part = kept[place];
+    return part?.name === name && fits(type, part.type, use);
+  });
+  if (!keepsAll) return false;
+  if (known.kind === "struct") {
+    return use === "read" || live.fields.every((it) => isKnown(it) || it.type.kind === "option");
+  }
+  // An enum's first payload turns all of its variants from strings into objects.
+  const isPlain = (variants: Field[]) => variants.every((it) => isUnit(it.type));
+  return use === "send" || isPlain(known.fields) === isPlain(live.fields);
+}
+
+/** The reverse of `describe`. */
+function parse(description: string): Type {
+  const tokens = [...(description.match(/\w+|[{}():]/g) ?? [])].reverse();
+  const take = (token: string) => tokens.at(-1) === token && !!tokens.pop();
+  const parts = (end: string): Field[] => {
+    const fields: Field[] = [];
+    while (tokens.length > 0 && !take(end)) {
+      const name = tokens.pop() ?? "";
+      fields.push({ name, type: take(":") ? type() : { kind: "struct", fields: [] } });
+    }
+    return fields;
+  };
+  const type = (): Type => {
+    const kind = tokens.pop();
+    if (kind === "{") return { kind: "struct", fields: parts("}") };
+    if (kind === "(") return { kind: "enum", fields: parts(")") };
+    return kind === "option" || kind === "list" ? { kind, inner: type() } : { kind: kind as Scalar };
+  };
+  return type();
+}
