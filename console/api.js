@@ -1,4 +1,4 @@
-// Asking the nodes. Everything here only reads.
+// Asking the nodes.
 
 const TOKEN = "reprise-token";
 const PATIENCE_MS = 3000;
@@ -21,12 +21,16 @@ export class Refusal extends Error {
   }
 }
 
-async function get(url, patienceMs = PATIENCE_MS) {
+async function get(url, patienceMs = PATIENCE_MS, request = {}) {
   if (/[^!-~]/.test(token.get())) {
     throw new Refusal(401, "a token has no spaces, curly quotes or accents; copy it again");
   }
-  const headers = { Authorization: `Bearer ${token.get()}` };
-  const response = await fetch(url, { headers, signal: AbortSignal.timeout(patienceMs) });
+  const headers = { Authorization: `Bearer ${token.get()}`, ...request.headers };
+  const response = await fetch(url, {
+    ...request,
+    headers,
+    signal: AbortSignal.timeout(patienceMs),
+  });
   if (response.ok) return response;
   // A proxy answers in its own way for a node that is down.
   const said = await response.json().catch(() => undefined);
@@ -56,16 +60,16 @@ function exact(_, value, context) {
   return isRounded && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value;
 }
 
-export async function ask(node, path, patienceMs) {
-  return JSON.parse(await (await get(`${node}/v1/${path}`, patienceMs)).text(), exact);
+export async function ask(node, path, patienceMs, request) {
+  return JSON.parse(await (await get(`${node}/v1/${path}`, patienceMs, request)).text(), exact);
 }
 
 /** The first answer from some nodes, tried in turn. */
-export async function askAny(nodes, path, patienceMs) {
+export async function askAny(nodes, path, patienceMs, request) {
   let failure = new Error("no node has a copy");
   for (const node of nodes) {
     try {
-      return await ask(node, path, patienceMs);
+      return await ask(node, path, patienceMs, request);
     } catch (error) {
       if (error.status < 500) throw error;
       // A node's own words say more than a failure to reach another.

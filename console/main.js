@@ -6,6 +6,7 @@
 import { token } from "./api.js";
 import { fill, make, refresh } from "./dom.js";
 import { Pulse } from "./pulse.js";
+import { change } from "./views/change.js";
 import { history } from "./views/history.js";
 import { logs } from "./views/logs.js";
 import { overview } from "./views/overview.js";
@@ -13,7 +14,7 @@ import { tables } from "./views/tables.js";
 import { world } from "./views/world.js";
 
 const BEAT_MS = 1000;
-const TABS = { "": world, tables, logs, history };
+const TABS = { "": world, tables, logs, history, change };
 
 const [main, trail, trouble, leave] = ["main", "#trail", "#trouble", "#leave"].map((it) =>
   document.querySelector(it),

@@ -65,6 +65,17 @@ await ask("kill this node");
 await shows(".figure", "2 of 3");
 await shows("tr", /mischief\s*2 of 3 copies/);
 await follow("mischief");
+await follow("change");
+page.on("dialog", (dialog) => dialog.accept());
+await page.getByLabel("Statements").fill("UPDATE note SET text = 'mended' WHERE id = 1");
+await page.keyboard.press("Enter");
+await shows("[role=status]", "Rows written: 1");
+await page.getByLabel("Reducer").selectOption("write");
+await page.getByLabel("Arguments").fill('{"text": "by hand"}');
+await page.keyboard.press("Enter");
+await shows("[role=status]", "It returned 2");
+await follow("Reprise");
+await follow("mischief");
 await shows("tr", /^a\s*down/);
 await shows(".badge", "primary");
 

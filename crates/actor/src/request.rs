@@ -42,6 +42,13 @@ pub enum RequestKind {
         arguments: Vec<String>,
         freshness: Freshness,
     },
+    /// An administrator's `INSERT`, `UPDATE` and `DELETE`, as one transaction. `{"position", "rows": [], "affected"}`,
+    /// with a number of rows for each statement.
+    Write {
+        sql: String,
+        arguments: Vec<String>,
+        key: Option<String>,
+    },
     /// The [`Outline`](reprise_query::Outline) of such a query.
     Outline { sql: String },
     /// `{"nonce", "role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
@@ -252,6 +259,7 @@ impl RequestKind {
             Self::Publish { .. }
             | Self::Restore { .. }
             | Self::Import { .. }
+            | Self::Write { .. }
             | Self::DisposeOfTimers { .. }
             | Self::Failover
             | Self::Fleet(

@@ -95,6 +95,9 @@ impl Api<'_> {
             (_, _) if matches!(pending.kind, RequestKind::Import { .. }) => {
                 self.respond(pending.requester, describe::import(answer));
             }
+            (_, _) if matches!(pending.kind, RequestKind::Write { .. }) => {
+                self.respond(pending.requester, crate::writes::describe_answer(answer));
+            }
             (result, _) => self.respond(pending.requester, result),
         }
     }

@@ -137,6 +137,14 @@ impl PendingRequest {
                 arguments,
                 key: Some(_),
             } => Some(digest(("call", reducer), arguments)),
+            RequestKind::Write {
+                sql,
+                arguments,
+                key: Some(_),
+            } => Some(digest(
+                ("write", sql),
+                serde_json::json!(arguments).to_string().as_bytes(),
+            )),
             RequestKind::Import {
                 table,
                 rows,
@@ -171,6 +179,7 @@ impl PendingRequest {
             self.kind,
             RequestKind::Call { key: Some(_), .. }
                 | RequestKind::Import { key: Some(_), .. }
+                | RequestKind::Write { key: Some(_), .. }
                 | RequestKind::Publish(Publication { key: Some(_), .. })
         );
         let is_unfit = !matches!(error.code, ErrorCode::UnknownWorld | ErrorCode::Overloaded);

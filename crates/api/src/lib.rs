@@ -27,6 +27,7 @@ mod responses;
 mod steps;
 mod surroundings;
 mod tokens;
+mod writes;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

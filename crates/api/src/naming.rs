@@ -101,6 +101,7 @@ impl PendingRequest {
             RequestKind::Publish(_)
             | RequestKind::Restore { .. }
             | RequestKind::Import { .. }
+            | RequestKind::Write { .. }
             | RequestKind::DisposeOfTimers { .. }
             | RequestKind::SetQuota { .. }
             | RequestKind::Permit(Need::Manage) => {

@@ -188,6 +188,9 @@ impl Api<'_> {
             }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
+            RequestKind::Write { sql, arguments, .. } => {
+                self.write(world, ticket, pending, sql, arguments)
+            }
             RequestKind::Import { .. } => self.import(world, ticket, pending),
             &RequestKind::SetQuota { bytes } => self.set_quota(world, ticket, pending, bytes),
             RequestKind::Failover => Ok(self.fail_over(world, pending)),
@@ -307,6 +310,7 @@ impl Api<'_> {
             RequestKind::Call { key, .. }
             | RequestKind::Restore { key, .. }
             | RequestKind::Import { key, .. }
+            | RequestKind::Write { key, .. }
             | RequestKind::DisposeOfTimers { key, .. }
             | RequestKind::Publish(Publication { key, .. })
                 if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>

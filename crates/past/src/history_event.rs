@@ -68,6 +68,14 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
 
     if let Some((name, caller)) = operation(&batch.inputs[0], &output, world.position()) {
         let (result, work_us) = (Ok(Bytes::new()), 0);
+        let write = batch.inputs[0].keyed().and_then(|it| it.action.write());
+        let statements = write.map(|it| LogLine {
+            position: world.position(),
+            time,
+            level: reprise_types::LogLevel::Info,
+            reducer: name.to_owned(),
+            message: it.sql.clone(),
+        });
         history_events.push(HistoryEvent {
             position: world.position(),
             time,
@@ -78,7 +86,7 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
             finished: Finished { result, work_us },
             changes: output.changes,
             events: Vec::new(),
-            logs: Vec::new(),
+            logs: Vec::from_iter(statements),
             omitted: Omitted::default(),
         });
     }
@@ -95,6 +103,7 @@ fn operation(input: &Input, output: &Output, now: Position) -> Option<(&'static 
     });
     let name = match keyed.action {
         _ if has_run && keyed.action.import().is_some() => "(import)",
+        _ if has_run && keyed.action.write().is_some() => "(sql)",
         Action::FailedTimers(_) if has_run => "(timers)",
         Action::Restore(Restoration::Open { .. } | Restoration::OpenPaused { .. }) if has_run => {
             "(restore)"

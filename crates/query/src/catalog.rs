@@ -193,6 +193,9 @@ impl Catalog {
 
     /// What such a query takes and gives.
     pub fn outline(&self, sql: &str, viewer: Identity) -> Result<Outline, Error> {
+        if sql::is_write(sql) {
+            return self.outline_write(sql, viewer);
+        }
         let select = sql::parse_select(sql, None)?;
         let (scope, filter) = self.bind(&select, viewer)?;
         let columns = Query::plan(&select, &scope, filter)?.columns().to_vec();

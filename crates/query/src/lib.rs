@@ -13,6 +13,7 @@ mod live;
 mod once;
 mod plan;
 mod sql;
+mod write;
 
 pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
@@ -22,7 +23,7 @@ pub use live::{
 };
 pub use once::Query;
 pub use plan::MissingIndex;
-pub use sql::{Lexeme, LexemeKind, lex};
+pub use sql::{Lexeme, LexemeKind, is_write, lex};
 
 use reprise_types::{Error, ErrorCode};
 

@@ -94,6 +94,8 @@ features! {
     bounded_restored_sessions: 5,
     /// An import's rows may be edits, which name their columns and say what they may overwrite.
     imports_edit_rows: 6,
+    /// An administrator may insert, update and delete rows by SQL.
+    sql_writes: 6,
 
     // Timers.
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failed_timers::{FailedTimer, TimerForm, TimerOrder};
 use crate::membership::Configuration;
+use crate::write::Write;
 use crate::{
     BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position,
     Revision, Sequence, SessionId, Signature, TableId, Timestamp, seal, wire,
@@ -373,6 +374,8 @@ pub enum Packing {
         /// The table, and the rows of this step.
         import: Import,
     },
+    /// An administrator's SQL. From revision 6.
+    Write(Write),
 }
 
 /// A step of an import that comes in parts. A number says how many parts came before it.
@@ -408,6 +411,17 @@ impl Action {
                 packing: Packing::Call(_) | Packing::NoLongerFit(_),
             }
         )
+    }
+
+    /// The SQL, if it is an administrator's write.
+    pub fn write(&self) -> Option<&Write> {
+        match self {
+            Self::Sent {
+                packing: Packing::Write(write),
+                ..
+            } => Some(write),
+            _ => None,
+        }
     }
 
     /// The import, if it is one or completes one.

@@ -36,6 +36,7 @@ pub mod upgrade;
 mod value;
 pub mod whereabouts;
 pub mod wire;
+pub mod write;
 
 pub use bytes::Bytes;
 pub use data::{Blob, Data, KeyPart, describe_once};

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::input::Invocation;
-use crate::{Error, ErrorCode, Reducer, Schema};
+use crate::{Error, ErrorCode, Reducer, Schema, Table, wire};
 
 const MARK: char = '@';
 const DIGITS: usize = 16;
@@ -18,8 +18,17 @@ pub struct Signature(u64);
 impl Signature {
     /// FNV-1a, of 64 bits. It reads the whole of the reducer's types, so it is worth keeping.
     pub fn of(reducer: &Reducer) -> Self {
+        Self::of_bytes(reducer.signature().as_bytes())
+    }
+
+    /// The same for all that is declared of a table.
+    pub fn of_table(table: &Table) -> Self {
+        Self::of_bytes(&wire::encode(table))
+    }
+
+    fn of_bytes(bytes: &[u8]) -> Self {
         let mix = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-        Self(reducer.signature().bytes().fold(0xcbf2_9ce4_8422_2325, mix))
+        Self(bytes.iter().copied().fold(0xcbf2_9ce4_8422_2325, mix))
     }
 
     /// The refusal of a call that was packed for another signature than this reducer now has.

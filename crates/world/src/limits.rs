@@ -148,3 +148,10 @@ pub(crate) const TIMERS_WARMED: usize = 16;
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The rows that an administrator's SQL may look through. Large rows and long conditions count for more.
+pub const MAX_WRITE_SEARCH: usize = 1_000_000;
+/// The rows that it may change.
+pub const MAX_WRITTEN_ROWS: usize = 100_000;
+/// What those may weigh, before and after together.
+pub const MAX_WRITTEN_BYTES: usize = 64 << 20;

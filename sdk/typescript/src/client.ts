@@ -197,7 +197,8 @@ export class Client {
     const reducer = this.schema.reducers.find((it) => it.name === name);
     const found = reducer ? signature(reducer) : "gone";
     if (expected !== undefined && found !== expected && !(reducer && canCall(expected, reducer))) {
-return outdated(name, expected, found);}
+      return outdated(name, expected, found);
+    }
     return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
   }
 

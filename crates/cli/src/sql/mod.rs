@@ -7,7 +7,7 @@ use std::io::{self, BufRead, IsTerminal};
 use std::ops::ControlFlow;
 use std::{env, fs};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use rustyline::completion::{Completer, extract_word};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
@@ -22,24 +22,25 @@ use crate::past::{Namesakes, Source, only_with_at, point, show};
 use crate::text::decoded;
 use reprise_past::Point;
 
-const HELP: &str = "Type a SELECT and end it with a semicolon, or:
+const HELP: &str = "Type a statement and end it with a semicolon, or:
   .tables      list the tables and their columns
   .reducers    list the reducers
   .quit        leave, as Ctrl-D does";
 const COMMANDS: [&str; 4] = ["tables", "reducers", "quit", "help"];
 const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY DESC LIMIT OFFSET \
-                        COUNT SUM .tables .reducers .quit .help";
+                        COUNT SUM INSERT INTO VALUES UPDATE SET DELETE .tables .reducers .quit .help";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   reprise sql 'SELECT COUNT(*) FROM player' --world meadow
   reprise sql --world meadow
+  reprise sql 'UPDATE player SET gold = gold + 50 WHERE id = 7' --world meadow
   reprise sql 'SELECT * FROM player' --at '15m ago' --archive backups
   reprise sql --json < queries.sql")]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
 #[command(mut_args(only_with_at))]
 pub(crate) struct Sql {
-    /// A SELECT. Without one, this is a shell, or runs the queries of its standard input
+    /// A SELECT, or INSERTs, UPDATEs and DELETEs that are to be one transaction. Without any, this is a shell, or runs the queries of its standard input
     query: Option<String>,
     /// Read the node's own copy as it is, which may lack the latest writes
     #[arg(long)]
@@ -64,7 +65,7 @@ impl Sql {
             self.source.check_unmeant()?;
         }
         match &self.query {
-            Some(query) => self.select(query, output),
+            Some(query) => self.execute(query, output),
             None if io::stdin().is_terminal() => self.converse(output),
             None => self.run_script(output),
         }
@@ -82,7 +83,7 @@ impl Sql {
             {
                 return script
                     .finish()
-                    .map_or(Ok(()), |query| self.select(&query, output));
+                    .map_or(Ok(()), |query| self.execute(&query, output));
             }
             if self.take_line(&line, &mut script, output)?.is_break() {
                 return Ok(());
@@ -139,7 +140,7 @@ impl Sql {
         };
         queries
             .iter()
-            .try_for_each(|query| self.select(query, output))?;
+            .try_for_each(|query| self.execute(query, output))?;
         match command {
             None => {}
             Some("quit") => return Ok(ControlFlow::Break(())),
@@ -155,6 +156,27 @@ impl Sql {
             Some(word) => bail!("there is no `.{word}`; try `.help`"),
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    fn execute(&self, sql: &str, output: Output) -> Result<()> {
+        if !reprise_query::is_write(sql) {
+            return self.select(sql, output);
+        }
+        ensure!(
+            self.at.is_none(),
+            "the past cannot be changed; leave out --at"
+        );
+        let answer = self.target.pinned()?.send_once(Request::post("sql", sql))?;
+        output.show(&answer, || {
+            let counts = list(&answer["affected"])
+                .iter()
+                .map(|it| show::count(it.as_u64().unwrap_or(0), "row"));
+            format!(
+                "wrote {} at position {}",
+                Vec::from_iter(counts).join(", then "),
+                answer["position"]
+            )
+        })
     }
 
     fn select(&self, query: &str, output: Output) -> Result<()> {

@@ -43,7 +43,7 @@ const BAD_REQUESTS: &str = r#"
     call/transfer | {                                            | 400 | bad_arguments   | JSON
     call/transfer | {"from": 1, "to": 2, "amount": 500}          | 422 | reducer_failed  | not enough money
     sql           | SELEKT * FROM account                        | 400 | bad_query       | SELECT
-    sql           | DELETE FROM account                          | 400 | bad_query       | SELECT
+    sql           | DROP TABLE account                           | 400 | bad_query       | SELECT
     sql           | SELECT * FROM acount                         | 400 | bad_query       | `acount`
     sql           | SELECT wealth FROM account                   | 400 | bad_query       | `wealth`
     sql           | SELECT * FROM account WHERE id = 'one'       | 400 | bad_query       | `id`

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use crate::rig::{Player, Stage, assert_says, json_lines, output, wait_until};
 
 /// The binary, told of every node and of the world.
-fn reprise(stage: &Stage, arguments: &[&str]) -> Command {
+pub(crate) fn reprise(stage: &Stage, arguments: &[&str]) -> Command {
     let mut command = stage.command();
     command.env("REPRISE_URL", stage.urls.join(","));
     command.env("REPRISE_WORLD", stage.world()).args(arguments);

@@ -81,3 +81,4 @@ mod users_files;
 mod verify;
 mod views;
 mod visibility;
+mod writes;

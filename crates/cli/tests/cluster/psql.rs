@@ -20,7 +20,7 @@ fn port(stage: &Stage, node: usize) -> &str {
     stage.urls[node].rsplit(':').next().unwrap()
 }
 
-fn settings(stage: &Stage, world: &str, token: &str) -> String {
+pub(crate) fn settings(stage: &Stage, world: &str, token: &str) -> String {
     format!(
         "host=127.0.0.1 port={} user=anyone dbname={world} password={token}",
         port(stage, 1)
@@ -28,7 +28,7 @@ fn settings(stage: &Stage, world: &str, token: &str) -> String {
 }
 
 /// What `psql` prints, or its complaint, once that is not to try again.
-fn psql(settings: &str, sql: &str) -> Result<String, String> {
+pub(crate) fn psql(settings: &str, sql: &str) -> Result<String, String> {
     find("an answer", || {
         let mut psql = Command::new("psql");
         psql.args([
@@ -53,7 +53,7 @@ fn insist<T>(
     })
 }
 
-fn connect(stage: &Stage, token: &str) -> Client {
+pub(crate) fn connect(stage: &Stage, token: &str) -> Client {
     insist(|| Client::connect(&settings(stage, stage.world(), token), NoTls)).unwrap()
 }
 
@@ -122,8 +122,8 @@ fn psql_reads_every_type_over_tls_and_changes_nothing() {
 
     assert_says(psql(&secure, "show tables;").unwrap(), "sample,a_u8,u8");
     assert_says(
-        psql(&secure, "DELETE FROM sample").unwrap_err(),
-        "SQL only reads",
+        psql(&secure, "DROP TABLE sample").unwrap_err(),
+        "publish a module",
     );
     assert_says(
         psql(&secure, "BEGIN; SELECT 1").unwrap_err(),

@@ -35,7 +35,7 @@ pub(super) fn locate(
     })
 }
 
-pub(super) fn integer_range(ty: &Type) -> Option<(i128, i128)> {
+pub(crate) fn integer_range(ty: &Type) -> Option<(i128, i128)> {
     let values = || ty.number_bytes().map(|bytes| 1 << (8 * bytes));
     match ty {
         Type::U8 | Type::U16 | Type::U32 | Type::U64 | Type::Duration => Some((0, values()? - 1)),
@@ -47,7 +47,7 @@ pub(super) fn integer_range(ty: &Type) -> Option<(i128, i128)> {
 }
 
 /// One with too many digits is beyond every column's range.
-fn whole_number(text: &str) -> Option<i128> {
+pub(crate) fn whole_number(text: &str) -> Option<i128> {
     let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
     let beyond = if text.starts_with('-') {
         i128::MIN
@@ -66,6 +66,25 @@ fn locate_datum(datum: Datum<'static>, literal: &Literal, ty: &Type) -> [Cut; 2]
         Some(Ordering::Greater) => [after.clone(), after],
         Some(Ordering::Equal) | None => [before, after],
     }
+}
+
+/// Fails as a query does if `field` cannot be compared with `literal`.
+pub(crate) fn check_literal(literal: &Literal, field: &Field) -> Result<(), Error> {
+    locate(literal, field, Identity::OWNER).map(drop)
+}
+
+/// A float that lies among a column's values where a query puts the literal, which has this text.
+pub(crate) fn compared_float(literal: &Literal, text: &str, ty: &Type) -> Option<f64> {
+    let side = side_of_float(literal, ty).unwrap_or(Ordering::Equal);
+    if *ty == Type::F64 {
+        return text.parse().ok().filter(|_| side.is_eq());
+    }
+    let read = f64::from(f32::from_str(text).ok()?);
+    Some(match side {
+        Ordering::Less => read.next_down(),
+        Ordering::Equal => read,
+        Ordering::Greater => read.next_up(),
+    })
 }
 
 /// How a numeral compares with the float that it is read as.

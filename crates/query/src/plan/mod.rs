@@ -34,6 +34,7 @@ pub(crate) use datum::{Datum, RowRef, is_comparable, without_option};
 pub(crate) use evaluation::Hidden;
 pub(crate) use filter::Filter;
 pub(crate) use fit::{Merit, narrowness};
+pub(crate) use literal::{check_literal, compared_float, integer_range, whole_number};
 pub use needs::MissingIndex;
 pub(crate) use order::{SortKey, Top, check_order};
 pub(crate) use pattern::Pattern;

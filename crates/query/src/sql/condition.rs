@@ -168,7 +168,7 @@ impl Cursor<'_> {
         }
     }
 
-    fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
+    pub(super) fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
         if let Some((place, argument)) = self.take_parameter()? {
             return Ok(Some(Literal::Parameter(place, argument)));
         }

@@ -198,7 +198,10 @@ fn advice(found: &Token) -> Option<&'static str> {
         _ => return None,
     };
     Some(match keyword {
-        INSERT | UPDATE | DELETE | CREATE | DROP | ALTER => "SQL only reads, so call a reducer",
+        INSERT | UPDATE | DELETE => {
+            "a query only reads, so call a reducer, or have an administrator use `reprise sql`"
+        }
+        CREATE | DROP | ALTER => "to change the tables themselves, publish a module",
         LEFT | RIGHT | FULL | CROSS | NATURAL | USING => "the only join is [INNER] JOIN … ON",
         DISTINCT => "use GROUP BY",
         HAVING => "groups cannot be filtered, so use ORDER BY and LIMIT",

@@ -8,6 +8,7 @@ mod condition;
 mod cursor;
 mod lexer;
 mod select;
+mod write;
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -17,6 +18,8 @@ use reprise_types::Error;
 
 use cursor::Cursor;
 pub use lexer::{Lexeme, LexemeKind, lex};
+pub use write::is_write;
+pub(crate) use write::{Change, Formula, Piece, parse_writes};
 
 /// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
 pub(crate) type Arguments<'a> = Option<&'a [String]>;

@@ -22,3 +22,4 @@ mod switches;
 mod upgrades;
 mod upkeep;
 mod visibility;
+mod writes;

@@ -35,6 +35,8 @@ pub(super) enum Goal {
     ListFailedTimers,
     /// It has no key, so each attempt is a request of its own.
     DisposeOfTimers(TimerOrder),
+    /// SQL that changes rows, and perhaps its idempotency key.
+    Write(String, Option<String>),
 }
 
 impl Goal {
@@ -50,6 +52,9 @@ impl Goal {
             5..9 if is_owner && history.model().game.is_large() => Self::set_quota(history, dice),
             9..16 if is_owner && !history.model().failed_timers.is_empty() => {
                 Self::tend_failed_timers(history, dice)
+            }
+            16..20 if is_owner && let Some(sql) = history.model().game.choose_write(dice) => {
+                Self::Write(sql, dice.one_in(2).then(|| format!("{:x}", dice.number())))
             }
             5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
             _ => Self::call(choose_call(caller, history, dice), history, dice),
@@ -145,6 +150,11 @@ impl Goal {
                 after: Position(0),
             },
             Self::DisposeOfTimers(order) => RequestKind::DisposeOfTimers { order, key: None },
+            Self::Write(sql, key) => RequestKind::Write {
+                sql,
+                arguments: Vec::new(),
+                key,
+            },
             Self::Failover => RequestKind::Failover,
         }
     }

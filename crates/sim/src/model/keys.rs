@@ -133,6 +133,10 @@ impl Model {
                         packing: Packing::NoLongerFit(error),
                         ..
                     } => Fate::NotRun(error.code),
+                    Action::Sent {
+                        packing: Packing::Write(write),
+                        ..
+                    } => self.write(&write.sql),
                     Action::Restore(_) | Action::Import(_) | Action::Sent { .. } => {
                         unreachable!("no client asks for it")
                     }
@@ -155,6 +159,26 @@ impl Model {
             }
         };
         self.step.told.push((keyed.origin, Told::Answered(fate)));
+    }
+
+    /// The game's model reads the text, so the plan that was logged is checked too.
+    fn write(&mut self, sql: &str) -> Fate {
+        let mut after = self.state.clone();
+        let counts: Option<Vec<u64>> = sql
+            .split(';')
+            .map(|it| self.game.write(&mut after, it))
+            .collect();
+        match counts {
+            None => Fate::NotRun(ErrorCode::BadArguments),
+            Some(_) if self.outgrows_room(None, &after) => Fate::NotRun(ErrorCode::TooLarge),
+            Some(counts) => {
+                self.state = after;
+                Fate::Ran(
+                    self.position,
+                    Ok(reprise_types::Data::to_packed(&counts).into()),
+                )
+            }
+        }
     }
 
     /// What a retry with this key would be told, while there is a receipt.

@@ -122,6 +122,52 @@ impl Game for BankGame {
         })
     }
 
+    fn choose_write(&self, dice: &mut Dice) -> Option<String> {
+        let statements = (0..dice.within(1..=3)).map(|_| {
+            let (id, shift) = (dice.within(0..self.accounts + 5), dice.within(-2..=2));
+            match dice.within(0..3) {
+                0 => format!("INSERT INTO account VALUES ( {id} , 100 )"),
+                1 => format!("DELETE FROM account WHERE id = {id} AND balance = 100"),
+                _ => format!("UPDATE account SET id = id + {shift} WHERE id >= {id}"),
+            }
+        });
+        Some(Vec::from_iter(statements).join(";"))
+    }
+
+    fn write(&self, state: &mut State, statement: &str) -> Option<u64> {
+        let numbers = Vec::from_iter(
+            statement
+                .split(' ')
+                .filter_map(|it| it.parse::<i128>().ok()),
+        );
+        let rows = Vec::from_iter(
+            state
+                .rows(ACCOUNT)
+                .iter()
+                .map(|row| [integer(&row[0]), integer(&row[1])]),
+        )
+        .into_iter();
+        let (old, new) = match (&statement[..6], &numbers[..]) {
+            ("INSERT", &[id, balance]) => (Vec::new(), vec![[id, balance]]),
+            ("DELETE", wanted) => (rows.filter(|row| row == wanted).collect(), Vec::new()),
+            ("UPDATE", &[shift, first]) => rows
+                .filter(|row| row[0] >= first)
+                .map(|[id, balance]| ([id, balance], [id + shift, balance]))
+                .unzip(),
+            _ => panic!("the model of the bank has no statement `{statement}`"),
+        };
+        for [id, _] in &old {
+            state.delete(ACCOUNT, &[Value::Integer(*id)]);
+        }
+        let fits = new.iter().all(|row| {
+            row[0] >= 0
+                && state
+                    .insert(ACCOUNT, row.map(Value::Integer).into())
+                    .is_ok()
+        });
+        fits.then_some(old.len().max(new.len()) as u64)
+    }
+
     fn run(
         &mut self,
         transaction: &mut Transaction,

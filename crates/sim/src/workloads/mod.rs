@@ -121,6 +121,16 @@ pub trait Game {
     fn choose_question(&self, state: &State, viewer: Identity, dice: &mut Dice)
     -> Option<Question>;
 
+    /// Chooses SQL by which the owner changes rows, if the game's rules can bear any.
+    fn choose_write(&self, _dice: &mut Dice) -> Option<String> {
+        None
+    }
+
+    /// Does what one such statement does, and returns how many rows it matched, unless it is refused.
+    fn write(&self, _state: &mut State, _statement: &str) -> Option<u64> {
+        None
+    }
+
     /// Does what a reducer does, whatever triggered it. A timer's one argument is its row.
     fn run(
         &mut self,

@@ -17,6 +17,7 @@ mod signatures;
 pub(crate) mod timers;
 mod trace;
 mod upgrade;
+mod writes;
 
 use std::cell::Cell;
 use std::sync::Arc;

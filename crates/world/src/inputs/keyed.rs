@@ -151,6 +151,10 @@ impl World {
             Action::Restore(ref step) => self.take_restoration(step, keyed.caller, out),
             Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
             Action::FailedTimers(ref order) => Ok(game.dispose_of_timers(order, clock, out)),
+            Action::Sent {
+                packing: Packing::Write(ref write),
+                ..
+            } => Ok(game.write(write, clock, out)),
             Action::Import(ref import)
             | Action::Sent {
                 packing: Packing::Import(ref import),

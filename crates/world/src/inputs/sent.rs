@@ -132,7 +132,9 @@ pub(super) fn hashes(digest: Option<u128>, packing: &Packing) -> RequestHashes {
     let (packed, signature) = match packing {
         Packing::Call(call) => (Some(hash_call(call)), call.target().1),
         Packing::Import(import) => (Some(hash(&Action::Import(import.clone()))), None),
-        Packing::Staged { .. } => (Some(xxh3_128(&wire::encode(packing))), None),
+        Packing::Staged { .. } | Packing::Write(_) => {
+            (Some(xxh3_128(&wire::encode(packing))), None)
+        }
         Packing::Unfit(_) | Packing::NoLongerFit(_) => (None, None),
     };
     RequestHashes {

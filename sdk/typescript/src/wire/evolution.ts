@@ -63,7 +63,9 @@ function parse(description: string): Type {
     const kind = tokens.pop();
     if (kind === "{") return { kind: "struct", fields: parts("}") };
     if (kind === "(") return { kind: "enum", fields: parts(")") };
-    return kind === "option" || kind === "list" ? { kind, inner: type() } : { kind: kind as Scalar };
+    return kind === "option" || kind === "list"
+      ? { kind, inner: type() }
+      : { kind: kind as Scalar };
   };
   return type();
 }

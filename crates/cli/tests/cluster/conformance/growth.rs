@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::player::Player;
 use super::values::{invention, stored};
+use crate::commands::reprise;
 use crate::rig::{Stage, assert_says, output};
 
 fn grow(stage: &Stage) {
@@ -55,8 +56,7 @@ fn a_publish_asks_first_only_if_it_may_close_clients() {
         let file = tempfile::Builder::new().suffix(".wasm").tempfile().unwrap();
         std::fs::write(file.path(), bundled_module(module).unwrap()).unwrap();
         output(
-            stage
-                .command(&["publish", "-w", "gamut", "--destroy"])
+            reprise(&stage, &["publish", "--destroy"])
                 .arg(file.path())
                 .args(flags),
         )

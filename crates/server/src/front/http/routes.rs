@@ -174,11 +174,7 @@ async fn of_world(
             arguments: arguments(text_body(http, MAX_JSON_BYTES).await?.into())?,
             key: idempotency_key(http)?,
         },
-        ("POST", ["sql"]) => RequestKind::Sql {
-            sql: text_body(http, MAX_SQL_BYTES).await?,
-            arguments: Vec::new(),
-            freshness: freshness(http)?,
-        },
+        ("POST", ["sql"]) => sql(http).await?,
         ("GET", &["export", table]) => RequestKind::Sql {
             sql: format!("SELECT * FROM \"{}\"", table.replace('"', "\"\"")),
             arguments: Vec::new(),
@@ -223,6 +219,23 @@ async fn of_world(
         (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),
+    })
+}
+
+async fn sql(http: &mut HttpRequest) -> Result<RequestKind, Error> {
+    let (sql, arguments) = (text_body(http, MAX_SQL_BYTES).await?, Vec::new());
+    let freshness = freshness(http)?;
+    Ok(match reprise_query::is_write(&sql) {
+        true => RequestKind::Write {
+            sql,
+            arguments,
+            key: idempotency_key(http)?,
+        },
+        false => RequestKind::Sql {
+            sql,
+            arguments,
+            freshness,
+        },
     })
 }
 

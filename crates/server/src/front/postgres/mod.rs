@@ -12,6 +12,7 @@ mod settings;
 mod statement;
 mod values;
 mod wire;
+mod writes;
 
 use std::io;
 

@@ -3,11 +3,12 @@
 //! A statement is taken only if every token of it is understood. So no way of spelling a request can
 //! get it acknowledged and then ignored.
 
-use reprise_query::{Lexeme, LexemeKind, lex};
+use reprise_query::{Lexeme, LexemeKind, is_write, lex};
 use reprise_types::{Error, ErrorCode};
 
-use super::settings::{ISOLATION, Setting};
+use super::settings::{ISOLATION, READ_ONLY, Setting};
 use super::statement::Statement;
+use super::writes::Writes;
 
 /// The statements of a text, without the empty ones.
 pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, Error> {
@@ -78,7 +79,8 @@ impl Parser<'_> {
             )),
             _ => {
                 let span = lexemes[0].span.start..lexemes[lexemes.len() - 1].span.end;
-                Ok(Statement::Query(self.sql[span].to_owned()))
+                let sql = &self.sql[span];
+Ok(match is_write(sql) { true => Statement::Write(Writes::one(&lexemes[0].value, sql)), false => Statement::Query(sql.to_owned()) })
             }
         }
     }
@@ -93,38 +95,43 @@ impl Parser<'_> {
         _ = self.take("WORK") || self.take("TRANSACTION");
     }
 
-    /// Only an isolation level can change what a query sees, since nothing here writes.
-    fn transaction_modes(&mut self) -> Result<(), Error> {
-        const HARMLESS: [&str; 5] = [
-            ",",
-            "READ ONLY",
-            "READ WRITE",
-            "DEFERRABLE",
-            "NOT DEFERRABLE",
-        ];
+    /// Returns whether they make it read only, if they say.
+    fn transaction_modes(&mut self) -> Result<Option<&'static str>, Error> {
+        const HARMLESS: [&str; 3] = [",", "DEFERRABLE", "NOT DEFERRABLE"];
         const LEVELS: [&str; 4] = [
             "READ COMMITTED",
             "READ UNCOMMITTED",
             "REPEATABLE READ",
             "SERIALIZABLE",
         ];
+        let mut read_only = None;
         loop {
-            if self.take("ISOLATION LEVEL") {
+            if self.take("READ ONLY") {
+                read_only = Some("on");
+            } else if self.take("READ WRITE") {
+                read_only = Some("off");
+            } else if self.take("ISOLATION LEVEL") {
                 let level = LEVELS.into_iter().find(|it| self.take(it));
                 let level = level.ok_or_else(|| self.expected("an isolation level"))?;
                 Setting::new(ISOLATION, level)?;
             } else if !HARMLESS.iter().any(|it| self.take(it)) {
-                return Ok(());
+                return Ok(read_only);
             }
         }
     }
 
     fn set(&mut self) -> Result<Statement, Error> {
         let is_local = self.take("LOCAL");
-        if self.take("SESSION CHARACTERISTICS AS TRANSACTION")
-            || self.take("SESSION TRANSACTION")
-            || self.take("TRANSACTION")
-        {
+        if self.take("SESSION CHARACTERISTICS AS TRANSACTION") {
+            return Ok(match self.transaction_modes()? {
+                Some(value) => Statement::Set {
+                    setting: Setting::new(READ_ONLY, value)?,
+                    is_local,
+                },
+                None => Statement::Ignored("SET"),
+            });
+        }
+        if self.take("SESSION TRANSACTION") || self.take("TRANSACTION") {
             self.transaction_modes()?;
             return Ok(Statement::Ignored("SET"));
         }

@@ -21,7 +21,7 @@ use super::statement::{Reader, Statement};
 use super::values::oid::{INT8, NUMERIC};
 use super::values::{self, Formats, Layout};
 use super::wire::Wire;
-use super::{arguments, parser};
+use super::{arguments, parser, writes};
 use crate::front::http::Charge;
 use crate::limits::{MAX_POSTGRES_PORTALS, MAX_POSTGRES_STATEMENTS, PORTAL_LEASE};
 
@@ -54,6 +54,8 @@ struct Prepared {
 struct Portal {
     statement: Statement,
     layout: Layout,
+    /// Those of a write, which runs when the portal is first executed.
+    arguments: Option<Vec<String>>,
     /// The places of the columns that cannot be sent as the client expects, unless it asks for their types again.
     overflowing: Vec<usize>,
     rows: std::vec::IntoIter<Bytes>,
@@ -154,7 +156,7 @@ impl<'a> Session<'a> {
 
     /// A pool resets a connection with several statements at once, but only the first may give rows.
     async fn run_simple(&mut self, sql: &str) -> Result<(), Failure> {
-        let mut statements = parser::parse(sql)?;
+        let mut statements = writes::join(parser::parse(sql)?)?;
         if statements.iter().skip(1).any(Statement::gives_rows) {
             return Err(one_at_a_time().into());
         }
@@ -271,12 +273,14 @@ impl<'a> Session<'a> {
     /// The portal sends text until it is told otherwise.
     async fn open(&self, statement: Statement, arguments: Vec<String>) -> Result<Portal, Error> {
         let checked_at = Instant::now();
+        let kept = matches!(statement, Statement::Write(_)).then(|| arguments.clone());
         let found = self
             .reader
             .run(&statement, arguments, &self.settings)
             .await?;
         let types = found.columns.iter().map(|it| values::type_of(&it.ty));
         Ok(Portal {
+            arguments: kept,
             checked_at,
             statement,
             layout: Layout {
@@ -325,6 +329,18 @@ impl<'a> Session<'a> {
     }
 
     async fn execute(&mut self, portal: &mut Portal, most: usize) -> Result<(), Failure> {
+        if let Statement::Write(statements) = &portal.statement {
+            writes::check_allowed(self.is_in_transaction, &self.settings)?;
+            let arguments = portal
+                .arguments
+                .take()
+                .ok_or_else(|| no("unfinished portal"))?;
+            for tag in statements.run(&self.reader, arguments).await? {
+                self.wire
+                    .say(Backend::CommandComplete(CommandComplete::new(tag)));
+            }
+            return Ok(());
+        }
         let count = portal.rows.len().min(most);
         for row in portal.rows.by_ref().take(most) {
             (self.wire).say(Backend::DataRow(portal.layout.write_row(&row)?));
@@ -382,7 +398,11 @@ impl<'a> Session<'a> {
             }
             Statement::Show(_) => "SHOW",
             Statement::Ignored(tag) => tag,
-            Statement::Empty | Statement::Ping | Statement::ShowTables | Statement::Query(_) => {
+            Statement::Empty
+            | Statement::Ping
+            | Statement::ShowTables
+            | Statement::Query(_)
+            | Statement::Write(_) => {
                 return Ok(None);
             }
         }))

@@ -10,6 +10,7 @@ use reprise_types::{Error, ErrorCode};
 use crate::limits::{MAX_POSTGRES_SETTING_BYTES, MAX_POSTGRES_SETTINGS};
 
 pub(super) const ISOLATION: &str = "transaction_isolation";
+pub(super) const READ_ONLY: &str = "default_transaction_read_only";
 
 /// What drivers expect to be told, and decide by: as PostgreSQL spells each name, with its default.
 const REPORTED: [(&str, &str); 10] = [
@@ -22,13 +23,13 @@ const REPORTED: [(&str, &str); 10] = [
     ("application_name", ""),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
-    ("default_transaction_read_only", "on"),
+    (READ_ONLY, "off"),
 ];
 /// The other defaults that `SHOW` knows.
 const DEFAULTS: [(&str, &str); 7] = [
     (ISOLATION, "read committed"),
     ("default_transaction_isolation", "read committed"),
-    ("transaction_read_only", "on"),
+    ("transaction_read_only", "off"),
     ("bytea_output", "hex"),
     ("extra_float_digits", "1"),
     ("search_path", "\"$user\", public"),
@@ -37,7 +38,7 @@ const DEFAULTS: [(&str, &str); 7] = [
 
 /// These have no bearing on any answer. Times are numbers here, so no zone, style or locale applies to them,
 /// and nothing writes. A name with a dot is the application's own.
-const HARMLESS: [&str; 21] = [
+const HARMLESS: [&str; 19] = [
     "application_name",
     "datestyle",
     "intervalstyle",
@@ -48,9 +49,7 @@ const HARMLESS: [&str; 21] = [
     "check_function_bodies",
     "synchronous_commit",
     "synchronize_seqscans",
-    "default_transaction_read_only",
     "default_transaction_deferrable",
-    "transaction_read_only",
     "transaction_deferrable",
     "plan_cache_mode",
     "work_mem",
@@ -127,6 +126,8 @@ fn honour<'a>(name: &str, value: &'a str) -> Result<&'a str, &'static str> {
             "text is always UTF8; for psql, set PGCLIENTENCODING=UTF8",
         ),
         "standard_conforming_strings" => only_if(is_on, "on", "a backslash is never an escape"),
+        READ_ONLY | "transaction_read_only" if is_on => Ok("on"),
+        READ_ONLY | "transaction_read_only" => only_if(is_off, "off", "write on or off"),
         "row_security" => only_if(is_on, "on", "visibility rules always apply"),
         "transform_null_equals" => only_if(is_off, "off", "write IS NULL"),
         "replication" => only_if(is_off, "off", "there is no replication by this protocol"),

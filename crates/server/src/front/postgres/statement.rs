@@ -10,6 +10,7 @@ use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;
 
 use super::settings::{Setting, Settings};
+use super::writes::Writes;
 use crate::front::address_limiter::Visit;
 use crate::front::clients::Answer;
 use crate::front::http::{Caller, Charge, Front};
@@ -40,6 +41,7 @@ pub(super) enum Statement {
     Ping,
     ShowTables,
     Query(String),
+    Write(Writes),
 }
 
 /// Rows, packed.
@@ -93,7 +95,7 @@ impl Reader<'_> {
         statement: &Statement,
         settings: &Settings,
     ) -> Result<Outline, Error> {
-        let Statement::Query(sql) = statement else {
+        let (Statement::Query(sql) | Statement::Write(Writes { sql, .. })) = statement else {
             let columns = self.run(statement, Vec::new(), settings).await?.columns;
             let parameters = Vec::new();
             return Ok(Outline {

@@ -1,0 +1,119 @@
+//! An administrator's `INSERT`, `UPDATE` and `DELETE`, by each way in.
+
+use serde_json::json;
+
+use crate::commands::reprise;
+use crate::psql::{connect, psql, settings};
+use crate::rig::{Player, Stage, assert_says, find, output};
+
+const BALANCES: &str = "SELECT * FROM account ORDER BY id";
+
+fn bank() -> Stage {
+    let stage = Stage::with("bank");
+    stage.run("open", json!({"first": 1, "count": 2, "balance": 100}));
+    stage
+}
+
+#[test]
+fn statements_are_one_transaction_and_the_history_has_their_text() {
+    let stage = bank();
+    let sql = |text: &str| output(&mut reprise(&stage, &["sql", text]));
+
+    let said = sql(
+        "UPDATE account SET id = id + 1, balance = -(balance + 5) * 2; \
+                    INSERT INTO account (balance, id) VALUES (7, 1), (8, 9); DELETE FROM account WHERE id > 2;",
+    );
+    assert_says(said.unwrap(), "2 rows, then 2 rows, then 2 rows");
+    for (statement, problem) in [
+        ("INSERT INTO account VALUES (1, 0)", "nothing was changed"),
+        ("UPDATE account SET id = id - 2", "out of range"),
+        (
+            "UPDATE account SET balance = 1 / (id - 2)",
+            "divides by zero",
+        ),
+        (
+            "UPDATE account SET balance = 0.5",
+            "`balance` is of type i64",
+        ),
+        (
+            "INSERT INTO account (id) VALUES (5)",
+            "a value for `balance`",
+        ),
+        ("DELETE FROM account WHER id = 1", "`WHER`"),
+    ] {
+        assert_says(
+            sql(&format!("UPDATE account SET balance = 1; {statement}")).unwrap_err(),
+            problem,
+        );
+    }
+
+    assert_eq!(
+        stage.rows(BALANCES),
+        json!([{"id": 1, "balance": 7}, {"id": 2, "balance": -210}])
+    );
+    let history = find("the write in the history", || {
+        let page = stage
+            .http(0, "GET", "worlds/bank/history", &stage.token, b"")
+            .ok()?;
+        Some(page.body.to_string()).filter(|it| it.contains("(sql)"))
+    });
+    assert_says(history, "SET id = id + 1");
+}
+
+#[test]
+fn only_a_token_that_may_write_can() {
+    let stage = bank();
+    let issued = stage.http(
+        0,
+        "POST",
+        "tokens/analyst",
+        &stage.token,
+        br#"{"worlds": ["bank"]}"#,
+    );
+    let analyst = issued.unwrap().success().unwrap()["token"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+
+    for token in [analyst, Player::starting_at(&stage, 0).token] {
+        assert_eq!(
+            stage
+                .post(0, "sql", &token, b"/* ! */ delete from account")
+                .status,
+            403
+        );
+        assert!(psql(&settings(&stage, "bank", &token), "DELETE FROM account").is_err());
+    }
+    assert_eq!(stage.rows(BALANCES).as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn postgres_clients_write_unless_they_may_expect_to_roll_back_or_only_to_read() {
+    let stage = bank();
+    let mut client = connect(&stage, &stage.token);
+    stage.settle();
+
+    let both = "DELETE FROM account WHERE id = 2; INSERT INTO account VALUES (3, 1)";
+    let said = psql(&settings(&stage, "bank", &stage.token), both).unwrap();
+    assert_says(said, "INSERT 0 1");
+    let raise = "UPDATE account SET balance = balance + $1 WHERE id >= $2";
+    assert_eq!(client.execute(raise, &[&5_i64, &1_i64]).unwrap(), 2);
+
+    for (before, problem) in [
+        ("BEGIN", "autocommit"),
+        (
+            "ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
+            "read only",
+        ),
+    ] {
+        client.batch_execute(before).unwrap();
+        assert_says(
+            format!("{:?}", client.execute("DELETE FROM account", &[])),
+            problem,
+        );
+    }
+    assert_eq!(
+        stage.rows(BALANCES),
+        json!([{"id": 1, "balance": 105}, {"id": 3, "balance": 6}])
+    );
+}

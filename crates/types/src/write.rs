@@ -1,0 +1,281 @@
+//! An administrator's `INSERT`, `UPDATE` and `DELETE`, as the log holds them.
+//!
+//! A gateway parses and plans the SQL, and logs this. So a replay does not depend on the parser or the planner,
+//! which may change. What is in this file is the log's format, and a change to its meaning needs a new revision.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::ops::Bound;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Field, IndexId, Malformed, Signature, Timestamp, Type, Value, row};
+
+const UNSOUND: Malformed = Malformed("an expression is not sound");
+const OUT_OF_RANGE: Malformed = Malformed("a number is out of range");
+
+/// Statements that run in order, as one transaction. Its result lists how many rows each one matched.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// As its author typed it. Only a history reads this.
+    pub sql: String,
+    /// What that came to.
+    pub statements: Vec<Statement>,
+}
+
+/// One change to one table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The table's name.
+    pub table: String,
+    /// What it was planned for, in case a publish comes before its turn.
+    pub signature: Signature,
+    /// What it does.
+    pub effect: Effect,
+}
+
+/// What a [`Statement`] does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// Adds these packed rows.
+    Insert(Vec<Bytes>),
+    /// Sets columns, which are given by their places, from the row as it was.
+    Update(Search, Vec<(u16, Vec<Operation>)>),
+    /// Removes rows.
+    Delete(Search),
+}
+
+/// The rows that a statement changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// Where to look.
+    pub index: IndexId,
+    /// The prefixes of keys between which to look. No two ranges overlap.
+    pub ranges: Vec<[Bound<Bytes>; 2]>,
+    /// What must be true of a row.
+    pub condition: Vec<Operation>,
+}
+
+/// A step of an expression. Operands come before their operator, so that nothing recurses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Operation {
+    Column(u16),
+    Null,
+    Bool(bool),
+    /// Times and durations are integers too, of microseconds.
+    Integer(i128),
+    /// The bits of an `f64`.
+    Float(u64),
+    /// A variant to compare with, whatever its payload.
+    Variant(u8),
+    /// A packed value of the column that has this place.
+    Packed(u16, Bytes),
+    Arithmetic(Arithmetic),
+    /// Whether it holds if the first operand is less than, equal to and greater than the second.
+    Compare([bool; 3]),
+    And,
+    Or,
+    Not,
+    IsNull,
+}
+
+/// An operator on numbers. Dividing integers rounds towards zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}
+
+const NULL: Value = Value::Option(None);
+
+/// An expression that is ready to be evaluated on many rows.
+pub struct Expression<'a> {
+    columns: &'a [Field],
+    /// Each constant comes with its value.
+    operations: Vec<(&'a Operation, Option<Value>)>,
+}
+
+impl<'a> Expression<'a> {
+    /// Unpacks the constants.
+    pub fn new(operations: &'a [Operation], columns: &'a [Field]) -> Result<Self, Malformed> {
+        let column = |place: u16| columns.get(usize::from(place)).ok_or(UNSOUND);
+        let prepare = |operation: &'a Operation| {
+            let constant = match *operation {
+                Operation::Null => Some(NULL),
+                Operation::Bool(flag) => Some(Value::Bool(flag)),
+                Operation::Integer(integer) => Some(Value::Integer(integer)),
+                Operation::Float(bits) => Some(Value::Float(f64::from_bits(bits))),
+                Operation::Variant(tag) => {
+                    Some(Value::Enum(tag, Box::new(Value::Struct(Vec::new()))))
+                }
+                Operation::Packed(place, ref packed) => Some(operand(&column(place)?.ty, packed)?),
+                Operation::Column(place) => column(place).map(|_| None)?,
+                _ => None,
+            };
+            Ok((operation, constant))
+        };
+        let operations = operations
+            .iter()
+            .map(prepare)
+            .collect::<Result<_, Malformed>>()?;
+        Ok(Self {
+            columns,
+            operations,
+        })
+    }
+
+    /// Whether it is true of a checked row, and neither false nor null.
+    pub fn holds(&self, row: &[u8]) -> Result<bool, Malformed> {
+        Ok(*self.evaluate(row)? == Value::Bool(true))
+    }
+
+    /// Appends its value for a checked row, packed as `ty`.
+    pub fn pack(&self, row: &[u8], ty: &Type, out: &mut Vec<u8>) -> Result<(), Malformed> {
+        pack(&*self.evaluate(row)?, ty, out)
+    }
+
+    fn evaluate(&self, row: &[u8]) -> Result<Cow<'_, Value>, Malformed> {
+        let mut stack: Vec<Cow<'_, Value>> = Vec::new();
+        for (operation, constant) in &self.operations {
+            if let Some(constant) = constant {
+                stack.push(Cow::Borrowed(constant));
+                continue;
+            }
+            let mut pop = || stack.pop().ok_or(UNSOUND);
+            let value = match **operation {
+                Operation::Column(place) => operand(
+                    &self.columns[usize::from(place)].ty,
+                    row::column(self.columns, row, place),
+                )?,
+                Operation::IsNull => Value::Bool(*pop()? == NULL),
+                Operation::Not => match *pop()? {
+                    Value::Bool(flag) => Value::Bool(!flag),
+                    _ => NULL,
+                },
+                _ => {
+                    let (right, left) = (pop()?, pop()?);
+                    combine(operation, &left, &right)?
+                }
+            };
+            stack.push(Cow::Owned(value));
+        }
+        stack.pop().ok_or(UNSOUND)
+    }
+}
+
+/// A value without the option around it, and with a time as its number.
+fn operand(ty: &Type, packed: &[u8]) -> Result<Value, Malformed> {
+    if let (Type::Option(inner), [1, rest @ ..]) = (ty, packed) {
+        return operand(inner, rest);
+    }
+    Ok(match Value::from_packed(ty, packed)? {
+        Value::Timestamp(time) => Value::Integer(time.0.into()),
+        Value::Duration(span) => Value::Integer(span.as_micros() as i128),
+        other => other,
+    })
+}
+
+fn pack(value: &Value, ty: &Type, out: &mut Vec<u8>) -> Result<(), Malformed> {
+    match (value, ty) {
+        (Value::Option(None), Type::Option(_)) => value.pack(ty, out),
+        (Value::Option(None), _) => Err(Malformed("it cannot be null")),
+        (_, Type::Option(inner)) => {
+            out.push(1);
+            pack(value, inner, out)
+        }
+        (&Value::Integer(micros), Type::Timestamp) => {
+            Value::Timestamp(Timestamp(micros.try_into().map_err(|_| OUT_OF_RANGE)?)).pack(ty, out)
+        }
+        (&Value::Integer(micros), Type::Duration) => Value::Duration(Duration::from_micros(
+            micros.try_into().map_err(|_| OUT_OF_RANGE)?,
+        ))
+        .pack(ty, out),
+        (&Value::Integer(integer), Type::F32 | Type::F64) => {
+            Value::Float(integer as f64).pack(ty, out)
+        }
+        // Processors differ in the bits of a converted NaN, and every copy must get the same.
+        (Value::Float(float), Type::F32) if float.is_nan() => {
+            Value::Integer(0x7fc0 << 16).pack(&Type::U32, out)
+        }
+        (Value::Float(float), Type::F64) if float.is_nan() => {
+            Value::Integer(0x7ff8 << 48).pack(&Type::U64, out)
+        }
+        (&Value::Float(float), Type::F32) if float.is_finite() && !(float as f32).is_finite() => {
+            Err(OUT_OF_RANGE)
+        }
+        _ => value.pack(ty, out),
+    }
+}
+
+fn combine(operation: &Operation, left: &Value, right: &Value) -> Result<Value, Malformed> {
+    let has = |value: Value| *left == value || *right == value;
+    Ok(match *operation {
+        Operation::And if has(Value::Bool(false)) => Value::Bool(false),
+        Operation::Or if has(Value::Bool(true)) => Value::Bool(true),
+        _ if has(NULL) => NULL,
+        Operation::And => Value::Bool(true),
+        Operation::Or => Value::Bool(false),
+        Operation::Compare([less, equal, greater]) => {
+            Value::Bool(match compare(left, right).ok_or(UNSOUND)? {
+                Ordering::Less => less,
+                Ordering::Equal => equal,
+                Ordering::Greater => greater,
+            })
+        }
+        Operation::Arithmetic(operator) => operator.apply(left, right)?,
+        _ => return Err(UNSOUND),
+    })
+}
+
+/// As in a query, NaN equals itself and is above every other number.
+fn compare(left: &Value, right: &Value) -> Option<Ordering> {
+    match (left, right) {
+        (Value::Enum(left, _), Value::Enum(right, _)) => Some(left.cmp(right)),
+        (Value::Float(left), Value::Float(right)) => left
+            .partial_cmp(right)
+            .or(Some(left.is_nan().cmp(&right.is_nan()))),
+        _ => left.partial_cmp(right),
+    }
+}
+
+impl Arithmetic {
+    fn apply(self, left: &Value, right: &Value) -> Result<Value, Malformed> {
+        let float = |value: &Value| match *value {
+            Value::Integer(integer) => Ok(integer as f64),
+            Value::Float(float) => Ok(float),
+            _ => Err(UNSOUND),
+        };
+        if matches!(self, Self::Divide | Self::Remainder) && float(right)? == 0.0 {
+            return Err(Malformed("it divides by zero"));
+        }
+        if let (&Value::Integer(left), &Value::Integer(right)) = (left, right) {
+            let result = match self {
+                Self::Add => left.checked_add(right),
+                Self::Subtract => left.checked_sub(right),
+                Self::Multiply => left.checked_mul(right),
+                Self::Divide => left.checked_div(right),
+                Self::Remainder => left.checked_rem(right),
+            };
+            return result.map(Value::Integer).ok_or(OUT_OF_RANGE);
+        }
+        let (left, right) = (float(left)?, float(right)?);
+        let result = match self {
+            Self::Add => left + right,
+            Self::Subtract => left - right,
+            Self::Multiply => left * right,
+            Self::Divide => left / right,
+            Self::Remainder => left % right,
+        };
+        result
+            .is_finite()
+            .then_some(Value::Float(result))
+            .ok_or(OUT_OF_RANGE)
+    }
+}

@@ -1,0 +1,230 @@
+//! Runs an administrator's `INSERT`, `UPDATE` and `DELETE`. Rows are found and changed inside the
+//! transaction, so `gold = gold + 5` loses no player's purchase.
+
+use reprise_store::{Direction, KeyRange, Store};
+use reprise_types::write::{Effect, Expression, Operation, Search, Statement, Write};
+use reprise_types::{
+    Answer, Bytes, Data, Error, ErrorCode, IndexId, Outcome, Revision, Signature, Table, TableId,
+    TableKind, probe, row,
+};
+
+use super::{Game, Rules, never_runs, unpublished};
+use crate::Output;
+use crate::clock::Clock;
+use crate::limits::{MAX_WRITE_SEARCH, MAX_WRITTEN_BYTES, MAX_WRITTEN_ROWS};
+
+/// Evaluating this many operations, on a row of this size, counts as looking at one more row.
+const OPERATIONS_PER_ROW: usize = 8;
+const BYTES_PER_ROW: usize = 256;
+
+impl Game {
+    pub(crate) fn write(&mut self, write: &Write, clock: &Clock, out: &mut Output) -> Answer {
+        if !matches!(self.rules, Rules::Module(_)) {
+            return never_runs(unpublished());
+        }
+        match self.run_statements(&write.statements, clock.revision) {
+            Ok(counts) => {
+                probe::reached("world: an administrator writes by SQL");
+                self.commit(clock, out);
+                Answer::Ran(Outcome {
+                    position: clock.position,
+                    result: Ok(counts.to_packed().into()),
+                })
+            }
+            Err(error) => {
+                self.store.rollback();
+                never_runs(error)
+            }
+        }
+    }
+
+    fn run_statements(
+        &mut self,
+        statements: &[Statement],
+        revision: Revision,
+    ) -> Result<Vec<u64>, Error> {
+        let (schema, mut spent, mut counts) =
+            (self.tables().schema().clone(), Spent::default(), Vec::new());
+        for Statement {
+            table: name,
+            signature,
+            effect,
+        } in statements
+        {
+            let table = schema.table_id(name).map(|id| (id, schema.table(id)));
+            let (id, table) = table
+                .filter(|(_, it)| {
+                    it.kind != TableKind::Events && Signature::of_table(it) == *signature
+                })
+                .ok_or_else(|| {
+                    ErrorCode::Unavailable
+                        .because(format!("an upgrade has just changed `{name}`; try again"))
+                })?;
+            let mut writer = Writer {
+                store: &mut self.store,
+                id,
+                table,
+                spent: &mut spent,
+            };
+            counts.push(writer.run(effect)? as u64);
+        }
+        self.check_quota(None, revision)
+            .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
+        Ok(counts)
+    }
+}
+
+/// What a transaction has used so far. Players wait while it runs, so each of these has a limit.
+#[derive(Default)]
+struct Spent {
+    search: usize,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Spent {
+    fn evaluate(&mut self, operations: usize, row: &[u8]) -> Result<(), Error> {
+        self.search += (1 + operations / OPERATIONS_PER_ROW) * (1 + row.len() / BYTES_PER_ROW);
+        let advice = || {
+            format!(
+                "a write may look through {MAX_WRITE_SEARCH} small rows; filter on an indexed column"
+            )
+        };
+        (self.search <= MAX_WRITE_SEARCH)
+            .then_some(())
+            .ok_or_else(|| ErrorCode::QueryTooCostly.because(advice()))
+    }
+
+    fn hold(&mut self, rows: usize, row: &[u8]) -> Result<(), Error> {
+        (self.rows, self.bytes) = (self.rows + rows, self.bytes + row.len());
+        let advice = || {
+            format!(
+                "a write may change {MAX_WRITTEN_ROWS} rows, of {MAX_WRITTEN_BYTES} bytes in all; take a range of keys at a time"
+            )
+        };
+        let fits = self.rows <= MAX_WRITTEN_ROWS && self.bytes <= MAX_WRITTEN_BYTES;
+        fits.then_some(())
+            .ok_or_else(|| ErrorCode::TooLarge.because(advice()))
+    }
+}
+
+/// Runs one statement.
+struct Writer<'a> {
+    store: &'a mut Store,
+    id: TableId,
+    table: &'a Table,
+    spent: &'a mut Spent,
+}
+
+impl Writer<'_> {
+    fn run(&mut self, effect: &Effect) -> Result<usize, Error> {
+        match effect {
+            Effect::Insert(rows) => {
+                for row in rows {
+                    self.spent.hold(1, row)?;
+                    self.store.insert(self.id, row).map_err(refusal)?;
+                }
+                Ok(rows.len())
+            }
+            Effect::Update(search, assignments) => {
+                let rows = self.find(search)?;
+                self.update(&rows, assignments).map(|()| rows.len())
+            }
+            Effect::Delete(search) => {
+                let rows = self.find(search)?;
+                for row in &rows {
+                    self.store.delete(self.id, &self.key(IndexId::PRIMARY, row));
+                }
+                Ok(rows.len())
+            }
+        }
+    }
+
+    fn find(&mut self, search: &Search) -> Result<Vec<Bytes>, Error> {
+        if usize::from(search.index.0) >= self.table.indexes.len() {
+            return Err(refusal("there is no such index"));
+        }
+        let condition = Expression::new(&search.condition, &self.table.columns).map_err(refusal)?;
+        let mut found = Vec::new();
+        for [lower, upper] in &search.ranges {
+            let range = KeyRange::new(
+                lower.as_ref().map(|it| &it[..]),
+                upper.as_ref().map(|it| &it[..]),
+            );
+            for row in self
+                .store
+                .tables()
+                .scan(self.id, search.index, &range, Direction::Forward)
+            {
+                self.spent.evaluate(search.condition.len(), row)?;
+                if condition.holds(row).map_err(refusal)? {
+                    self.spent.hold(1, row)?;
+                    found.push(Bytes::copy_from_slice(row));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Rows whose unique values change are all taken out before any is put back, so that `slot = slot + 1`
+    /// does not depend on their order.
+    fn update(
+        &mut self,
+        rows: &[Bytes],
+        assignments: &[(u16, Vec<Operation>)],
+    ) -> Result<(), Error> {
+        let (table, mut expressions, mut moved) = (self.table, Vec::new(), Vec::new());
+        for (place, operations) in assignments {
+            expressions.push((
+                *place,
+                Expression::new(operations, &table.columns).map_err(refusal)?,
+            ));
+        }
+        let operations = assignments.iter().map(|it| it.1.len()).sum();
+        for old in rows {
+            self.spent.evaluate(operations, old)?;
+            let new = self.assign(old, &expressions)?;
+            self.spent.hold(0, &new)?;
+            let mut indexes = (0..).map(IndexId).zip(&table.indexes);
+            if indexes.any(|(id, index)| index.unique && self.key(id, old) != self.key(id, &new)) {
+                self.store.delete(self.id, &self.key(IndexId::PRIMARY, old));
+                moved.push(new);
+            } else if new != *old {
+                self.store.update(self.id, &new).map_err(refusal)?;
+            }
+        }
+        moved
+            .iter()
+            .try_for_each(|row| self.store.insert(self.id, row).map(drop).map_err(refusal))
+    }
+
+    fn assign(&self, old: &[u8], expressions: &[(u16, Expression<'_>)]) -> Result<Vec<u8>, Error> {
+        let (columns, mut new) = (&self.table.columns, Vec::with_capacity(old.len()));
+        for ((place, column), value) in (0..).zip(columns).zip(row::columns(columns, old)) {
+            match expressions.iter().find(|it| it.0 == place) {
+                None => new.extend_from_slice(value),
+                Some((_, expression)) => {
+                    expression
+                        .pack(old, &column.ty, &mut new)
+                        .map_err(|problem| {
+                            refusal(format!(
+                                "`{}` is of type {}, and {problem}",
+                                column.name, column.ty
+                            ))
+                        })?
+                }
+            }
+        }
+        Ok(new)
+    }
+
+    fn key(&self, index: IndexId, row: &[u8]) -> Vec<u8> {
+        let mut key = Vec::new();
+        self.table.write_key(&mut key, index, row);
+        key
+    }
+}
+
+fn refusal(problem: impl std::fmt::Display) -> Error {
+    ErrorCode::BadArguments.because(format!("nothing was changed: {problem}"))
+}
