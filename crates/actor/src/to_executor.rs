@@ -73,6 +73,8 @@ pub enum ToExecutor {
 pub struct Admit {
     pub ticket: Ticket,
     pub player: Principal,
+    /// Their packed `Option<Account>`, if `connect` takes it.
+    pub account: Option<reprise_types::Bytes>,
     /// The node's, since an idle world's time stands still.
     pub time: Timestamp,
 }

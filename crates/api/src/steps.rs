@@ -15,7 +15,7 @@ use reprise_query::{Catalog, Query};
 use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
+use reprise_types::{Bytes, Error, ErrorCode, Features, Trigger, Type, WorldId};
 use serde_json::json;
 
 use crate::{Api, describe};
@@ -159,7 +159,7 @@ impl Api<'_> {
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
-            _ if self.must_admit(world, pending) => Ok(self.admit(world, ticket, pending)),
+            _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),
             _ if !self.may_plan(ticket, pending) => Ok(Step::Wait(Wait::Planning)),
@@ -233,13 +233,26 @@ impl Api<'_> {
         self.host.may_plan(ticket, text_bytes)
     }
 
-    fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Step {
+    fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let admit = Admit {
+            account: self.account(world, pending)?,
             ticket,
             player: pending.awaited.recipient().principal(),
             time: self.wall,
         };
-        self.ask(world, ToExecutor::Admit(admit))
+        Ok(self.ask(world, ToExecutor::Admit(admit)))
+    }
+
+    /// What the game's `connect` is to be told of the caller, if anything.
+    fn account(
+        &mut self,
+        world: WorldId,
+        pending: &PendingRequest,
+    ) -> Result<Option<Bytes>, Error> {
+        match (&pending.unchecked, self.host.route(world).catalog()) {
+            (Some((bearer, _)), Some(catalog)) => bearer.account_for(catalog.schema()),
+            _ => Ok(None),
+        }
     }
 
     fn query(
@@ -339,7 +352,11 @@ impl Api<'_> {
             Some(date) if takes_dates => Input::Dated(keyed, date),
             _ => Input::Keyed(keyed),
         };
-        let input = Proposal::new(input, payer);
+        let account = match pending.kind {
+            RequestKind::Call { .. } => self.account(world, pending)?,
+            _ => None,
+        };
+        let input = Proposal::new(input.with_account(account), payer);
         self.host.route(world).propose(input.clone());
         Ok(Step::Wait(Wait::Answer {
             world,

@@ -3,6 +3,7 @@
 //! A [`token`] proves who its bearer is without any look-up. What an administrator may do is in the
 //! directory, and is compared with each request's [`need`].
 
+mod account;
 mod keys;
 mod need;
 mod token;
@@ -10,7 +11,7 @@ mod token;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::{Error, Identity};
+use reprise_types::{Bytes, Error, Identity};
 
 pub use self::keys::{Checker, Keys, Seal, Signer};
 pub use self::need::{Need, only_reads, revoked};
@@ -75,6 +76,8 @@ pub struct Account {
     pub issuer: String,
     /// Which of its players they are.
     pub subject: String,
+    /// The claims that the game may read, each as a name and a value.
+    pub claims: Vec<(String, String)>,
     /// The worlds that they may enter, named as in a [`Grant`](reprise_directory::Grant).
     pub worlds: Vec<String>,
 }
@@ -88,6 +91,8 @@ pub struct Bearer {
     pub new_token: Option<String>,
     /// The worlds that a player's token names.
     worlds: Vec<String>,
+    /// A packed `Option<Account>`, if the studio has vouched for them.
+    account: Option<Bytes>,
 }
 
 impl Bearer {
@@ -96,6 +101,7 @@ impl Bearer {
         Self {
             identity,
             new_token: None,
+            account: None,
             worlds: vec!["*".to_owned()],
         }
     }

@@ -3,16 +3,19 @@
 //! | Whose | Looks like |
 //! |---|---|
 //! | A guest's or an administrator's | `IDENTITY.SEAL` |
-//! | The pass of a player whom the studio vouched for | `IDENTITY:EXPIRY:WORLD,WORLD.SEAL` |
+//! | The pass of a player whom the studio vouched for | `IDENTITY:EXPIRY:WORLD,WORLD,@ACCOUNT.SEAL` |
 //!
 //! The studio's own token is traded for a pass at once. It may expire within minutes, and a player
 //! must be able to move to another node hours later, along with thousands of others.
+//!
+//! A guest who has made an account signs in with `JWT~GUEST`, which proves that they hold both tokens.
 //!
 //! While the secret is being rotated, a player whose token has the other secret's hash is given the
 //! same claim with the present one's.
 
 use reprise_types::{Error, ErrorCode, Identity, Timestamp};
 
+use super::account::ACCOUNT_MARK;
 use super::keys::{Seal, lacks_signature};
 use super::{Account, Bearer};
 use crate::Authenticator;
@@ -30,9 +33,13 @@ impl Authenticator {
         if self.is_owners(token) {
             return Ok(Bearer::new(Identity::OWNER));
         }
-        let is_jwt = token.bytes().filter(|byte| *byte == b'.').count() == 2;
+        let (jwt, guest) = token
+            .split_once('~')
+            .map_or((token, None), |(jwt, guest)| (jwt, Some(guest)));
+        let is_jwt = jwt.bytes().filter(|byte| *byte == b'.').count() == 2;
         if let Some(issuer) = self.sign_in.issuer.as_ref().filter(|_| is_jwt) {
-            return Ok(self.issue_pass(issuer.verify(token)?, now));
+            let guest = guest.map(|it| self.guest_of(it)).transpose()?;
+            return Ok(self.issue_pass(issuer.verify(jwt)?, guest, now));
         }
 
         if self.is_confined() && lacks_signature(token) {
@@ -78,7 +85,17 @@ impl Authenticator {
         }
     }
 
-    fn issue_pass(&self, mut account: Account, now: Timestamp) -> Bearer {
+    /// This holds even if guests are no longer let in, so that those who have played can still make accounts.
+    fn guest_of(&self, token: &str) -> Result<Identity, Error> {
+        let identity = self
+            .unseal(token)
+            .and_then(|(claim, _)| Identity::parse(claim));
+        identity.filter(|it| it.is_guest()).ok_or_else(|| {
+            refuse("what follows `~` is not the token of one of this cluster's guests")
+        })
+    }
+
+    fn issue_pass(&self, mut account: Account, guest: Option<Identity>, now: Timestamp) -> Bearer {
         let mut hasher = blake3::Hasher::new_derive_key("reprise account identity 1");
         hasher.update(blake3::hash(account.issuer.as_bytes()).as_bytes());
         let hash = hasher.update(account.subject.as_bytes()).finalize();
@@ -86,9 +103,18 @@ impl Authenticator {
         let identity = Identity::account(u128::from_be_bytes(*hash));
 
         // No world has such a name, and in a pass it would be read as something else.
-        account.worlds.retain(|world| !world.contains([',', '.']));
-        let (expiry, worlds) = (now + self.sign_in.pass_lifetime, account.worlds.join(","));
+        account
+            .worlds
+            .retain(|world| !world.contains([',', '.', ACCOUNT_MARK]));
+        let (expiry, mut worlds) = (now + self.sign_in.pass_lifetime, account.worlds.join(","));
+        let packed = account.packed(guest);
+        worlds.extend(
+            packed
+                .as_ref()
+                .map(|it| format!(",{ACCOUNT_MARK}{}", hex::encode(it))),
+        );
         Bearer {
+            account: packed,
             identity,
             new_token: self.sign(&format!("{identity}:{}:{worlds}", expiry.0)),
             worlds: account.worlds,
@@ -113,6 +139,9 @@ fn read_claim(claim: &str) -> Option<(Bearer, Timestamp)> {
         return Some((bearer, Timestamp(i64::MAX)));
     };
     bearer.worlds = parts.next()?.split(',').map(str::to_owned).collect();
+    if let Some(account) = bearer.worlds.pop_if(|it| it.starts_with(ACCOUNT_MARK)) {
+        bearer.account = hex::decode(&account[1..]).ok().map(Into::into);
+    }
     Some((bearer, Timestamp(expiry.parse().ok()?)))
 }
 

@@ -14,7 +14,9 @@ use reprise_directory as directory;
 use reprise_limits::{Principal, Retry};
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
-use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
+use reprise_types::{
+    Bytes, Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId,
+};
 use reprise_world::FormerReducers;
 use reprise_world::limits::EXPIRY_STEP;
 
@@ -34,6 +36,8 @@ pub(super) struct Greeting {
     attach: Option<Attach>,
     /// Who said it.
     bearer: Option<Bearer>,
+    /// What the game's `connect` is to be told of them.
+    account: Option<Bytes>,
     may_call: bool,
     /// Set once the claim is on its way.
     world: Option<WorldId>,
@@ -48,6 +52,7 @@ impl Greeting {
             opened_at: now,
             attach: None,
             bearer: None,
+            account: None,
             may_call: false,
             world: None,
             retry: Retry::default(),
@@ -75,7 +80,9 @@ impl Greeting {
         if let Some(attach) = self.attach.clone() {
             let payer = Payer::new(attach.identity, self.address);
             let payer = route.for_hook(payer, Trigger::Connect);
-            (route.proposals).push(payer.propose(Input::Attach(Box::new(attach))));
+            (route.proposals).push(
+                payer.propose(Input::Attach(Box::new(attach)).with_account(self.account.clone())),
+            );
         }
     }
 }
@@ -155,6 +162,14 @@ impl Gateway {
                 true => self.close(slot, refusal),
                 false => self.send_elsewhere(slot, world),
             };
+        }
+        match route
+            .catalog
+            .as_ref()
+            .map_or(Ok(None), |it| bearer.account_for(it.schema()))
+        {
+            Ok(account) => greeting.account = account,
+            Err(error) => return self.close(slot, error),
         }
         let is_new =
             (greeting.attach.as_ref()).is_some_and(|it| matches!(it.claim, Claim::Open { .. }));

@@ -144,6 +144,9 @@ impl Module {
         if script::is_interpreter(self.linked.module()) {
             return Features::SINCE.interpreters;
         }
+        if self.schema.connect_takes_account() {
+            return Features::SINCE.connect_takes_account;
+        }
         let mut imports = self.linked.module().imports();
         match imports.any(|it| matches!(it.name(), "scan_box" | "count_range")) {
             true => Features::SINCE.box_scans,

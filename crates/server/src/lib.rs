@@ -24,7 +24,7 @@ mod storage;
 
 pub use front::address_limiter::AddressLimits;
 pub use front::http::{HISTORIAN_ARGUMENT, make_page_for_parent};
-pub use front::issuer::{ExpectedClaims, JwtIssuer, KeySource, WorldsClaim};
+pub use front::issuer::{ExpectedClaims, Issuers, JwtIssuer, KeySource, WorldsClaim};
 pub use front::scrapers::MetricsTokens;
 pub use keys::{NodeSecrets, ReaderSecrets};
 pub use runtime::compiler::{COMPILER_ARGUMENT, compile_for_parent};

@@ -85,6 +85,8 @@ features! {
     ends_absent_sessions: 5,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
+    /// A module's `connect` may take the player's account.
+    connect_takes_account: 6,
 
     // Imports and restores.
 

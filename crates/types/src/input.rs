@@ -189,14 +189,28 @@ pub enum Input {
     ReceiptLimit(u64),
     /// A [`Keyed`](Self::Keyed) request whose key says that it was made at this time. From revision 6.
     Dated(Box<Keyed>, Timestamp),
+    /// An [`Attach`](Self::Attach), with the packed `Option<Account>` that the game's `connect` takes. From revision 6.
+    AttachAs(Box<Attach>, Bytes),
+    /// The same for a [`Keyed`](Self::Keyed) request, which may be [`Dated`](Self::Dated). From revision 6.
+    KeyedAs(Box<Keyed>, Option<Timestamp>, Bytes),
 }
 
 impl Input {
     /// The request, if it is one outside any session.
     pub fn keyed(&self) -> Option<&Keyed> {
         match self {
-            Self::Keyed(keyed) | Self::Dated(keyed, _) => Some(keyed),
+            Self::Keyed(keyed) | Self::Dated(keyed, _) | Self::KeyedAs(keyed, ..) => Some(keyed),
             _ => None,
+        }
+    }
+
+    /// The same input with a packed `Option<Account>`, if it is one that may run the game's `connect`.
+    pub fn with_account(self, account: Option<Bytes>) -> Self {
+        match (self, account) {
+            (Self::Attach(attach), Some(account)) => Self::AttachAs(attach, account),
+            (Self::Keyed(keyed), Some(account)) => Self::KeyedAs(keyed, None, account),
+            (Self::Dated(keyed, date), Some(account)) => Self::KeyedAs(keyed, Some(date), account),
+            (input, _) => input,
         }
     }
 

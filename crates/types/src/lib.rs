@@ -4,6 +4,7 @@
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
 pub mod abi;
+mod account;
 pub mod budget;
 pub mod cursor;
 mod data;
@@ -38,6 +39,7 @@ pub mod whereabouts;
 pub mod wire;
 pub mod write;
 
+pub use account::Account;
 pub use bytes::Bytes;
 pub use data::{Blob, Data, KeyPart, describe_once};
 pub use decoder::BatchDecoder;

@@ -113,8 +113,13 @@ impl World {
 
     /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
     /// one copy may ask without the others.
-    pub fn admit(&mut self, player: Identity, now: Timestamp) -> Result<Admission, HostFault> {
-        (self.game).admit_reader(player, now.max(self.clock.time), &self.clock)
+    pub fn admit(
+        &mut self,
+        player: Identity,
+        account: Option<reprise_types::Bytes>,
+        now: Timestamp,
+    ) -> Result<Admission, HostFault> {
+        (self.game).admit_reader(player, account, now.max(self.clock.time), &self.clock)
     }
 
     /// How far the world has come.

@@ -1,6 +1,8 @@
 //! What a client is told before it starts.
 
+use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Expected;
@@ -14,6 +16,8 @@ pub struct Config {
     pub discover: bool,
     /// An admin token, a player's, or the studio's JWT. If it is missing or empty, the client is a new guest.
     pub token: Option<String>,
+    /// Where to get another token, when the one that has been in use is refused.
+    pub refresh_token: Option<TokenSource>,
     /// A PEM file of the authorities that may vouch for an `https` node, in place of the system's.
     pub authority: Option<PathBuf>,
     /// How long a node may be silent.
@@ -29,6 +33,7 @@ impl Config {
             nodes: nodes.into_iter().map(Into::into).collect(),
             discover: true,
             token: None,
+            refresh_token: None,
             authority: None,
             patience: Patience::default(),
             expected: Expected::default(),
@@ -39,6 +44,23 @@ impl Config {
     pub fn token(mut self, token: impl Into<String>) -> Self {
         self.token = Some(token.into());
         self
+    }
+
+    /// Lets a session outlive its pass. `newest` runs on the client's task and must not block, so it should
+    /// return a token that the game keeps fresh.
+    pub fn refresh_token(mut self, newest: impl Fn() -> String + Send + Sync + 'static) -> Self {
+        self.refresh_token = Some(TokenSource(Arc::new(newest)));
+        self
+    }
+}
+
+/// See [`Config::refresh_token`].
+#[derive(Clone)]
+pub struct TokenSource(pub(crate) Arc<dyn Fn() -> String + Send + Sync>);
+
+impl fmt::Debug for TokenSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("TokenSource")
     }
 }
 

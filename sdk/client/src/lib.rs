@@ -36,7 +36,7 @@ mod sans_io;
 pub mod typed;
 
 pub use cache::{Cache, CachedTable, LiveResult, RowChange};
-pub use config::{Config, Patience};
+pub use config::{Config, Patience, TokenSource};
 #[cfg(feature = "driver")]
 pub use driver::Client;
 pub use expected::{Expected, Shape};

@@ -24,6 +24,9 @@ namespace Reprise
 
         /// <summary>For the first connection. After that, a client never stops looking for a node.</summary>
         public const double ConnectTimeout = 10000;
+
+        /// <summary>The most that a gap between two pumps counts towards that.</summary>
+        public const double Stall = 500;
         /// <summary>How long a closed socket may go on sending.</summary>
         public const int Linger = 1000;
         /// <summary>The wait after a node's first failure. It doubles with each further one.</summary>

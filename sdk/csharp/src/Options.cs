@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.Threading.Tasks;
 
 namespace Reprise
 {
@@ -22,6 +23,9 @@ namespace Reprise
 
         /// <summary>A player's token, or an administrator's. If it is null or empty, the client is a new guest.</summary>
         public string Token { get; set; }
+
+        /// <summary>Gives a fresh token when the one in use is refused. If it throws, it is called again.</summary>
+        public Func<Task<string>> RefreshToken { get; set; }
 
         /// <summary>Whether to use the other nodes that these name, too.</summary>
         public bool Discover { get; set; } = true;

@@ -49,7 +49,7 @@ fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
         ("Timer" | "Background", _) => {
             return Err(misshapen(signature, "`&mut Tx` and the timer's row"));
         }
-        (_, []) => quote! { None },
+        ("Connect", [_]) | (_, []) => quote! { None },
         _ => return Err(misshapen(signature, "only `&mut Tx`")),
     };
 

@@ -42,7 +42,7 @@ pub use key::{Coordinate, Key, Matches};
 pub use log;
 pub use rand;
 pub use reprise_macros::{ModuleData as Data, event, migration, reducer, table};
-pub use reprise_types::{Blob, Data, Identity, Position, Timestamp};
+pub use reprise_types::{Account, Blob, Data, Identity, Position, Timestamp};
 pub use rows::Rows;
 pub use sweep::{Cursor, Job};
 pub use table::Table;

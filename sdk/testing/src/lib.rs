@@ -17,8 +17,8 @@ use reprise_types::failed_timers::{Disposal, MAX_TIMERS_PER_REQUEST, OrderResult
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Answer, BootId, Bytes, Data, Error, LogLine, NodeId, Sequence, SessionId, TableId, Timestamp,
-    Trigger,
+    Account, Answer, BootId, Bytes, Data, Error, LogLine, NodeId, Sequence, SessionId, TableId,
+    Timestamp, Trigger,
 };
 pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_SLICE_US};
@@ -46,6 +46,7 @@ pub struct TestWorld {
     output: Output,
     /// The latest session of each player who is connected, and where its notices go.
     sessions: BTreeMap<Identity, (SessionId, Origin)>,
+    accounts: BTreeMap<Identity, Account>,
 }
 
 impl TestWorld {
@@ -58,6 +59,7 @@ impl TestWorld {
             seed: 0,
             output: Output::default(),
             sessions: BTreeMap::new(),
+            accounts: BTreeMap::new(),
         };
         world.publish(module.as_ref(), &[]);
         world
@@ -152,6 +154,21 @@ impl TestWorld {
             notice => unreachable!("{notice:?} answers a connection"),
         };
         Ok(())
+    }
+
+    /// Has the module's `connect` see this account for a player from now on. Without one, it sees a guest.
+    pub fn sign_in(&mut self, identity: Identity, account: Account) {
+        self.accounts.insert(identity, account);
+    }
+
+    /// Adds a player's account to their input, as a node does.
+    fn vouch_for(&self, input: Input) -> Input {
+        let player = match &input {
+            Input::Attach(attach) => Some(attach.identity),
+            other => other.keyed().map(|it| it.caller),
+        };
+        let player = player.filter(|_| self.world.tables().schema().connect_takes_account());
+        input.with_account(player.map(|it| self.accounts.get(&it).cloned().to_packed().into()))
     }
 
     /// Whether a player has connected, and neither the test nor the module has ended that session.
@@ -296,6 +313,7 @@ impl TestWorld {
     }
 
     fn request(&mut self, input: Input) -> NoticeBody {
+        let input = self.vouch_for(input);
         self.output.clear();
         self.apply(input);
         let notice = self.output.notices.first();

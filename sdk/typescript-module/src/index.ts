@@ -2,6 +2,7 @@
 
 export type { Bounds, Index, Rows } from "./ranges.js";
 export {
+  type Account,
   invariant,
   migration,
   onConnect,

@@ -8,7 +8,15 @@ import {
   type TableDeclaration,
 } from "./registry.js";
 import type { AnyTable } from "./tables.js";
-import { type Fields, type Identity, t, type Timestamp, Type, type Values } from "./types.js";
+import {
+  type Fields,
+  type Identity,
+  type Infer,
+  t,
+  type Timestamp,
+  Type,
+  type Values,
+} from "./types.js";
 
 /** The transaction that a reducer runs in. */
 export interface Tx {
@@ -84,8 +92,36 @@ function hook(trigger: ReducerDeclaration["trigger"]): Hook {
 export const onInit: Hook = hook("init");
 /** Runs when a world switches to this module from another. */
 export const onUpgrade: Hook = hook("upgrade");
-/** Runs when a player arrives. A refusal turns them away. */
-export const onConnect: Hook = hook("connect");
+
+const account = () =>
+  t.struct({
+    issuer: t.string,
+    subject: t.string,
+    claims: t.list(t.struct({ name: t.string, value: t.string })),
+    guest: t.option(t.identity),
+  });
+
+/** What a player's token said, and the guest whose token they showed too, if any. */
+export type Account = Infer<ReturnType<typeof account>>;
+
+/**
+ * Runs when a player arrives. A refusal turns them away. With `{ account: true }` it is also given
+ * their account, which is null for a guest or an administrator.
+ */
+export function onConnect(run: (tx: Tx) => Ignored, options?: Budget): Reducer;
+export function onConnect(
+  run: (tx: Tx, args: { account: Account | null }) => Ignored,
+  options: Budget & { account: true },
+): Reducer<{ account: Account | null }>;
+export function onConnect(
+  run: ReducerDeclaration["run"],
+  options: Budget & { account?: true } = {},
+): Declared<ReducerDeclaration> {
+  checkDeclaration("a reducer", options, ["budgetUs", "account"]);
+  const args = options.account ? t.struct({ account: t.option(account()) }) : t.unit;
+  return declare("connect", run, { args, budgetUs: options.budgetUs });
+}
+
 /** Runs when a player has left. */
 export const onDisconnect: Hook = hook("disconnect");
 /** Runs when a test, the simulator or the owner asks whether the game's rules still hold. */

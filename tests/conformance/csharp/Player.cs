@@ -33,6 +33,8 @@ internal static class Player
     private static readonly Thread GameThread = Thread.CurrentThread;
     private static World world;
     private static bool isConfined, isResting;
+    private static string spare;
+    private static int stall;
 
     private static void Main()
     {
@@ -79,6 +81,8 @@ internal static class Player
         {
             case "trust": Process.Start("cert-sync", $"--quiet --user {words[0]}").WaitForExit(); break;
             case "confine": isConfined = true; break;
+            case "spare": spare = words[0]; break;
+            case "stall": stall = int.Parse(words[0]); break;
             case "rest": isResting = true; break;
             case "connect": return await Connect(words[0], words[1], words[2], words[3] == "patient");
             case "view": await world.SetView(words.Select(Query).ToArray()); break;
@@ -130,6 +134,7 @@ internal static class Player
     {
         var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token == "empty" ? "" : token, Discover = !isConfined };
         if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600000;
+        if (spare != null) options.RefreshToken = () => Task.FromResult(spare);
         world = new World(options);
         var welcome = new TaskCompletionSource<string>();
         world.Connected += node => { if (!welcome.TrySetResult(node)) Say($"connected {node}"); };
@@ -138,6 +143,11 @@ internal static class Player
             if (welcome.Task.IsCompleted) Say($"closed {Code(reason)}");
             else welcome.SetException(reason);
         };
+        if (stall > 0)
+        {
+            world.Pump();
+            Thread.Sleep(stall);
+        }
         await welcome.Task;
 
         world.Tables.Piece.Inserted += row => Say($"insert {Show(row)}");

@@ -50,6 +50,8 @@ const show = (piece?: Piece) => (piece ? `${piece.tag}/${piece.zone}/${piece.wor
 const byTag = <Row extends { tag: number }>(rows: Iterable<Row>) =>
   [...rows].sort((left, right) => left.tag - right.tag);
 
+let refreshToken: (() => Promise<string>) | undefined;
+
 async function connect(urls: string, name: string, token: string, patience: string) {
   world = await World.connect({
     nodes: urls.split(","),
@@ -57,6 +59,7 @@ async function connect(urls: string, name: string, token: string, patience: stri
     token: token === "-" ? null : token.replace(/^empty$/, ""),
     patience: patience === "patient" ? PATIENT : {},
     discover,
+    refreshToken,
     WebSocket: TrustingSocket,
   });
   world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
@@ -181,6 +184,8 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
   switch (command) {
     case "trust":
       return void (authority = readFileSync(words.join(" ")));
+    case "spare":
+      return void (refreshToken = async () => words[0] ?? "");
     case "confine":
       return void (discover = false);
     case "connect":

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use ipnet::IpNet;
 use reprise_auth::{Issuer, Keys, SignIn};
 use reprise_server::{
-    AddressLimits, Defences, ExpectedClaims, JwtIssuer, KeySource, MetricsTokens, WorldsClaim,
+    AddressLimits, Defences, ExpectedClaims, Issuers, JwtIssuer, KeySource, MetricsTokens,
+    WorldsClaim,
 };
 use reprise_tls::{CertificateFolder, Certified};
 
@@ -29,10 +30,10 @@ pub(super) struct Security {
     /// The key of that certificate
     #[arg(long, value_name = "FILE", requires = "public_certificate")]
     public_key: Option<PathBuf>,
-    /// Accept players' JWTs whose `iss` is this
+    /// Accept players' JWTs whose `iss` is this. Repeat it to trust several
     #[arg(long, value_name = "URL", requires = "audience")]
-    issuer: Option<String>,
-    /// Their `aud` must include this. Repeat it to accept any of several
+    issuer: Vec<String>,
+    /// Their `aud` must include this. Repeat it to accept any of several. `ISSUER=AUDIENCE` is for one issuer
     #[arg(long, requires = "issuer")]
     audience: Vec<String>,
     /// The claim in which they name their worlds, such as `custom:worlds`, or a JSON pointer such as
@@ -43,9 +44,12 @@ pub(super) struct Security {
     /// does [default: all, unless --worlds-claim is given or another claim seems to name worlds]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "issuer")]
     default_worlds: Option<Vec<String>>,
-    /// The issuer's keys, as a JWKS [default: found by OpenID Connect discovery]
+    /// The issuer's keys, as a JWKS. With several issuers, write `ISSUER=FILE` [default: found by OpenID Connect discovery]
     #[arg(long, value_name = "FILE|URL", requires = "issuer")]
-    issuer_keys: Option<String>,
+    issuer_keys: Vec<String>,
+    /// The claims that a game's `connect` may read, by name or by JSON pointer. They are kept in that world's log
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "issuer", value_parser = NonEmptyStringValueParser::new())]
+    claims: Vec<String>,
     /// How long a player who has shown a JWT may go on reconnecting without one [default: 43200]
     #[arg(long, value_name = "SECONDS", requires = "issuer")]
     pass_seconds: Option<u32>,
@@ -135,27 +139,61 @@ impl Security {
         })
     }
 
+    /// Splits `ISSUER=VALUE`, if a flag's value is for only one issuer.
+    fn scope<'a>(&'a self, value: &'a str) -> (Option<&'a str>, &'a str) {
+        let scoped = |issuer: &'a String| {
+            Some((
+                Some(&**issuer),
+                value.strip_prefix(issuer)?.strip_prefix('=')?,
+            ))
+        };
+        self.issuer.iter().find_map(scoped).unwrap_or((None, value))
+    }
+
+    fn values_for(&self, issuer: &str, values: &[String]) -> Vec<String> {
+        let own = values
+            .iter()
+            .map(|it| self.scope(it))
+            .filter(|(scope, _)| scope.is_none_or(|it| it == issuer));
+        own.map(|(_, value)| value.to_owned()).collect()
+    }
+
+    fn start_issuer(&self, name: &str) -> Result<JwtIssuer> {
+        let source = match &self.values_for(name, &self.issuer_keys)[..] {
+            [] => KeySource::Discovered(name.to_owned()),
+            [url] if url.contains("://") => KeySource::Url(url.clone()),
+            [file] => KeySource::File(file.into()),
+            _ => bail!("give --issuer-keys only once for {name}"),
+        };
+        let audiences = self.values_for(name, &self.audience);
+        ensure!(!audiences.is_empty(), "give an --audience for {name}");
+        let expected = ExpectedClaims {
+            issuer: name.to_owned(),
+            audiences,
+            worlds: WorldsClaim {
+                name: self.worlds_claim.clone(),
+                fallback: self.default_worlds.clone(),
+            },
+            shown: self.claims.clone(),
+        };
+        JwtIssuer::start(expected, source)
+    }
+
     pub(super) fn sign_in(&self, keys: Keys) -> Result<SignIn> {
-        let issuer = self.issuer.clone().map(|name| {
-            let source = match self.issuer_keys.clone() {
-                None => KeySource::Discovered(name.clone()),
-                Some(url) if url.contains("://") => KeySource::Url(url),
-                Some(file) => KeySource::File(file.into()),
-            };
-            let expected = ExpectedClaims {
-                issuer: name,
-                audiences: self.audience.clone(),
-                worlds: WorldsClaim {
-                    name: self.worlds_claim.clone(),
-                    fallback: self.default_worlds.clone(),
-                },
-            };
-            JwtIssuer::start(expected, source).map(|it| Arc::new(it) as Arc<dyn Issuer>)
-        });
+        ensure!(
+            self.issuer.len() == 1 || self.issuer_keys.iter().all(|it| self.scope(it).0.is_some()),
+            "with several issuers, say whose keys these are: --issuer-keys ISSUER=FILE"
+        );
+        let issuers = self
+            .issuer
+            .iter()
+            .map(|it| self.start_issuer(it))
+            .collect::<Result<Vec<_>>>()?;
+        let issuer = (!issuers.is_empty()).then(|| Arc::new(Issuers(issuers)) as Arc<dyn Issuer>);
         let lifetime = self.pass_seconds.map(|it| Duration::from_secs(it.into()));
         Ok(SignIn {
             admits_guests: (self.guests).map_or(issuer.is_none(), |it| it == Guests::Allow),
-            issuer: issuer.transpose()?,
+            issuer,
             pass_lifetime: lifetime.unwrap_or(SignIn::default().pass_lifetime),
             keys,
         })

@@ -76,7 +76,7 @@ impl Running {
         let verdict = permit.and_then(|permit| {
             let admission = self
                 .world
-                .admit(admit.player.identity(), admit.time)
+                .admit(admit.player.identity(), admit.account.clone(), admit.time)
                 .map_err(|fault| {
                     ErrorCode::Unavailable
                         .because(format!("this node cannot run the module: {fault}"))

@@ -46,10 +46,10 @@ impl Scheduling {
         now: Moment,
     ) -> Option<Proposal> {
         let payer = match proposal.input {
-            Input::Keyed(_) | Input::Dated(..) => payer,
+            Input::Keyed(_) | Input::Dated(..) | Input::KeyedAs(..) => payer,
             _ => self.scheduler.recognise(payer, now),
         };
-        if matches!(proposal.input, Input::Attach(_)) {
+        if matches!(proposal.input, Input::Attach(_) | Input::AttachAs(..)) {
             self.scheduler.note_arrival(&payer, now);
         }
         self.scheduler.add(proposal, payer, bytes, now)
@@ -143,14 +143,18 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
             Some(invocation) => (Attempt::Call(call), invocation.name().to_owned()),
             None => return Input::Call(call),
         },
-        Input::Keyed(ref keyed) | Input::Dated(ref keyed, _) => match &keyed.action {
-            Action::Invoke(_) | Action::Sent { .. } => {
-                let reducer = keyed.action.invocation().map_or("", |it| it.name());
-                (attempt_of(keyed), reducer.to_owned())
+        Input::Keyed(ref keyed) | Input::Dated(ref keyed, _) | Input::KeyedAs(ref keyed, ..) => {
+            match &keyed.action {
+                Action::Invoke(_) | Action::Sent { .. } => {
+                    let reducer = keyed.action.invocation().map_or("", |it| it.name());
+                    (attempt_of(keyed), reducer.to_owned())
+                }
+                _ => return input,
             }
-            _ => return input,
-        },
-        Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),
+        }
+        Input::Attach(attach) | Input::AttachAs(attach, _) => {
+            (Attempt::Attach(attach.origin), String::new())
+        }
         input => return input,
     };
     Input::Throttled(Box::new(Throttled {

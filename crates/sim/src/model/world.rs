@@ -165,6 +165,9 @@ impl Model {
             Input::Keyed(ref keyed) => self.keyed(keyed, hints.schema),
             Input::Dated(ref keyed, date) => self.dated(keyed, date, hints.schema),
             Input::Attach(ref attach) => self.attach(attach),
+            Input::AttachAs(..) | Input::KeyedAs(..) => {
+                unreachable!("no modelled game takes accounts")
+            }
             Input::Detach {
                 session,
                 attachment,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Index, Reducer, Schema, Table, TableKind, Trigger};
 use crate::limits::*;
-use crate::{Error, ErrorCode, Field, Identity, IndexId, ReducerId, Type, row};
+use crate::{Account, Data, Error, ErrorCode, Field, Identity, IndexId, ReducerId, Type, row};
 
 type Checked = Result<(), String>;
 
@@ -168,7 +168,12 @@ impl Schema {
             trigger,
             Trigger::Init | Trigger::Connect | Trigger::Disconnect | Trigger::Upgrade
         );
-        if is_hook || trigger == Trigger::Invariant {
+        if let (Trigger::Connect, [only]) = (trigger, &reducer.parameters[..]) {
+            require!(
+                only.ty == Option::<Account>::ty(),
+                "it can take no arguments but an `Option<Account>`"
+            );
+        } else if is_hook || trigger == Trigger::Invariant {
             require!(reducer.parameters.is_empty(), "it can take no arguments");
         }
         if trigger == Trigger::Migration {

@@ -1,10 +1,12 @@
-//! Asking the game whether it would let in a player who has no session.
+//! Asking the game whether it would let in a player.
 //!
-//! `connect` is run and always rolled back. Were it kept, the game would see an arrival for every
+//! For one who has no session, `connect` is run and always rolled back. Were it kept, the game would see an arrival for every
 //! HTTP request, and no leaving.
 
 use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
-use reprise_types::{Error, ErrorCode, Features, Identity, ReducerId, Timestamp, Trigger};
+use reprise_types::{
+    Bytes, Error, ErrorCode, Features, Identity, ReducerId, SessionId, Timestamp, Trigger,
+};
 
 use super::{Game, Rules, cost};
 use crate::Output;
@@ -24,6 +26,7 @@ impl Game {
     pub(crate) fn admit_reader(
         &mut self,
         caller: Identity,
+        account: Option<Bytes>,
         time: Timestamp,
         clock: &Clock,
     ) -> Result<Admission, HostFault> {
@@ -31,11 +34,19 @@ impl Game {
             let (verdict, work_us) = (Ok(()), 0);
             return Ok(Admission { verdict, work_us });
         };
-        if let Err(paused) = self.check_running() {
-            let (verdict, work_us) = (Err(paused), 0);
-            return Ok(Admission { verdict, work_us });
-        }
-        let finished = self.run_and_roll_back(reducer, caller, time, clock)?;
+        let arguments = match self
+            .check_running()
+            .and_then(|()| self.arguments(reducer, caller, account))
+        {
+            Ok(arguments) => arguments,
+            Err(error) => {
+                return Ok(Admission {
+                    verdict: Err(error),
+                    work_us: 0,
+                });
+            }
+        };
+        let finished = self.run_and_roll_back(reducer, &arguments, caller, time, clock)?;
         Ok(Admission {
             work_us: finished.work_us,
             verdict: verdict(finished),
@@ -55,9 +66,59 @@ impl Game {
         if self.is_paused() && Features::at(clock.revision).pause_skips_connect {
             return Ok(self.check_running());
         }
-        let finished = self.run_and_roll_back(reducer, caller, clock.time, clock)?;
+        let arguments = match self.arguments(reducer, caller, self.account.clone()) {
+            Ok(arguments) => arguments,
+            Err(error) => return Ok(Err(error)),
+        };
+        let finished = self.run_and_roll_back(reducer, &arguments, caller, clock.time, clock)?;
         out.costs.extend(cost(reducer, caller, &finished));
         Ok(verdict(finished))
+    }
+
+    /// For a session, which is the one case in which what `connect` writes is kept.
+    pub(crate) fn connect(
+        &mut self,
+        caller: Identity,
+        session: SessionId,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Result<(), Error>, HostFault> {
+        let Some(reducer) = self.tables().schema().reducer_for(Trigger::Connect) else {
+            return Ok(Ok(()));
+        };
+        match self.arguments(reducer, caller, self.account.clone()) {
+            Ok(arguments) => self
+                .run(reducer, &arguments, (caller, Some(session)), clock, out)
+                .map(verdict),
+            Err(error) => Ok(Err(error)),
+        }
+    }
+
+    /// What `connect` is given. A gateway that has yet to hear of an upgrade sends no account, and its player
+    /// must not be passed off as a guest.
+    fn arguments(
+        &self,
+        connect: ReducerId,
+        caller: Identity,
+        account: Option<Bytes>,
+    ) -> Result<Bytes, Error> {
+        match account {
+            _ if self
+                .tables()
+                .schema()
+                .reducer(connect)
+                .parameters
+                .is_empty() =>
+            {
+                Ok(Bytes::new())
+            }
+            Some(account) => Ok(account),
+            None if caller.is_guest() || caller.is_owner() => Ok(Bytes::from_static(&[0])),
+            None => {
+                Err(ErrorCode::Unavailable
+                    .because("an upgrade has just changed `connect`; try again"))
+            }
+        }
     }
 
     /// Administrators are always let in, so that no module can lock them out.
@@ -70,6 +131,7 @@ impl Game {
     fn run_and_roll_back(
         &mut self,
         reducer: ReducerId,
+        arguments: &[u8],
         caller: Identity,
         time: Timestamp,
         clock: &Clock,
@@ -79,7 +141,7 @@ impl Game {
         };
         let context = CallContext {
             reducer,
-            arguments: &[],
+            arguments,
             caller,
             session: None,
             time,

@@ -68,6 +68,8 @@ pub(crate) struct Game {
     firing: Option<Firing>,
     /// The largest result that the present input may have. It is taken if one is undone for being larger.
     pub(crate) result_room: Option<usize>,
+    /// The packed `Option<Account>` that the present input has brought.
+    pub(crate) account: Option<Bytes>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) relapses: Relapses,
@@ -147,6 +149,7 @@ impl Game {
             scratch: Cell::default(),
             firing: None,
             result_room: None,
+            account: None,
             limits: Limits::default(),
             relapses: Relapses::default(),
             failed_timers: Arc::default(),

@@ -7,7 +7,7 @@ use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{
-    BootId, Error, ErrorCode, Failure, Features, Identity, NodeId, SessionId, Trigger, probe,
+    BootId, Bytes, Error, ErrorCode, Features, Identity, NodeId, SessionId, Trigger, probe,
 };
 
 use crate::limits::MAX_SESSIONS;
@@ -133,6 +133,18 @@ impl World {
             && !has_room(self.sessions.holdings(), attach.identity)
     }
 
+    /// Carries out an input that has brought its player's account.
+    pub(super) fn with_account<T>(
+        &mut self,
+        account: &Bytes,
+        carry_out: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        self.game.account = Some(account.clone());
+        let result = carry_out(self);
+        self.game.account = None;
+        result
+    }
+
     /// Asks the game to let a player in.
     fn connect(
         &mut self,
@@ -140,14 +152,7 @@ impl World {
         attach: &Attach,
         out: &mut Output,
     ) -> Result<Result<(), Error>, HostFault> {
-        let ran = (self.game).hook(
-            Trigger::Connect,
-            (attach.identity, Some(id)),
-            &mut self.clock,
-            out,
-        )?;
-        let forbid = |failure: Failure| ErrorCode::Forbidden.because(failure.message);
-        Ok(ran.result.map(drop).map_err(forbid))
+        self.game.connect(attach.identity, id, &mut self.clock, out)
     }
 
     pub(super) fn detach(

@@ -81,6 +81,15 @@ impl World {
             Input::Keyed(ref keyed) => self.keyed(keyed, None, out),
             Input::Dated(ref keyed, date) => self.keyed_with_date(keyed, date, out),
             Input::Attach(ref attach) => self.attach(attach, out),
+            Input::AttachAs(ref attach, ref account) => {
+                self.with_account(account, |world| world.attach(attach, out))
+            }
+            Input::KeyedAs(ref keyed, date, ref account) => {
+                self.with_account(account, |world| match date {
+                    Some(date) => world.keyed_with_date(keyed, date, out),
+                    None => world.keyed(keyed, None, out),
+                })
+            }
             Input::Detach {
                 session,
                 attachment,

@@ -160,7 +160,7 @@ fn a_paused_world_does_not_ask_the_game_about_a_player() {
     let player = Identity(recorder::UNLUCKY.into());
 
     let call = stage.answer(keyed(player, 1, invoke("act", 7u8)));
-    let query = stage.world.admit(player, stage.now).unwrap().verdict;
+    let query = stage.world.admit(player, None, stage.now).unwrap().verdict;
 
     assert!(matches!(call, Answer::Refused(it) if it.code == ErrorCode::Unavailable));
     assert_eq!(query.unwrap_err().code, ErrorCode::Unavailable);

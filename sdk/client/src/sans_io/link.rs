@@ -234,6 +234,7 @@ impl Core {
         self.claim = Claim::Resume(welcome.session);
         (self.identity, self.shut_out_since) = (Some(welcome.identity), None);
         self.last_round_began = None;
+        self.has_refreshed_token = false;
         self.config.token = welcome.token.or(self.config.token.take());
         self.nodes.welcomed(&link.url);
         if self.config.discover {
@@ -287,6 +288,7 @@ impl Core {
                 self.leave(error.clone(), false, now);
                 self.believe(error, false, now);
             }
+            ErrorCode::Unauthenticated if self.refresh_token() => self.leave(error, false, now),
             // One node's calendar may be wrong, and so take every pass for expired.
             ErrorCode::Unauthenticated => {
                 let is_seconded = self
@@ -299,6 +301,20 @@ impl Core {
             code if code.is_transient() => self.leave(error, false, now),
             _ => self.end(Some(error)),
         }
+    }
+
+    /// Returns whether the game has given another token. It is asked once between two welcomes.
+    fn refresh_token(&mut self) -> bool {
+        let may_ask = !std::mem::replace(&mut self.has_refreshed_token, true);
+        let fresh = self
+            .config
+            .refresh_token
+            .as_ref()
+            .filter(|_| may_ask)
+            .map(|it| it.0());
+        // With no token the client would become a new guest.
+        let fresh = fresh.filter(|it| !it.is_empty());
+        fresh.map(|it| self.config.token = Some(it)).is_some()
     }
 
     /// Ends the client once every node has been tried. One that has been welcomed first waits for a

@@ -54,6 +54,8 @@ pub struct Core {
     watch: Watch,
     claim: Claim,
     identity: Option<Identity>,
+    /// Whether the game has been asked for a token since the last welcome.
+    has_refreshed_token: bool,
     /// When a node first denied the world or the token, if none has welcomed the client since.
     shut_out_since: Option<Moment>,
     /// When it was first ready to believe them.
@@ -83,6 +85,7 @@ impl Core {
             watch: Watch::new(config.patience, now),
             claim: new_claim(&mut random),
             identity: None,
+            has_refreshed_token: false,
             shut_out_since: None,
             last_round_began: None,
             schema: Arc::default(),

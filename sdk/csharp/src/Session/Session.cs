@@ -32,9 +32,13 @@ namespace Reprise
         private readonly Callbacks callbacks;
         private readonly Nodes nodes;
         private readonly Watch watch;
+        private readonly Renewal renewal;
         private Link link;
         /// <summary>How many links there have been. Each one's number is its attachment to the session.</summary>
         private int links;
+        private double pumpedAt;
+        /// <summary>For how long the game has not pumped, as while it loads a scene.</summary>
+        private double stalled;
         /// <summary>Claims a new session, until the client knows that session's number.</summary>
         private long nonce = NewNonce();
         private long? number;
@@ -53,6 +57,7 @@ namespace Reprise
             this.callbacks = callbacks;
             nodes = new Nodes(options.Nodes);
             watch = new Watch(options);
+            renewal = new Renewal(options.RefreshToken);
             View = new View(cache);
             Token = string.IsNullOrEmpty(options.Token) ? null : options.Token;
         }
@@ -70,6 +75,8 @@ namespace Reprise
         public void Pump()
         {
             clock.Start();
+            if (Now - pumpedAt > Limits.Stall) stalled += Now - pumpedAt - Limits.Stall;
+            pumpedAt = Now;
             if (link != null) Hear(link);
             if (ended != null)
             {
@@ -183,6 +190,7 @@ namespace Reprise
             schema = welcome.Schema;
             Identity = welcome.Identity;
             shutOutSince = lastRoundBegan = null;
+            renewal.Welcomed();
             Token = welcome.Token ?? Token;
             if (options.Discover) nodes.Learn(welcome.Nodes);
             Connected(link.Node.Url);
@@ -240,7 +248,7 @@ namespace Reprise
             else if (error.Code == ErrorCode.Unauthenticated)
             {
                 // One node's calendar may be wrong, and so take every pass for expired.
-                Believe(error, nodes.Denied(node));
+                if (!renewal.Begin(Now)) Believe(error, nodes.Denied(node));
             }
             else if (!error.IsTransient)
             {
@@ -265,10 +273,11 @@ namespace Reprise
         private void TendLink()
         {
             if (link != null) MindSilence();
-            if (link != null || Now < nodes.Next.RestsUntil) return;
+            Token = renewal.Poll(Now) ?? Token;
+            if (link != null || renewal.IsAwaited || Now < nodes.Next.RestsUntil) return;
 
-            // Only between attempts, so that a game that stops pumping to load a level loses nothing.
-            if (Identity != null || Now < Limits.ConnectTimeout) Open(nodes.Next);
+            // Stalls do not count, so that a game that stops pumping to load a level loses nothing.
+            if (Identity != null || Now - stalled < Limits.ConnectTimeout) Open(nodes.Next);
             else Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}"));
         }
 

@@ -18,6 +18,7 @@ import { Calls } from "./calls.js";
 import { Link, type SocketClass, socketUrl } from "./link.js";
 import { Nodes } from "./nodes.js";
 import { Queries } from "./queries.js";
+import { Renewal } from "./renewal.js";
 import { View } from "./view.js";
 import { type Patience, Watch } from "./watch.js";
 
@@ -28,6 +29,8 @@ export interface Options {
   world: string;
   /** A player's token, or an administrator's. If it is missing or empty, the client is a new guest. */
   token?: string | null | undefined;
+  /** Gives a fresh token when the one in use is refused. If it throws, it is called again. */
+  refreshToken?: (() => string | Promise<string>) | undefined;
   /** Whether to use the other nodes that these name, too. It does unless told not to. */
   discover?: boolean;
   patience?: Partial<Patience>;
@@ -51,6 +54,7 @@ export class Session {
   readonly #Socket: SocketClass;
   readonly #nodes: Nodes;
   readonly #watch: Watch;
+  readonly #renewal = new Renewal();
   #link: Link | undefined;
   /** How many links there have been. Each one's number is its attachment to the session. */
   #links = 0;
@@ -94,6 +98,7 @@ export class Session {
     if (this.#ended) return;
     if (this.#link?.phase === "welcomed") this.#link.send([encode.goodbye()]);
     this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
+    this.#renewal.isAwaited = false;
     this.#dropLink();
     this.wake();
     this.closed.emit(reason);
@@ -111,7 +116,8 @@ export class Session {
     clearTimeout(this.#alarm);
 
     if (this.#ended) return this.#giveUpAll(this.#ended);
-    const link = this.#link ? this.#watch.deadline : this.#nodes.next.restsUntil;
+    const opening = this.#renewal.isAwaited ? now + WORLD_AWAITED_MS : this.#nodes.next.restsUntil;
+    const link = this.#link ? this.#watch.deadline : opening;
     const deadline = Math.min(link, this.calls.deadline, this.view.deadline);
     this.#alarm = setTimeout(() => this.wake(), Math.max(Math.ceil(deadline - now), 0));
   }
@@ -135,6 +141,7 @@ export class Session {
 
   #tendLink(now: number): void {
     if (this.#link) this.#mindSilence(this.#link, now);
+    if (this.#renewal.isAwaited) return;
     if (!this.#link && !this.#ended && this.#nodes.next.restsUntil <= now) this.#open(now);
   }
 
@@ -263,6 +270,7 @@ export class Session {
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
     this.#shutOutSince = this.#lastRoundBegan = undefined;
+    this.#renewal.mayAsk = true;
     this.token = welcome.token ?? this.token;
     this.schema = welcome.schema;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
@@ -270,6 +278,7 @@ export class Session {
   }
 
   #turnedAway(link: Link, error: RepriseError, now: number): void {
+    const { refreshToken } = this.#options;
     this.#leave(error);
     if (error.code === "session_expired") {
       this.#claim = newClaim();
@@ -278,6 +287,11 @@ export class Session {
     } else if (error.code === "unknown_world") {
       // One node may not have heard of a world that the others serve.
       this.#believe(error, false, now);
+    } else if (error.code === "unauthenticated" && refreshToken && this.#renewal.mayAsk) {
+      void this.#renewal.ask(refreshToken, (token) => {
+        this.token = token || this.token;
+        this.wake();
+      });
     } else if (error.code === "unauthenticated") {
       // One node's calendar may be wrong, and so take every pass for expired.
       this.#believe(error, this.#nodes.denied(link.node), now);

@@ -16,6 +16,7 @@ mod scripted_node;
 mod slow_links;
 mod spoilt;
 mod storm;
+mod tokens;
 mod untyped;
 mod upgrades;
 mod values;

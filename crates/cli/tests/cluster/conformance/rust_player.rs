@@ -46,6 +46,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     let (runtime, (_playing, ended)) = (worker.handle().clone(), oneshot::channel::<()>());
     std::thread::spawn(move || worker.block_on(ended));
     let (mut player, mut authority, mut discover) = (None, None, true);
+    let mut spare = None;
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
             match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
@@ -57,11 +58,18 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     discover = false;
                     Ok(Vec::new())
                 }
+                (&["spare", token], _) => {
+                    spare = Some(token.to_owned());
+                    Ok(Vec::new())
+                }
                 (&["seed"], _) => Ok(Vec::new()),
                 (&["connect", urls, name, token, patience], _) => {
                     let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
                     config.discover = discover;
+                    if let Some(token) = spare.clone() {
+                        config = config.refresh_token(move || token.clone());
+                    }
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
                 }

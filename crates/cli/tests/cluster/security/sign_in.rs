@@ -330,3 +330,54 @@ fn a_shared_secret_in_a_file_will_do_and_guests_may_play_beside_it_and_a_pass_ex
         answer.to_string().contains("this pass has expired")
     });
 }
+
+#[test]
+fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was() {
+    let keys = ["first", "second"].map(|it| Key::new(it, Algorithm::ES256));
+    let [first, second] = [&keys[0], &keys[1]].map(Studio::open);
+    let flags = format!(
+        "--issuer {0} --issuer {1} --audience {0}=game --audience {1}=app --claims roles,/shop/tier --guests allow",
+        first.url, second.url
+    );
+    let stage = Stage::start("lobby", &["lobby"], &Vec::from_iter(flags.split(' ')));
+    let account_of = |player: &Player| {
+        stage.rows(&format!(
+            "SELECT * FROM member WHERE identity = 0x{}",
+            player.identity
+        ))[0]["account"]
+            .take()
+    };
+
+    let guest = Player::starting_at(&stage, 0);
+    let token = keys[0].sign(
+        &first.url,
+        json!({"roles": ["a", "b"], "shop": {"tier": 3}, "email": "x"}),
+    );
+    let ann = sign_in(&stage, 0, &format!("{token}~{}", guest.token));
+    let claims = [("roles", "a"), ("roles", "b"), ("/shop/tier", "3")]
+        .map(|(name, value)| json!({"name": name, "value": value}));
+    let expected = json!({"issuer": first.url, "subject": "ann", "claims": claims, "guest": guest.identity.to_string()});
+    assert_eq!(
+        (account_of(&guest), account_of(&ann)),
+        (Json::Null, expected.clone())
+    );
+    assert_eq!(account_of(&sign_in(&stage, 1, &ann.token)), expected);
+
+    let namesake = sign_in(&stage, 0, &keys[1].sign(&second.url, json!({"aud": "app"})));
+    assert_ne!(namesake.identity, ann.identity);
+
+    for (token, status) in [
+        (token.clone(), 200),
+        (keys[0].sign(&first.url, json!({"roles": "banned"})), 403),
+        (keys[1].sign(&second.url, json!({})), 401),
+        (keys[1].sign(&first.url, json!({})), 401),
+        (format!("{token}~{}", namesake.token), 401),
+        (format!("{token}~{}.00", guest.identity), 401),
+    ] {
+        assert_eq!(stage.post(0, "call/wave", &token, b"").status, status);
+        assert_eq!(
+            stage.post(0, "sql", &token, b"SELECT * FROM member").status,
+            status
+        );
+    }
+}

@@ -3,6 +3,7 @@
 //! A thread fetches the keys, so that checking a token never waits for the network.
 
 mod keys;
+mod several;
 mod worlds;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use serde_json::Value as Json;
 
 pub use self::keys::KeySource;
 use self::keys::Keys;
+pub use self::several::Issuers;
 pub use self::worlds::WorldsClaim;
 use crate::limits::{KEY_FETCH_GAP, KEY_REFRESH, TOKEN_LEEWAY};
 
@@ -31,6 +33,8 @@ pub struct ExpectedClaims {
     pub audiences: Vec<String>,
     /// Where they name their worlds.
     pub worlds: WorldsClaim,
+    /// The names of the claims that games may read, or JSON pointers to them.
+    pub shown: Vec<String>,
 }
 
 /// Checks the JWTs that one issuer makes.
@@ -118,9 +122,29 @@ impl Issuer for JwtIssuer {
         Ok(Account {
             issuer: self.expected.issuer.clone(),
             subject: claims["sub"].as_str().ok_or_else(no_subject)?.to_owned(),
+            claims: shown_claims(&claims, &self.expected.shown),
             worlds: self.expected.worlds.read(&claims)?,
         })
     }
+}
+
+/// Text is given as it is, a list item by item, and anything else as JSON.
+fn shown_claims(claims: &Json, names: &[String]) -> Vec<(String, String)> {
+    let mut shown = Vec::new();
+    for name in names {
+        let values = match claims.pointer(name).or_else(|| claims.get(name)) {
+            None | Some(Json::Null) => &[],
+            Some(Json::Array(items)) => &items[..],
+            Some(value) => std::slice::from_ref(value),
+        };
+        let text = |value: &Json| {
+            value
+                .as_str()
+                .map_or_else(|| value.to_string(), str::to_owned)
+        };
+        shown.extend(values.iter().map(|it| (name.clone(), text(it))));
+    }
+    shown
 }
 
 /// Whether a failure may mean only that the wrong key was tried.

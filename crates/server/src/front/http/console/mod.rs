@@ -49,8 +49,11 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     let builder = hyper::Response::builder();
     let response = match (request.method(), request.uri().path()) {
         (&Method::OPTIONS, _) => (builder.status(204))
-            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET")
-            .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization")
+            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+            .header(
+                header::ACCESS_CONTROL_ALLOW_HEADERS,
+                "Authorization, Idempotency-Key",
+            )
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
         // The location is relative, since a proxy may serve the node under a path.

@@ -1,0 +1,61 @@
+//! What a game's `connect` may learn of a player whom the studio has vouched for.
+
+use crate::{Data, Field, Identity, Malformed, Reader, Schema, Trigger, Type};
+
+/// What a player's token said when they signed in. Logs hold it packed, so its fields never change.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Account {
+    /// The token's `iss`.
+    pub issuer: String,
+    /// The token's `sub`.
+    pub subject: String,
+    /// The claims that the cluster passes on, each as a name and a value. A list gives a pair for each item.
+    pub claims: Vec<(String, String)>,
+    /// The guest whose token the player showed too. The game decides what they inherit from that guest.
+    pub guest: Option<Identity>,
+}
+
+impl Account {
+    /// The claim with this name, or its first item if it is a list.
+    pub fn claim(&self, name: &str) -> Option<&str> {
+        self.claims.iter().find(|it| it.0 == name).map(|it| &*it.1)
+    }
+}
+
+impl Data for Account {
+    fn ty() -> Type {
+        let text = |name| Field::new(name, Type::String);
+        let claim = Type::Struct(vec![text("name"), text("value")]);
+        Type::Struct(vec![
+            text("issuer"),
+            text("subject"),
+            Field::new("claims", Type::List(Box::new(claim))),
+            Field::new("guest", Option::<Identity>::ty()),
+        ])
+    }
+
+    fn pack(&self, out: &mut Vec<u8>) {
+        self.issuer.pack(out);
+        self.subject.pack(out);
+        self.claims.pack(out);
+        self.guest.pack(out);
+    }
+
+    fn unpack(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (issuer, subject, claims, guest) = Data::unpack(reader)?;
+        Ok(Self {
+            issuer,
+            subject,
+            claims,
+            guest,
+        })
+    }
+}
+
+impl Schema {
+    /// Whether its `connect` takes the player's account. Only then are accounts logged.
+    pub fn connect_takes_account(&self) -> bool {
+        self.reducer_for(Trigger::Connect)
+            .is_some_and(|it| !self.reducer(it).parameters.is_empty())
+    }
+}
