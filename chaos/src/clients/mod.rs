@@ -15,6 +15,7 @@ mod real;
 mod restorer;
 mod scribe;
 mod socket;
+mod support;
 
 use std::fs;
 use std::ops::Range;
@@ -189,6 +190,11 @@ impl Load {
             seat(&mut self.players, "operator".into(), operator)?;
             let mender = Box::new(failed_timers::retry_failed_timers);
             seat(&mut self.players, "mender".into(), mender)?;
+            seat(
+                &mut self.players,
+                "support".into(),
+                Box::new(support::write_by_sql),
+            )?;
             if target.is_fleet {
                 let shuffler = Box::new(operator::shuffle_read_copies);
                 seat(&mut self.players, "shuffler".into(), shuffler)?;

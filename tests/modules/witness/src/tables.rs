@@ -139,6 +139,14 @@ pub struct Alarm {
     pub rings_left: u64,
 }
 
+/// No reducer touches it. An administrator counts in it by SQL.
+#[table]
+pub struct Warrant {
+    #[key]
+    pub id: u64,
+    pub uses: u64,
+}
+
 #[event(public)]
 #[derive(Clone, Debug, PartialEq)]
 pub struct Echo {

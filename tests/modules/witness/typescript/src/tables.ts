@@ -59,3 +59,6 @@ export const alarms = table("alarm", {
 });
 
 export const echoes = event("echo", { columns: { shelf: u64, tag: u64 }, public: true });
+
+/** No reducer touches it. An administrator counts in it by SQL. */
+table("warrant", { columns: { id: t.u64, uses: t.u64 }, key: "id" });
