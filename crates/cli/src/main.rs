@@ -25,6 +25,7 @@ mod text;
 mod timers;
 mod tokens;
 mod verify;
+mod worlds;
 
 use std::process::ExitCode;
 

@@ -96,6 +96,8 @@ features! {
     bounded_restored_sessions: 5,
     /// An import's rows may be edits, which name their columns and say what they may overwrite.
     imports_edit_rows: 6,
+    /// The parts of an import may be for several tables, and it may replace a table in proportion to its own size.
+    imports_span_tables: 6,
     /// An administrator may insert, update and delete rows by SQL.
     sql_writes: 6,
 

@@ -118,6 +118,8 @@ pub const MAX_SESSION_OFFSET: u64 = 1 << 34;
 pub const MAX_COUNTED_POSITION: u64 = 1 << 40;
 /// The rows that an import may look through for those that it leaves out.
 pub const MAX_REPLACED_ROWS: u64 = 100_000;
+/// A large import may look through this many for each of its own.
+pub const REPLACED_ROWS_PER_ROW: u64 = 4;
 /// What the rows that an import replaces or deletes may weigh.
 pub const MAX_REPLACED_BYTES: u64 = 256 << 20;
 /// What the parts of an import may weigh together. Its transaction holds each row several times over.

@@ -102,7 +102,7 @@ impl Security {
             "refusing to take peers on {peers} without --tls; {advice}"
         );
         ensure!(
-            self.issuer.is_some() || self.guests.is_some() || is_excused(clients),
+            !self.issuer.is_empty() || self.guests.is_some() || is_excused(clients),
             "refusing to take clients on {clients} without --issuer or --guests; {advice}"
         );
         Ok(())

@@ -8,14 +8,15 @@ mod upgrade;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::json;
 
 pub(crate) use self::plan::Plan;
 use self::stages::Rollout;
 pub(crate) use self::upgrade::Release;
-use crate::api::{Cluster, Request, Target, path_step};
-use crate::output::{Output, list, plain};
+use crate::api::path_step;
+use crate::output::Output;
+use crate::worlds::Worlds;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -25,10 +26,6 @@ use crate::output::{Output, list, plain};
 pub(crate) struct Publish {
     /// The module's folder, or a built `.wasm` file
     path: PathBuf,
-    /// The world's name. With several, or a pattern such as 'eu-*', they are taken in stages
-    #[arg(long = "world", short, value_name = "WORLD", env = "REPRISE_WORLD")]
-    #[arg(value_delimiter = ',', required = true, value_parser = pattern)]
-    worlds: Vec<String>,
     /// Show what would change, and change nothing
     #[arg(long)]
     plan: bool,
@@ -57,7 +54,7 @@ pub(crate) struct Publish {
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     soak: u64,
     #[command(flatten)]
-    cluster: Cluster,
+    worlds: Worlds,
 }
 
 impl Publish {
@@ -67,7 +64,7 @@ impl Publish {
             ceiling_us: self.ceiling_us,
             allow_unused: self.allow_unused.clone(),
         };
-        let targets = self.targets()?;
+        let targets = self.worlds.targets()?;
 
         // Every plan is seen and agreed to before any world is touched.
         let bar = output.bar("planning", targets.len() as u64);
@@ -105,36 +102,6 @@ impl Publish {
         };
         rollout.run(&plans)
     }
-
-    /// In the order given, so that the first can be a canary.
-    fn targets(&self) -> Result<Vec<Target>> {
-        let mut names: Vec<String> = Vec::new();
-        for pattern in &self.worlds {
-            let mut found = self.matching(pattern)?;
-            found.retain(|name| !names.contains(name));
-            names.extend(found);
-        }
-        let target = |world| Target::named(world, self.cluster.clone());
-        Ok(names.into_iter().map(target).collect())
-    }
-
-    fn matching(&self, pattern: &str) -> Result<Vec<String>> {
-        let Some((start, end)) = pattern.split_once('*') else {
-            return Ok(vec![pattern.to_owned()]);
-        };
-        let answer = self.cluster.send(&Request::get("worlds"))?;
-        let names = list(&answer["worlds"]).iter().map(|it| plain(&it["name"]));
-        let matches = |name: &String| name.strip_prefix(start).is_some_and(|it| it.ends_with(end));
-        let mut found: Vec<_> = names.filter(matches).collect();
-        ensure!(!found.is_empty(), "no world's name is like `{pattern}`");
-        found.sort();
-        Ok(found)
-    }
-}
-
-/// A name, in which one `*` may stand for anything.
-fn pattern(text: &str) -> Result<String, &'static str> {
-    path_step(&text.replacen('*', "_", 1)).map(|_| text.to_owned())
 }
 
 /// Builds a module's folder with this release's SDK, or reads one that is built.

@@ -1,12 +1,15 @@
 //! `reprise export`. Each row gets a stamp, so that importing it again cannot erase a change made meanwhile.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use reprise_past::Point;
-use reprise_types::{Escaped, Type, json};
+use reprise_types::{Escaped, Field, Type, json};
 use reprise_world::edit::{STAMP_FIELD, stamps};
+use serde_json::Value;
 
+use super::cells::write_cell;
+use super::sources::columns_of;
 use crate::api::{Request, Target, path_step};
 use crate::output::list;
 use crate::past::live::state_at;
@@ -17,7 +20,7 @@ use crate::past::{Namesakes, Source, only_with_at, point};
 #[command(mut_args(only_with_at))]
 #[command(after_help = "Examples:
   reprise export account --world meadow > accounts.jsonl
-  reprise export recipe --plain --world meadow > recipes.jsonl")]
+  reprise export recipe --plain --format csv --world meadow > recipes.csv")]
 pub(crate) struct Export {
     /// The table
     #[arg(value_parser = path_step)]
@@ -29,10 +32,71 @@ pub(crate) struct Export {
     /// Leave out the `@exported` field, by which an import tells that a row has changed since
     #[arg(long)]
     plain: bool,
+    /// How the rows are written
+    #[arg(long, default_value = "jsonl")]
+    format: Format,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
     source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// An object on each line
+    Jsonl,
+    /// An array of objects
+    Json,
+    /// With a header
+    Csv,
+}
+
+impl Format {
+    /// Only CSV needs the columns.
+    fn write(
+        self,
+        columns: &[Field],
+        mut rows: impl Iterator<Item = Result<Value>>,
+        out: &mut impl Write,
+    ) -> Result<()> {
+        match self {
+            Self::Jsonl => rows.try_for_each(|row| Ok(writeln!(out, "{}", Escaped(row?))?)),
+            Self::Json => {
+                write!(out, "[")?;
+                for (number, row) in rows.enumerate() {
+                    write!(
+                        out,
+                        "{}\n{}",
+                        if number == 0 { "" } else { "," },
+                        Escaped(row?)
+                    )?;
+                }
+                Ok(writeln!(out, "\n]")?)
+            }
+            Self::Csv => {
+                // CSV has no escapes, and a player's text must not drive a terminal.
+                let is_shown = io::stdout().is_terminal();
+                let safe = |cell: String| {
+                    if is_shown {
+                        Escaped(cell).to_string()
+                    } else {
+                        cell
+                    }
+                };
+                let mut csv = csv::Writer::from_writer(out);
+                csv.write_record(columns.iter().map(|it| &it.name))?;
+                for row in rows {
+                    let row = row?;
+                    csv.write_record(
+                        columns
+                            .iter()
+                            .map(|it| safe(write_cell(&row[&it.name], &it.ty))),
+                    )?;
+                }
+                Ok(csv.flush()?)
+            }
+        }
+    }
 }
 
 impl Export {
@@ -52,7 +116,21 @@ impl Export {
             false => Request::get(format!("export/{}", self.table)),
         };
         let answer = self.target.send(request.repeatable())?;
-        Ok((list(&answer["rows"]).iter()).try_for_each(|row| writeln!(out, "{}", Escaped(row)))?)
+        let columns = match self.format {
+            Format::Csv => columns_of(&self.target.send(Request::get("schema"))?, &self.table)?,
+            Format::Json | Format::Jsonl => Vec::new(),
+        };
+        self.write(columns, list(&answer["rows"]).iter().cloned().map(Ok), out)
+    }
+
+    fn write(
+        &self,
+        mut columns: Vec<Field>,
+        rows: impl Iterator<Item = Result<Value>>,
+        out: &mut impl Write,
+    ) -> Result<()> {
+        columns.extend((!self.plain).then(|| Field::new(STAMP_FIELD, Type::String)));
+        self.format.write(&columns, rows, out)
     }
 
     fn write_past(&self, point: Point, out: &mut impl Write) -> Result<()> {
@@ -66,13 +144,13 @@ impl Export {
         let ty = Type::Struct(columns.clone());
         let world = past.recording.nonce();
         let stamps = stamps(world, columns, || tables.rows(id));
-        for (row, stamp) in tables.rows(id).zip(stamps) {
+        let rows = tables.rows(id).zip(stamps).map(|(row, stamp)| {
             let mut row = json::from_packed(&ty, row)?;
             if !self.plain {
                 row[STAMP_FIELD] = stamp?.to_string().into();
             }
-            writeln!(out, "{}", Escaped(row))?;
-        }
-        Ok(())
+            Ok(row)
+        });
+        self.write(columns.clone(), rows, out)
     }
 }

@@ -1,32 +1,41 @@
 //! `reprise import`. A file that is too large for one request is sent in parts, which wait out of sight
 //! until all have come.
 
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
-use super::reader::{Part, Parts, Rows, json_rows};
+use super::cells::Decimal;
+use super::reader::{Part, Parts};
+use super::sources::Source;
 use crate::api::{Refusal, Request, Target, path_step};
 use crate::output::Output;
 use crate::past::show;
-use crate::text::decoded;
+use crate::worlds::Worlds;
 
 const NOTHING: &str = "nothing was imported";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  reprise import recipe recipes.jsonl --replace --world meadow
+  reprise import recipe recipes.csv --replace --world meadow
+  reprise import --folder static --replace --world 'eu-*'
   reprise import account mended.jsonl --columns gold --world meadow")]
 pub(crate) struct Import {
     /// The table. A row takes the place of any that has its primary key, unless it was exported and that row is not as it was then
-    #[arg(value_parser = path_step)]
-    table: String,
-    /// JSON objects, one for each row [default: the standard input]
+    #[arg(value_parser = path_step, required_unless_present = "folder")]
+    table: Option<String>,
+    /// CSV with a header, or JSON objects, in an array or not [default: the standard input]
     file: Option<PathBuf>,
+    /// Import every TABLE.csv, TABLE.json and TABLE.jsonl of this folder, as one transaction in each world
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["table", "columns", "piecemeal", "allow_empty"])]
+    folder: Option<PathBuf>,
+    /// In CSV, what comes before a number's fraction. It is needed only for one such as 1,250
+    #[arg(long)]
+    decimal: Option<Decimal>,
     /// Write only these columns, of rows that are there already. The file needs only these and the primary key
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = path_step)]
     #[arg(conflicts_with = "replace")]
@@ -44,7 +53,16 @@ pub(crate) struct Import {
     #[arg(long, conflicts_with = "replace")]
     piecemeal: bool,
     #[command(flatten)]
+    worlds: Worlds,
+}
+
+/// An import into one world.
+struct Upload<'a> {
+    options: &'a Import,
     target: Target,
+    schema: Json,
+    /// It counts the files of all the worlds.
+    bar: &'a ProgressBar,
 }
 
 /// What a world says that an import did to its table.
@@ -63,20 +81,73 @@ struct Transaction {
 }
 
 impl Import {
-    pub(crate) fn run(mut self, output: Output) -> Result<()> {
-        self.target = self.target.pinned().context(NOTHING)?;
-        let mut parts = Parts::new(self.open()?);
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let targets = self.worlds.targets().context(NOTHING)?;
+        let mut copy = None;
+        let sources = match (&self.folder, &self.table) {
+            (Some(folder), _) => Source::all_in(folder)?,
+            (None, table) => {
+                if self.file.is_none() && targets.len() > 1 {
+                    io::copy(
+                        &mut io::stdin(),
+                        copy.insert(tempfile::NamedTempFile::new()?),
+                    )?;
+                }
+                let file = self
+                    .file
+                    .clone()
+                    .or(copy.as_ref().map(|it| it.path().to_owned()));
+                vec![Source {
+                    table: table.clone().unwrap_or_default(),
+                    file,
+                }]
+            }
+        };
+
+        let bar = output.bar("importing", (targets.len() * sources.len()) as u64);
+        let ended = targets.iter().enumerate().try_for_each(|(done, target)| {
+            let imported = self
+                .begin(target, &bar)
+                .context(NOTHING)
+                .and_then(|it| it.run(&sources, output, targets.len() > 1));
+            match targets.len() {
+                1 => imported,
+                all => imported.with_context(|| {
+                    format!("stopped at {}, after {done} of {all} worlds", target.world)
+                }),
+            }
+        });
+        bar.finish_and_clear();
+        ended
+    }
+
+    fn begin<'a>(&'a self, target: &Target, bar: &'a ProgressBar) -> Result<Upload<'a>, Refusal> {
+        let target = target.pinned()?;
+        let schema = target.send(Request::get("schema"))?;
+        Ok(Upload {
+            options: self,
+            target,
+            schema,
+            bar,
+        })
+    }
+}
+
+impl Upload<'_> {
+    fn run(&self, sources: &[Source], output: Output, is_one_of_many: bool) -> Result<()> {
+        let mut parts = self.open(&sources[0])?;
         let mut rows = 0;
         let (mut position, mut counts) = (Json::Null, Some(Counts::default()));
         while position.is_null() || parts.has_more() {
             let first = parts.next_part().with_context(|| imported(rows))?;
-            let transaction = match self.piecemeal || !parts.has_more() {
-                true => Transaction {
-                    rows: first.rows,
-                    answer: self.send("?", first.text),
-                },
-                false => self.send_in_parts(first, &mut parts)?,
-            };
+            let transaction =
+                match self.options.piecemeal || (sources.len() == 1 && !parts.has_more()) {
+                    true => Transaction {
+                        rows: first.rows,
+                        answer: self.send(&sources[0], "?", first.text),
+                    },
+                    false => self.send_in_parts(sources, first, &mut parts)?,
+                };
             let mut answer = transaction
                 .answer
                 .map_err(|refusal| match refusal.is_in_doubt() {
@@ -88,51 +159,89 @@ impl Import {
             rows += transaction.rows;
         }
 
-        let report = json!({"rows": rows, "position": position, "counts": counts});
-        output.show(&report, || {
-            let (rows, table) = (show::count(rows, "row"), &self.table);
-            let counts = counts.map(Counts::describe).unwrap_or_default();
-            format!("imported {rows} into {table} at position {position}{counts}")
-        })
-    }
-
-    fn open(&self) -> Result<Rows> {
-        let Some(path) = &self.file else {
-            return Ok(json_rows(decoded(io::stdin().lock())));
+        self.bar.inc(1);
+        let world = &self.target.world;
+        let mut report = json!({"rows": rows, "position": position, "counts": counts});
+        let mut tables = match sources {
+            [only] => only.table.clone(),
+            _ => show::count(sources.len() as u64, "table"),
         };
-        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(json_rows(decoded(file)))
+        if is_one_of_many {
+            report["world"] = json!(world);
+            tables = format!("{tables} of {world}");
+        }
+        let (rows, counts) = (
+            show::count(rows, "row"),
+            counts.map(Counts::describe).unwrap_or_default(),
+        );
+        self.bar.suspend(|| {
+            output.show(&report, || {
+                format!("imported {rows} into {tables} at position {position}{counts}")
+            })
+        })
     }
 
-    /// It fails if a part does. Only the last step writes any rows.
-    fn send_in_parts(&self, first: Part, parts: &mut Parts) -> Result<Transaction> {
-        let (id, mut next) = (rand::random::<u128>(), Some(Ok(first)));
-        let (mut rows, mut sent) = (0, 0);
-        while let Some(part) = next {
-            let staged = part.and_then(|part| {
-                let answer = self.send(&format!("/part?id={id}&after={sent}&"), part.text);
-                answer.map_err(|refusal| refusal.after(&stopped_after(rows)))?;
-                rows += part.rows;
-                Ok(())
-            });
-            // If this is lost too, the parts expire.
-            staged.inspect_err(|_| _ = self.send(&format!("/discard?id={id}&"), Vec::new()))?;
-            sent += 1;
-            next = parts.has_more().then(|| parts.next_part().context(NOTHING));
-        }
-        Ok(Transaction {
-            rows,
-            answer: self.send(&format!("/apply?id={id}&after={sent}&"), Vec::new()),
-        })
+    fn open(&self, source: &Source) -> Result<Parts> {
+        source
+            .open(&self.schema, self.options.decimal)
+            .map(Parts::new)
+            .context(NOTHING)
+    }
+
+    /// It fails if a part does. Only the last step writes any rows. `first` and `parts` are of the first source.
+    fn send_in_parts(
+        &self,
+        sources: &[Source],
+        first: Part,
+        parts: &mut Parts,
+    ) -> Result<Transaction> {
+        let (id, mut sent) = (rand::random::<u128>(), 0);
+        let mut stage = |source: &Source, mut part: Part, parts: &mut Parts| {
+            let mut rows = 0;
+            loop {
+                let answer = self.send(source, &format!("/part?id={id}&after={sent}&"), part.text);
+                let place = match sources {
+                    [_] => String::new(),
+                    _ => format!(", in `{}`", source.table),
+                };
+                answer.map_err(|refusal| refusal.after(&(stopped_after(rows) + &place)))?;
+                (rows, sent) = (rows + part.rows, sent + 1);
+                self.bar
+                    .set_message(format!("importing {}: {rows} rows", source.table));
+                if !parts.has_more() {
+                    return anyhow::Ok(rows);
+                }
+                part = parts.next_part().context(NOTHING)?;
+            }
+        };
+        let staged = stage(&sources[0], first, parts).and_then(|rows| {
+            sources[1..].iter().try_fold(rows, |rows, source| {
+                self.bar.inc(1);
+                let mut parts = self.open(source)?;
+                Ok(rows + stage(source, parts.next_part().context(NOTHING)?, &mut parts)?)
+            })
+        });
+        // If this is lost too, the parts expire.
+        let rows = staged.inspect_err(|_| {
+            _ = self.send(&sources[0], &format!("/discard?id={id}&"), Vec::new())
+        })?;
+        let answer = self.send(
+            &sources[0],
+            &format!("/apply?id={id}&after={sent}&"),
+            Vec::new(),
+        );
+        Ok(Transaction { rows, answer })
     }
 
     /// `step` ends where a query parameter may follow.
-    fn send(&self, step: &str, body: Vec<u8>) -> Result<Json, Refusal> {
-        let mut path = format!("import/{}{step}replace={}", self.table, self.replace);
-        path.extend(self.allow_empty.then_some("&allow_empty=true"));
-        path.extend(self.overwrite.then_some("&overwrite=true"));
+    fn send(&self, source: &Source, step: &str, body: Vec<u8>) -> Result<Json, Refusal> {
+        let options = self.options;
+        let mut path = format!("import/{}{step}replace={}", source.table, options.replace);
+        path.extend(options.allow_empty.then_some("&allow_empty=true"));
+        path.extend(options.overwrite.then_some("&overwrite=true"));
         path.extend(
-            (!self.columns.is_empty()).then(|| format!("&columns={}", self.columns.join(","))),
+            (!options.columns.is_empty())
+                .then(|| format!("&columns={}", options.columns.join(","))),
         );
         self.target.send_once(Request::post(path, body))
     }

@@ -1,8 +1,12 @@
-//! `reprise export` and `reprise import`: a table as JSON lines, one row to a line.
+//! `reprise export` and `reprise import`: a table as CSV, as JSON or as JSON lines.
 
+mod cells;
+mod csv_rows;
 mod export;
 mod import;
+mod json_rows;
 mod reader;
+mod sources;
 
 pub(crate) use self::export::Export;
 pub(crate) use self::import::Import;

@@ -2,11 +2,16 @@
 //!
 //! A format needs only to give [`Rows`]. Counting them and dividing them into [`Parts`] is the same for all.
 
-use std::io::BufRead;
+use std::io::{BufRead, Cursor, Read};
 use std::iter::Peekable;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
+use reprise_types::Field;
 use serde_json::{Map, Value};
+
+use super::cells::Decimal;
+use super::csv_rows::csv_rows;
+use super::json_rows::json_rows;
 
 /// The most that a part has, unless one row is larger. It is nginx's default limit on a body.
 const PART_BYTES: usize = 1 << 20;
@@ -14,17 +19,23 @@ const PART_BYTES: usize = 1 << 20;
 /// Each row's values, by the names of their columns.
 pub(super) type Rows = Box<dyn Iterator<Item = Result<Map<String, Value>>>>;
 
-/// Objects with any spacing within and between them.
-pub(super) fn json_rows(text: impl BufRead + 'static) -> Rows {
-    let objects = serde_json::Deserializer::from_reader(text).into_iter();
-    Box::new((1_u64..).zip(objects).map(|(number, object)| {
-        object.map_err(|error| match error.is_io() {
-            true => anyhow!("cannot read row {number}: {error}"),
-            false => anyhow!(
-                "row {number} is not a JSON object in UTF-8, such as {{\"id\": 1}}: {error}"
-            ),
-        })
-    }))
+/// A file is JSON if it begins as an object or an array does, and otherwise CSV.
+pub(super) fn read_rows(
+    text: impl BufRead + 'static,
+    columns: Vec<Field>,
+    decimal: Option<Decimal>,
+) -> Result<Rows> {
+    let (mut text, mut start) = (text, Vec::new());
+    while start.last().is_none_or(u8::is_ascii_whitespace)
+        && text.by_ref().take(1).read_to_end(&mut start)? > 0
+    {}
+    let is_json = matches!(start.trim_ascii(), [] | [b'{' | b'[']);
+    let text = Cursor::new(start).chain(text);
+    if is_json {
+        Ok(json_rows(text, columns))
+    } else {
+        csv_rows(text, &columns, decimal)
+    }
 }
 
 /// The body of one request.
@@ -72,13 +83,78 @@ impl Parts {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Cursor;
+    use reprise_types::evolution::parse_type;
 
     use super::*;
     use crate::text::decoded;
 
     fn parts(file: Vec<u8>) -> Parts {
-        Parts::new(json_rows(decoded(Cursor::new(file))))
+        Parts::new(read_rows(decoded(Cursor::new(file)), Vec::new(), None).unwrap())
+    }
+
+    fn read(file: &str, decimal: Option<Decimal>) -> Result<String> {
+        let columns = [
+            ("item_id", "u8"),
+            ("weight", "option<f32>"),
+            ("name", "string"),
+        ];
+        let columns = columns.map(|(name, ty)| Field::new(name, parse_type(ty).unwrap()));
+        let rows = read_rows(
+            decoded(Cursor::new(file.to_owned())),
+            columns.into(),
+            decimal,
+        )?;
+        Ok(String::from_utf8(Parts::new(rows).next_part()?.text)?)
+    }
+
+    #[test]
+    fn a_spreadsheet_gives_the_same_rows_however_it_was_saved() {
+        let clean = "item_id,weight,name\n1,0.5,007\n2,,\"Zoë\"\n";
+        let rows = "{\"item_id\":1,\"weight\":\"0.5\",\"name\":\"007\"}\n{\"item_id\":2,\"weight\":null,\"name\":\"Zoë\"}\n";
+        for file in [
+            format!("\u{feff}{clean}"),
+            format!("Items of 2027,,\n\n{clean},,\n"),
+            format!("sep=;\n{}", clean.replace(',', ";").replace('.', ",")),
+            clean.replace(',', "\t").replace('\n', "\r"),
+            clean.replace('\n', ",\r\n").replace("item_id", " Item ID"),
+            clean.trim_end().replace("2,", "2.0,"),
+        ] {
+            assert_eq!(read(&file, None).unwrap(), rows, "{file}");
+        }
+        assert!(
+            read("item_id;weight\n1;1,250", Some(Decimal::Comma))
+                .unwrap()
+                .contains("1.250")
+        );
+    }
+
+    #[test]
+    fn what_does_not_fit_is_named_by_line_and_column() {
+        for (file, problem) in [
+            (
+                "item_id,name\r\n1,a\r\n\r\n256,b\r\n",
+                "line 4, column `item_id`",
+            ),
+            ("item_id,name\r1,\"a\rb\"\rx,b", "line 4, column `item_id`"),
+            ("item_id,name\n1.000,a", "line 2, column `item_id`"),
+            ("item_id;weight\n1;1.250", "--decimal"),
+            ("item_id,name\n1", "line 2 has 1 of the header's 2"),
+            ("item_id,name\n1,a,b", "line 2: `b` is under no column"),
+            (
+                "item_id,name\n1,\"a\n2,b\n",
+                "line 2 has a quote that is never closed",
+            ),
+            ("item_id,nam\n1,a", "no column `nam`"),
+            ("item_id,Item ID\n1,1", "`item_id` twice"),
+            (
+                "[\n{\"item_id\": 1},\n{\"item_id\": -1}]",
+                "line 3, row 2: `item_id`",
+            ),
+            ("[{\"item_id\": 1},", "cut short"),
+        ] {
+            let refusal = format!("{:#}", read(file, None).unwrap_err());
+            assert!(refusal.contains(problem), "{file:?}: {refusal}");
+        }
     }
 
     #[test]
@@ -90,6 +166,7 @@ mod tests {
             clean.replace('\n', "\r").into_bytes(),
             clean.replace('\n', "\r\n\r\n").into_bytes(),
             clean.replace('\n', "").replace(':', "\n  :\n").into_bytes(),
+            format!("[{}]", clean.trim().replace('\n', ",")).into_bytes(),
             utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect(),
         ] {
             let part = parts(file).next_part().unwrap();
@@ -106,7 +183,7 @@ mod tests {
         assert!(
             refusal
                 .to_string()
-                .starts_with("row 2 is not a JSON object in UTF-8")
+                .starts_with("line 2, row 2 is not a JSON object in UTF-8")
         );
     }
 

@@ -16,7 +16,9 @@ use super::{Game, Rules, never_runs, unpublished};
 use crate::Output;
 use crate::clock::Clock;
 use crate::edit::{Counts, has_edits_for};
-use crate::limits::{MAX_DESCRIBED_BYTES, MAX_REPLACED_BYTES, MAX_REPLACED_ROWS};
+use crate::limits::{
+    MAX_DESCRIBED_BYTES, MAX_REPLACED_BYTES, MAX_REPLACED_ROWS, REPLACED_ROWS_PER_ROW,
+};
 
 /// What an import says that its rows were packed for. A type may take a megabyte to describe, and then
 /// only its hash is logged, under a name that no column can have.
@@ -32,11 +34,11 @@ pub fn import_columns(columns: &[Field]) -> Vec<Field> {
 }
 
 impl Game {
-    pub(crate) fn import(&mut self, import: &Import, clock: &Clock, out: &mut Output) -> Answer {
+    pub(crate) fn import(&mut self, tables: &[Import], clock: &Clock, out: &mut Output) -> Answer {
         if !matches!(self.rules, Rules::Module(_)) {
             return never_runs(unpublished());
         }
-        let result = match self.write_import(import, clock.revision) {
+        let result = match self.write_tables(tables, clock.revision) {
             Ok(result) => Ok(result),
             Err(error) => {
                 self.store.rollback();
@@ -48,7 +50,30 @@ impl Game {
         Answer::Ran(Outcome { position, result })
     }
 
-    fn write_import(&mut self, import: &Import, revision: Revision) -> Result<Bytes, Error> {
+    /// The result is that of the last table, whose counts include the others'.
+    fn write_tables(&mut self, tables: &[Import], revision: Revision) -> Result<Bytes, Error> {
+        let (mut result, mut counts) = (Bytes::new(), Counts::default());
+        for import in tables {
+            result =
+                self.write_import(import, &mut counts, revision)
+                    .map_err(|error| match tables {
+                        [_] => error,
+                        _ => error
+                            .code
+                            .because(format!("table `{}`: {}", import.table, error.message)),
+                    })?;
+        }
+        self.check_quota(None, revision)
+            .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
+        Ok(result)
+    }
+
+    fn write_import(
+        &mut self,
+        import: &Import,
+        counts: &mut Counts,
+        revision: Revision,
+    ) -> Result<Bytes, Error> {
         let (schema, name) = (self.tables().schema().clone(), &import.table);
         let unfit = || {
             refusal(format!(
@@ -67,8 +92,12 @@ impl Game {
 
         if import.is_whole {
             check_replaced(self.tables().table_bytes(id), revision)?;
-            if self.tables().len(id) > MAX_REPLACED_ROWS {
-                let problem = format!("a table that is replaced may have {MAX_REPLACED_ROWS} rows");
+            let most_rows = match Features::at(revision).imports_span_tables {
+                true => MAX_REPLACED_ROWS.max(REPLACED_ROWS_PER_ROW * import.rows.len() as u64),
+                false => MAX_REPLACED_ROWS,
+            };
+            if self.tables().len(id) > most_rows {
+                let problem = format!("a table that is replaced may have {most_rows} rows");
                 return Err(ErrorCode::TooLarge.because(problem));
             }
         }
@@ -79,15 +108,12 @@ impl Game {
             table,
             revision,
             replaced_bytes: 0,
-            counts: Counts::default(),
+            counts,
         };
-        let result = match has_edits {
-            true => writer.write_edits(import)?,
-            false => writer.write_rows(import)?,
-        };
-        (self.check_quota(None, revision))
-            .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
-        Ok(result)
+        match has_edits {
+            true => writer.write_edits(import),
+            false => writer.write_rows(import),
+        }
     }
 }
 
@@ -100,7 +126,7 @@ struct Writer<'a> {
     /// Whether the table had no rows when the import began.
     was_empty: bool,
     replaced_bytes: u64,
-    counts: Counts,
+    counts: &'a mut Counts,
 }
 
 impl Writer<'_> {
@@ -136,7 +162,7 @@ impl Writer<'_> {
             changed,
             unchanged,
             deleted,
-        } = self.counts;
+        } = *self.counts;
         Ok((added, changed, unchanged, deleted).to_packed().into())
     }
 

@@ -159,7 +159,7 @@ impl World {
             | Action::Sent {
                 packing: Packing::Import(ref import),
                 ..
-            } => Ok(game.import(import, clock, out)),
+            } => Ok(game.import(std::slice::from_ref(import), clock, out)),
             Action::Sent {
                 packing:
                     Packing::Staged {

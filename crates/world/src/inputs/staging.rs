@@ -8,7 +8,7 @@
 use reprise_types::input::{Import, Staging};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Timestamp, wire,
+    Answer, Bytes, Error, ErrorCode, Features, Identity, Outcome, Revision, Timestamp, wire,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -76,13 +76,15 @@ impl World {
                 Ok(()) => return ran,
                 Err(error) => Answer::NeverRuns(error),
             },
-            Staging::Apply(parts) => match staged.join(parts, import, most_bytes, &self.keys) {
-                Ok(whole) if self.would_empty_unasked(parts, &whole) => {
-                    Answer::NeverRuns(empty_replacement())
+            Staging::Apply(parts) => {
+                match staged.join(parts, import, most_bytes, &self.keys, self.revision()) {
+                    Ok(tables) if tables.iter().any(|it| self.would_empty_unasked(parts, it)) => {
+                        Answer::NeverRuns(empty_replacement())
+                    }
+                    Ok(tables) => self.game.import(&tables, &self.clock, out),
+                    Err(error) => Answer::NeverRuns(error),
                 }
-                Ok(whole) => self.game.import(&whole, &self.clock, out),
-                Err(error) => Answer::NeverRuns(error),
-            },
+            }
             Staging::Discard => ran,
         };
         staged.forget(&mut self.keys);
@@ -191,15 +193,16 @@ impl Staged {
         parts.take_while(|it| !it.is_empty()).flatten().collect()
     }
 
-    /// The rows of all the parts, and then those of `last`. A part that lacks a piece cannot be decoded.
+    /// The rows of all the parts, and then those of `last`, by table. A part that lacks a piece cannot be decoded.
     fn join(
         self,
         parts: u32,
         last: &Import,
         most_bytes: u64,
         keys: &Keys,
-    ) -> Result<Import, Error> {
-        let (mut rows, mut weight) = (Vec::new(), 0);
+        revision: Revision,
+    ) -> Result<Vec<Import>, Error> {
+        let (mut tables, mut weight) = (Vec::new(), 0);
         for number in 0..parts {
             let pieces = self.places_of(number, keys).into_iter();
             let encoded = Vec::from_iter(pieces.filter_map(|it| self.read(it, keys))).concat();
@@ -209,19 +212,36 @@ impl Staged {
                     "give every step of an import the same `columns`, `overwrite` and `replace`";
                 return Err(ErrorCode::BadArguments.because(problem));
             }
-            if (&part.table, &part.columns) != (&last.table, &last.columns) {
-                let problem = "the table has changed since some of the rows were sent";
-                return Err(ErrorCode::BadArguments.because(problem));
+            if !Features::at(revision).imports_span_tables
+                && (&part.table, &part.columns) != (&last.table, &last.columns)
+            {
+                return Err(changed());
             }
             weight = check_weight(weight, &part, most_bytes)?;
-            rows.extend(part.rows);
+            gather(
+                &mut tables,
+                Import {
+                    is_whole: last.is_whole,
+                    ..part
+                },
+            )?;
         }
-        rows.extend_from_slice(&last.rows);
-        Ok(Import {
-            rows,
-            ..last.clone()
-        })
+        gather(&mut tables, last.clone()).map(|()| tables)
     }
+}
+
+/// Adds a part's rows to those of its table.
+fn gather(tables: &mut Vec<Import>, part: Import) -> Result<(), Error> {
+    match tables.iter_mut().rfind(|it| it.table == part.table) {
+        Some(earlier) if earlier.columns != part.columns => return Err(changed()),
+        Some(earlier) => earlier.rows.extend(part.rows),
+        None => tables.push(part),
+    }
+    Ok(())
+}
+
+fn changed() -> Error {
+    ErrorCode::BadArguments.because("the table has changed since some of the rows were sent")
 }
 
 /// Where the ids of a caller's waiting imports are.

@@ -4,6 +4,7 @@
 
 mod builds;
 mod failover;
+mod files;
 mod growth;
 mod lost_refusal;
 mod meaning;
