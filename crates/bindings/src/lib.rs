@@ -11,7 +11,8 @@ mod rust;
 mod typescript;
 
 use minijinja::{Environment, UndefinedBehavior};
-use reprise_types::{Schema, Type};
+use reprise_types::type_names::{Vocabulary, label};
+use reprise_types::{Schema, Type, wire};
 use serde::Serialize;
 
 use crate::model::Model;
@@ -53,13 +54,22 @@ pub struct File {
 }
 
 /// The files that a game in this language needs, to play in a world with this schema.
-pub fn generate(schema: &Schema, language: Language<'_>, audience: Audience) -> Vec<File> {
+/// `vocabulary` is as the module encoded it, and may be empty.
+pub fn generate(
+    schema: &Schema,
+    vocabulary: &[u8],
+    language: Language<'_>,
+    audience: Audience,
+) -> Vec<File> {
     let dialect: &dyn Dialect = match language {
         Language::TypeScript => &typescript::TypeScript,
         Language::CSharp { namespace } => &csharp::CSharp { namespace },
         Language::Rust => &rust::Rust,
     };
-    dialect.files(&Model::new(schema, audience, dialect))
+    let Vocabulary { types, errors } = wire::decode(vocabulary).unwrap_or_default();
+    let mut schema = schema.clone();
+    label(&mut schema, &types);
+    dialect.files(&Model::new(&schema, errors, audience, dialect))
 }
 
 /// How one language spells things.

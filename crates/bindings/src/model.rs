@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use reprise_types::type_names::{is_word, unlabelled};
 use reprise_types::{Field, Index, Reducer, Schema, Table, TableKind, Trigger, Type, Visibility};
 use serde::Serialize;
 
@@ -13,6 +14,8 @@ pub(crate) struct Model {
     /// The rows first.
     structs: Vec<Shape>,
     enums: Vec<Shape>,
+    /// Those of the enums with which a reducer may fail.
+    errors: Vec<String>,
     tables: Vec<TableModel>,
     events: Vec<TableModel>,
     reducers: Vec<ReducerModel>,
@@ -83,10 +86,20 @@ struct ReducerModel {
 }
 
 impl Model {
-    pub(crate) fn new(schema: &Schema, audience: Audience, dialect: &dyn Dialect) -> Self {
+    pub(crate) fn new(
+        schema: &Schema,
+        mut errors: Vec<(String, Vec<String>)>,
+        audience: Audience,
+        dialect: &dyn Dialect,
+    ) -> Self {
         let tables: Vec<_> = (schema.tables.iter().filter(|it| audience.reads(it))).collect();
         let reducers: Vec<_> = (schema.reducers.iter().filter(|it| audience.calls(it))).collect();
-        let (names, rows) = name_types(&tables, &reducers, dialect);
+        let (mut names, rows) = name_types(&tables, &reducers, dialect);
+        errors.sort();
+        let errors = errors
+            .iter()
+            .filter_map(|(name, variants)| name_errors(name, variants, &mut names))
+            .collect();
         let mut speller = Speller { dialect, names };
 
         let (events, tables): (Vec<_>, _) =
@@ -101,6 +114,7 @@ impl Model {
         Self {
             structs: shapes(|ty| matches!(ty, Type::Struct(_))),
             enums: shapes(|ty| matches!(ty, Type::Enum(_))),
+            errors,
             tables,
             events,
             reducers: (reducers.iter().zip(identifiers))
@@ -147,6 +161,15 @@ fn name_types(
         names.visit(&format!("{}_result", reducer.name), &reducer.returns);
     }
     (names, rows)
+}
+
+fn name_errors(name: &String, variants: &[String], names: &mut TypeNames) -> Option<String> {
+    let mut parts = Vec::from_iter(variants.iter().map(|it| Field::new(it, Type::UNIT)));
+    let is_sound = variants.iter().chain([name]).all(|it| is_word(it));
+    parts.first_mut().filter(|_| is_sound)?.name += &format!("@{name}");
+    let ty = Type::Enum(parts);
+    names.visit(name, &ty);
+    Some(names.of(&ty).to_owned())
 }
 
 struct Speller<'a> {
@@ -219,7 +242,9 @@ impl Speller<'_> {
                 columns: pick(&columns),
             }
         };
-        let key = table.key_columns().map(|it| format!("\"{}\"", it.name));
+        let key = table
+            .key_columns()
+            .map(|it| format!("\"{}\"", unlabelled(&it.name)));
         let lookups = Vec::from_iter(table.indexes.iter().zip(self.methods(names)).map(lookup));
         let methods = Vec::from_iter(lookups.iter().map(|it| &it.identifier));
         let fields = Vec::from_iter(columns.iter().map(|it| &it.identifier));
@@ -243,7 +268,7 @@ impl Speller<'_> {
             identifier,
             parameters: self.members(&reducer.parameters, Role::Parameter, ""),
             returns: self.member(&returns, Role::Field, returns.name.clone()),
-            signature: reducer.signature(),
+            signature: unlabelled(&reducer.signature()),
         }
     }
 
@@ -283,7 +308,8 @@ impl Speller<'_> {
             true => Scope::without(&[]),
             false => Scope::without(&[self.dialect.reserved_members(), &[owner]].concat()),
         };
-        let mut identifier = |name| scope.claim(self.dialect.identifier(name, role));
+        let mut identifier =
+            |name: &str| scope.claim(self.dialect.identifier(&unlabelled(name), role));
         (fields
             .iter()
             .map(|it| self.member(it, role, identifier(&it.name))))
@@ -292,13 +318,13 @@ impl Speller<'_> {
 
     fn member(&self, field: &Field, role: Role, identifier: String) -> Member {
         Member {
-            name: field.name.clone(),
+            name: unlabelled(&field.name),
             identifier,
             ty: match role {
                 Role::Variant => self.dialect.payload_name(&field.ty, &self.names),
                 _ => self.dialect.type_name(&field.ty, &self.names),
             },
-            description: field.ty.to_string(),
+            description: unlabelled(&field.ty.to_string()),
             is_unit: field.ty == Type::UNIT,
             packing: self.dialect.packing(&field.ty, &self.names),
             is_comparable: is_comparable(&field.ty),

@@ -1,12 +1,13 @@
 //! Names for a schema's structs and enums.
 //!
-//! A schema knows them only by their shapes, so each is named after the first place that it is
+//! Each has the name that its module gave it. One with none, such as a tuple, is named after the first place that it is
 //! used: `ItemKind` for the column `item.kind`, and `GatherResult` for what `gather` returns. A reducer
 //! shares the tables' types, and never another reducer's: two that happen to have one shape are
 //! unrelated, and adding one must not rename the other's.
 
 use heck::ToUpperCamelCase;
 use reprise_types::Type;
+use reprise_types::type_names::{split_label, unlabelled};
 
 /// A set of names in which no two are the same.
 pub(crate) struct Scope(Vec<String>);
@@ -53,11 +54,13 @@ impl TypeNames {
 
     /// Names a struct or an enum, even if another of its shape has a name. Its parts get none yet.
     pub(crate) fn add(&mut self, place: &str, ty: &Type) -> String {
-        let name = self.scope.claim(pascal_case(place));
+        let name = self
+            .scope
+            .claim(label_of(ty).map_or_else(|| pascal_case(place), type_case));
         self.named.push(Named {
             name: name.clone(),
             ty: ty.clone(),
-            reducer: self.reducer.clone(),
+            reducer: self.reducer.clone().filter(|_| label_of(ty).is_none()),
         });
         name
     }
@@ -70,8 +73,9 @@ impl TypeNames {
                 if self.find(ty).is_none() {
                     self.add(place, ty);
                 }
+                let place = label_of(ty).unwrap_or(place);
                 for part in parts {
-                    self.visit(&format!("{place}_{}", part.name), &part.ty);
+                    self.visit(&format!("{place}_{}", unlabelled(&part.name)), &part.ty);
                 }
             }
             _ => {}
@@ -86,6 +90,21 @@ impl TypeNames {
         let is_in_scope = |it: &&Named| it.reducer.is_none() || it.reducer == self.reducer;
         let mut in_scope = self.named.iter().filter(is_in_scope);
         Some(&in_scope.find(|it| it.ty == *ty)?.name)
+    }
+}
+
+fn label_of(ty: &Type) -> Option<&str> {
+    match ty {
+        Type::Struct(parts) | Type::Enum(parts) => split_label(&parts.first()?.name).1,
+        _ => None,
+    }
+}
+
+/// A name that begins with a capital is no language's keyword, and is kept as it is.
+fn type_case(name: &str) -> String {
+    match name.starts_with(|first: char| first.is_ascii_uppercase()) {
+        true => name.to_owned(),
+        false => pascal_case(name),
     }
 }
 

@@ -88,7 +88,8 @@ pub(crate) fn write_bindings(
         let path = folder.join(file.path);
         write_if_changed(&path, &file.text).map(|()| path)
     };
-    let files = reprise_bindings::generate(module.schema(), language, audience);
+    let files =
+        reprise_bindings::generate(module.schema(), module.vocabulary(), language, audience);
     (files.iter()).try_for_each(|file| check_replaceable(file, &folder.join(&file.path)))?;
     files.into_iter().map(write).collect()
 }

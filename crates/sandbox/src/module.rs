@@ -23,6 +23,7 @@ pub struct Module {
     deep_linker: Arc<Linker<Host>>,
     image: Image,
     fits_the_stack: bool,
+    vocabulary: Box<[u8]>,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
     spares: Mutex<Vec<(Machine, SparePlace)>>,
 }
@@ -78,9 +79,10 @@ impl Module {
             Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST, &[])?,
             prepared => prepared?,
         };
-        let (schema, heritage) = read_description(&description)?;
+        let (schema, heritage, vocabulary) = read_description(&description)?;
 
         Ok(Self {
+            vocabulary: vocabulary.into(),
             hash,
             schema_hash: Self::hash_of(&wire::encode(&schema)),
             schema: Arc::new(schema),
@@ -109,6 +111,11 @@ impl Module {
     /// What the module declares. It has passed [`Schema::check`].
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    /// The encoded [`Vocabulary`](reprise_types::type_names::Vocabulary), if it has one. A node never reads it.
+    pub fn vocabulary(&self) -> &[u8] {
+        &self.vocabulary
     }
 
     /// The [hash](Self::hash_of) of that schema's encoding, as it was read.
@@ -163,7 +170,8 @@ impl Module {
     pub(crate) fn bytes(&self) -> usize {
         let code = self.linked.module().image_range();
         let spares = self.spares.lock().expect("counting does not panic").len();
-        let schema = wire::encode(&*self.schema).len() * MEMORY_PER_SCHEMA_BYTE;
+        let schema =
+            wire::encode(&*self.schema).len() * MEMORY_PER_SCHEMA_BYTE + self.vocabulary.len();
         code.end.addr() - code.start.addr() + schema + self.image.memory.len() * (1 + spares)
     }
 
@@ -267,7 +275,7 @@ fn run_once(machine: &mut Machine, export: &str) -> Result<Bytes, LoadError> {
         })
 }
 
-fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>), LoadError> {
+fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>, &[u8]), LoadError> {
     let unreadable =
         |_| "the module's schema is unreadable; build it with this release's module SDK".to_owned();
     let schema: Schema = wire::take(&mut bytes).map_err(unreadable)?;
@@ -276,9 +284,9 @@ fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>), LoadErr
         heritage = wire::take(&mut bytes).map_err(unreadable)?;
     }
     if !bytes.is_empty() {
-        let reads: Vec<_> = wire::decode(bytes).map_err(unreadable)?;
+        let reads: Vec<_> = wire::take(&mut bytes).map_err(unreadable)?;
         (heritage.iter_mut().zip(reads)).for_each(|(it, reads)| it.reads = reads);
     }
     schema.check()?;
-    Ok((schema, heritage))
+    Ok((schema, heritage, bytes))
 }

@@ -51,7 +51,8 @@ pub fn describe_once(name: &'static str, describe: fn() -> Type) -> Type {
         panic!("`{name}` holds itself, which no column or argument can; put its parts in a table");
     }
     OPEN.with_borrow_mut(|open| open.push(name));
-    let ty = describe();
+    let mut ty = describe();
+    crate::type_names::label_derived(&mut ty, name);
     OPEN.with_borrow_mut(Vec::pop);
     ty
 }

@@ -33,6 +33,7 @@ pub mod seal;
 mod signature;
 mod time;
 mod ty;
+pub mod type_names;
 pub mod upgrade;
 mod value;
 pub mod whereabouts;

@@ -4,6 +4,7 @@ mod data;
 mod migration;
 mod reads;
 mod reducer;
+mod refusal;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -94,6 +95,12 @@ pub fn data(item: TokenStream) -> TokenStream {
 pub fn module_data(item: TokenStream) -> TokenStream {
     let derived = data::derive(&parse_macro_input!(item), internal());
     derived.unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Lets a reducer fail with a variant of this enum, as in `.ok_or(ShopError::SoldOut)?`. Bindings have the enum too.
+#[proc_macro_derive(Refusal)]
+pub fn derive_refusal(item: TokenStream) -> TokenStream {
+    refusal::derive(&parse_macro_input!(item)).into()
 }
 
 /// Where the code that we write for a module finds what it needs.

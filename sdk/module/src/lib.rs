@@ -41,7 +41,7 @@ pub use index::Index;
 pub use key::{Coordinate, Key, Matches};
 pub use log;
 pub use rand;
-pub use reprise_macros::{ModuleData as Data, event, migration, reducer, table};
+pub use reprise_macros::{ModuleData as Data, Refusal, event, migration, reducer, table};
 pub use reprise_types::{Account, Blob, Data, Identity, Position, Timestamp};
 pub use rows::Rows;
 pub use sweep::{Cursor, Job};
@@ -65,5 +65,6 @@ pub mod internal {
         Data, Field, KeyPart, Malformed, Reader, Trigger, Type, describe_once,
     };
 
+    pub use crate::Error;
     pub use crate::declarations::*;
 }

@@ -16,7 +16,7 @@ export {
   type Tx,
   WORLD,
 } from "./reducers.js";
-export { ensure, fail, Refusal, WriteError } from "./refusals.js";
+export { ensure, fail, Refusal, refusals, WriteError } from "./refusals.js";
 export { type AnyTable, type Event, event, type Table, table } from "./tables.js";
 export {
   type Duration,

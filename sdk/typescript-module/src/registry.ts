@@ -51,6 +51,7 @@ export interface Declared<Declaration> {
 export const registry = {
   tables: [] as Declared<TableDeclaration>[],
   reducers: [] as Declared<ReducerDeclaration>[],
+  errors: [] as [name: string, variants: string[]][],
   /** Whether the whole script has been loaded. */
   isClosed: false,
 };

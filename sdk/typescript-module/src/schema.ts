@@ -2,7 +2,7 @@
 // in the postcard format.
 
 import { engine } from "./engine.js";
-import { type ReducerDeclaration, type TableDeclaration, TRIGGERS } from "./registry.js";
+import { type ReducerDeclaration, registry, type TableDeclaration, TRIGGERS } from "./registry.js";
 import { type Kind, t, type Type } from "./types.js";
 
 export interface NamedReducer extends ReducerDeclaration {
@@ -52,7 +52,26 @@ export function describe(tables: TableDeclaration[], reducers: NamedReducer[]): 
   out.list(tables, (table) => writeTable(out, table, reducers));
   out.list(reducers, (reducer) => writeReducer(out, reducer));
   out.list(tables, (table) => writeHeritage(out, table));
+  // No migration function says which columns it reads.
+  out.list(tables, () => out.number(0));
+  writeVocabulary(out, tables, reducers);
   return new Uint8Array(out.bytes);
+}
+
+function writeVocabulary(out: Writer, tables: TableDeclaration[], reducers: NamedReducer[]): void {
+  const signatures = reducers.flatMap((it) => [
+    ...(it.table ? [it.args] : it.args.parts),
+    it.returns,
+  ]);
+  const types = [...tables.map((it) => it.row), ...signatures].flatMap(flatten);
+  out.list(
+    types.filter((it) => it.names.length > 0),
+    (it) => out.text(it.label),
+  );
+  out.list(registry.errors, ([name, variants]) => {
+    out.text(name);
+    out.list(variants, (it) => out.text(it));
+  });
 }
 
 function flatten(type: Type): Type[] {

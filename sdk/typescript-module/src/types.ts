@@ -23,6 +23,8 @@ export class Type<Value = unknown, K extends Kind = Kind> {
   readonly code: number;
   /** What a column says of its table's earlier forms. */
   readonly history: { was?: string; default?: unknown } = {};
+  /** What bindings call it, if the module has said. */
+  label = "";
 
   constructor(
     readonly kind: K,
@@ -47,9 +49,15 @@ export class Type<Value = unknown, K extends Kind = Kind> {
     return this.withHistory({ was: name });
   }
 
+  /** For a struct, an enum or a union: what bindings call it. */
+  named(name: string): Type<Value, K> {
+    return Object.assign(this.withHistory({}), { label: name });
+  }
+
   private withHistory(more: Type["history"]): Type<Value, K> {
     const copy = new Type<Value, K>(this.kind, this.parts, this.names);
     Object.assign(copy.history, this.history, more);
+    copy.label = this.label;
     return copy;
   }
 }

@@ -19,12 +19,12 @@ internal static class Player
         1, true, 200, 60000, 18000000000000000001, -100, -30000, -2000000000,
         -9000000000000000001, 0.1f, -1.5e300, "\uFEFFit's 🏮", new byte[] { 0, 255, 7 },
         new Identity(0x8000000000000001, 2), new Timestamp(-5), TimeSpan.FromSeconds(1.5), 0, null,
-        SampleMood.Wild, new SampleFigure.Path(new[] { new SampleFigurePath(1.5f, -2) }),
-        new SamplePair(9, SampleMood.Calm),
+        Mood.Wild, new Figure.Path(new[] { new Point(1.5f, -2) }),
+        new SamplePair(9, Mood.Calm),
         new[]
         {
-            new SampleFigure[0],
-            new SampleFigure[] { null, new SampleFigure.Nothing(), new SampleFigure.Circle(3) },
+            new Figure[0],
+            new Figure[] { null, new Figure.Nothing(), new Figure.Circle(3) },
         });
 
     private const string Counting = "SELECT COUNT(*) AS pieces FROM piece";
@@ -98,6 +98,7 @@ internal static class Player
             case "invent": await world.Reducers.Store(1, Invention); break;
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
+            case "haggle": return new[] { (await world.Reducers.Haggle(number(0)).Verdict).Error.AsShopError().ToString() };
             case "garble": return await Garble();
             case "edges": return await Edges();
             case "misuse": return await Misuse();

@@ -3,7 +3,15 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import WebSocket from "ws";
-import { CALLER, CallError, type Piece, RepriseError, type Sample, World } from "bindings/world.js";
+import {
+  CALLER,
+  CallError,
+  type Piece,
+  RepriseError,
+  type Sample,
+  ShopError,
+  World,
+} from "bindings/world.js";
 import { misuse } from "./misuse.js";
 
 const PATIENT = { pingAfterMs: 600_000, leaveAfterMs: 600_000, idleMs: 600_000 };
@@ -186,6 +194,8 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return void (authority = readFileSync(words.join(" ")));
     case "spare":
       return void (refreshToken = async () => words[0] ?? "");
+    case "haggle":
+      return [String(await world.reducers.haggle({ offer: Number(words[0]) }).catch(ShopError.of))];
     case "confine":
       return void (discover = false);
     case "connect":

@@ -7,6 +7,7 @@ mod reporting;
 use std::sync::OnceLock;
 
 use reprise_types::abi::{self, Context, host};
+use reprise_types::type_names::{self, Vocabulary};
 use reprise_types::{Reader, wire};
 
 use self::registry::Registry;
@@ -32,7 +33,12 @@ extern "C" fn reprise_prepare() {
 extern "C" fn reprise_describe() {
     let heritage = registry().heritage();
     let reads = Vec::from_iter(heritage.iter().map(|it| &it.reads));
-    let description = wire::encode(&(registry().schema(), &heritage, reads));
+    let (schema, types) = type_names::gather(|| registry().schema());
+    let vocabulary = Vocabulary {
+        types,
+        errors: Registry::errors(),
+    };
+    let description = wire::encode(&(schema, &heritage, reads, vocabulary));
     finish(abi::FINISH_VALUE, &description);
 }
 

@@ -25,6 +25,7 @@ impl Registry {
             match *declaration {
                 Declaration::Table(table) => tables.push(table),
                 Declaration::Reducer(reducer) => reducers.push(reducer),
+                Declaration::Errors(..) => {}
             }
         }
         tables.sort_unstable_by_key(|table| table.name);
@@ -41,6 +42,18 @@ impl Registry {
             tables: self.tables.iter().map(|it| self.table(it)).collect(),
             reducers: self.reducers.iter().map(|it| reducer(it)).collect(),
         }
+    }
+
+    pub(super) fn errors() -> Vec<(String, Vec<String>)> {
+        let declared = inventory::iter::<Declaration>
+            .into_iter()
+            .filter_map(|it| match *it {
+                Declaration::Errors(name, variants) => {
+                    Some((name.into(), variants.iter().map(|&it| it.into()).collect()))
+                }
+                Declaration::Table(_) | Declaration::Reducer(_) => None,
+            });
+        declared.collect()
     }
 
     pub(super) fn heritage(&self) -> Vec<Heritage> {

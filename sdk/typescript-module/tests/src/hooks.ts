@@ -21,7 +21,10 @@ export const notes = table("note", {
 export const shouts = event("shout", { columns: { text: t.string }, public: true });
 
 export const init = onInit((tx) => notes.insert({ owner: tx.caller, text: "init" }));
-export const arrive = onConnect((tx, { account }) => ensure(account === null && !bans.get(tx.caller), "you are banned"), { account: true });
+export const arrive = onConnect(
+  (tx, { account }) => ensure(account === null && !bans.get(tx.caller), "you are banned"),
+  { account: true },
+);
 export const leave = onDisconnect((tx) => notes.insert({ owner: tx.caller, text: "left" }));
 export const few_bans = invariant(() => ensure(bans.count() < 2, "too many bans"));
 

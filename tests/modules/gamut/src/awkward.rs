@@ -48,10 +48,17 @@ fn reducers(
     Ok(new)
 }
 
-/// `dig` and `fish` both return this, and each must have it under a name of its own.
+/// `dig` and `fish` both return this in a tuple, which each must have under a name of its own.
 #[derive(Data, Default)]
 struct Haul {
     finds: Vec<Find>,
+    bait: Vec<Bait>,
+}
+
+/// It has the shape of a `Find`, and is another type.
+#[derive(Data)]
+struct Bait {
+    weight: u16,
 }
 
 #[derive(Data)]
@@ -60,13 +67,13 @@ struct Find {
 }
 
 #[reducer]
-fn dig(_tx: &mut Tx) -> Result<Haul> {
-    Ok(Haul::default())
+fn dig(_tx: &mut Tx) -> Result<(Haul, u8)> {
+    Ok(Default::default())
 }
 
 #[reducer]
-fn fish(_tx: &mut Tx) -> Result<Haul> {
-    Ok(Haul::default())
+fn fish(_tx: &mut Tx) -> Result<(Haul, u8)> {
+    Ok(Default::default())
 }
 
 /// Its variants have both names that C# gives to a payload.
@@ -110,4 +117,16 @@ fn cast_1_2(_tx: &mut Tx, r#await: u8) -> Result<u8> {
 #[reducer]
 fn cast_12(_tx: &mut Tx, constructor: Option<u8>) -> Result<u8> {
     Ok(constructor.unwrap_or(12))
+}
+
+#[derive(reprise_module::Refusal)]
+enum ShopError {
+    SoldOut,
+    TooPoor,
+}
+
+#[reducer]
+fn haggle(_tx: &mut Tx, offer: u32) -> Result {
+    offer.checked_sub(1).ok_or(ShopError::TooPoor)?;
+    Err(ShopError::SoldOut.into())
 }

@@ -82,7 +82,7 @@ fn every_client_lists_every_error_code_in_order() {
 
 /// All three players are compiled against these bindings.
 #[test]
-fn reducers_whose_results_have_one_shape_each_get_types_of_their_own() {
+fn types_have_the_modules_names_and_those_with_none_are_named_after_their_reducers() {
     let read = |language, file| fs::read_to_string(generate(language).join(file)).unwrap();
     let languages = [
         (read("rust", "world.rs"), ["fn dig(", "fn fish("]),
@@ -98,7 +98,9 @@ fn reducers_whose_results_have_one_shape_each_get_types_of_their_own() {
                 text.lines().find(|it| it.contains(reducer)).unwrap(),
                 result,
             );
-            assert_says(&text, &format!("{result}Finds"));
+        }
+        for name in [" Haul", " Find", " Bait"] {
+            assert_says(&text, name);
         }
     }
 }

@@ -11,8 +11,7 @@ use serde_json::json;
 use tokio::sync::oneshot;
 
 use super::world::{
-    Label, Piece, Sample, SampleFigure, SampleFigurePath, SampleMood, SamplePair, Tally, Tick,
-    World,
+    Figure, Label, Mood, Piece, Point, Sample, SamplePair, ShopError, Tally, Tick, World,
 };
 
 const TOTALS: &str = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
@@ -180,6 +179,10 @@ impl Player {
                     .store(number(1), self.sample(number(0)))
                     .await?;
                 world.reducers.store(number(1) + 1, sample).await?;
+            }
+            "haggle" => {
+                let error = world.reducers.haggle(number(0)).await.unwrap_err();
+                return Ok(vec![format!("{:?}", ShopError::of(&error).unwrap())]);
             }
             "match" => return self.alike(self.sample(number(0))).await,
             "garble" => {
@@ -361,11 +364,7 @@ fn by_tag<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<String> {
 }
 
 fn invention() -> Sample {
-    let figures = vec![
-        None,
-        Some(SampleFigure::Nothing),
-        Some(SampleFigure::Circle(3)),
-    ];
+    let figures = vec![None, Some(Figure::Nothing), Some(Figure::Circle(3))];
     Sample {
         id: 1,
         class: true,
@@ -385,11 +384,11 @@ fn invention() -> Sample {
         span: Duration::from_millis(1500),
         maybe: Some(0),
         note: None,
-        mood: SampleMood::Wild,
-        figure: SampleFigure::Path(vec![SampleFigurePath { x: 1.5, y: -2.0 }]),
+        mood: Mood::Wild,
+        figure: Figure::Path(vec![Point { x: 1.5, y: -2.0 }]),
         pair: SamplePair {
             item_0: 9,
-            item_1: Some(SampleMood::Calm),
+            item_1: Some(Mood::Calm),
         },
         grid: vec![Vec::new(), figures],
     }

@@ -186,3 +186,12 @@ fn typescript_takes_a_key_named_proto_for_a_column_like_any_other() {
     wait_until("the row", || player.attempt("slot 1") == row);
     player.expect("slot 2", "ok null");
 }
+
+#[test]
+fn a_declared_refusal_reaches_each_client_as_its_enum() {
+    let stage = Stage::with("gamut");
+    for mut player in Player::all_at(&stage, 0, "tally") {
+        player.expect("haggle 0", "ok TooPoor");
+        player.expect("haggle 1", "ok SoldOut");
+    }
+}

@@ -27,15 +27,15 @@ impl typed::Bindings for Tables {
 
     const EXPECTED: reprise_client::Expected = reprise_client::Expected {
         tables: &[
-            <From as typed::Row>::SHAPE,
+            <Origin as typed::Row>::SHAPE,
             <Label as typed::Row>::SHAPE,
             <Piece as typed::Row>::SHAPE,
             <Sample as typed::Row>::SHAPE,
             <Slot as typed::Row>::SHAPE,
             <Tables_ as typed::Row>::SHAPE,
             <Tally as typed::Row>::SHAPE,
-            <Tier11 as typed::Row>::SHAPE,
-            <Tier11_ as typed::Row>::SHAPE,
+            <HighTier as typed::Row>::SHAPE,
+            <LowTier as typed::Row>::SHAPE,
             <World_ as typed::Row>::SHAPE,
             <Packing as typed::Row>::SHAPE,
             <Tick as typed::Row>::SHAPE,
@@ -44,11 +44,12 @@ impl typed::Bindings for Tables {
             ("bump", "{} -> u64"),
             ("cast_12", "{constructor: option<u8>} -> u8"),
             ("cast_1_2", "{await: u8} -> u8"),
-            ("dig", "{} -> {finds: list<{weight: u16}>}"),
-            ("fish", "{} -> {finds: list<{weight: u16}>}"),
+            ("dig", "{} -> {0: {finds: list<{weight: u16}>, bait: list<{weight: u16}>}, 1: u8}"),
+            ("fish", "{} -> {0: {finds: list<{weight: u16}>, bait: list<{weight: u16}>}, 1: u8}"),
+            ("haggle", "{offer: u32} -> {}"),
             ("place", "{tag: u32, zone: u32, worth: i64} -> {}"),
-            ("reducers", "{new: option<(Value: u8 | Packing: {task: option<{}>} | WorldValue)>, client: list<u8>, in} -> option<(Value: u8 | Packing: {task: option<{}>} | WorldValue)>"),
-            ("store", "{id: u32, sample: {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}} -> {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}"),
+            ("reducers", "{new: option<(Value: u8 | Packing: {task: option<{}>} | WorldValue | ..)>, client: list<u8>, in} -> option<(Value: u8 | Packing: {task: option<{}>} | WorldValue | ..)>"),
+            ("store", "{id: u32, sample: {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild | ..), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}> | ..), pair: {0: u8, 1: option<(Calm | Wild | ..)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}> | ..)>>>}} -> {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild | ..), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}> | ..), pair: {0: u8, 1: option<(Calm | Wild | ..)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}> | ..)>>>}"),
             ("stumble", "{excuse: string} -> {}"),
         ],
     };
@@ -99,11 +100,15 @@ impl Reducers {
         self.0.call("fish", &[])
     }
 
+    pub fn haggle(&self, offer: u32) -> typed::Call<()> {
+        self.0.call("haggle", &[&offer])
+    }
+
     pub fn place(&self, tag: u32, zone: u32, worth: i64) -> typed::Call<()> {
         self.0.call("place", &[&tag, &zone, &worth])
     }
 
-    pub fn reducers(&self, new: Option<WorldValue>, client: Vec<u8>, r#in: ()) -> typed::Call<Option<WorldValue>> {
+    pub fn reducers(&self, new: Option<Choice>, client: Vec<u8>, r#in: ()) -> typed::Call<Option<Choice>> {
         self.0.call("reducers", &[&new, &client, &r#in])
     }
 
@@ -117,10 +122,10 @@ impl Reducers {
 }
 
 #[derive(Default)]
-pub struct FromTable(typed::Table<From>);
+pub struct FromTable(typed::Table<Origin>);
 
 impl std::ops::Deref for FromTable {
-    type Target = typed::Table<From>;
+    type Target = typed::Table<Origin>;
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -128,7 +133,7 @@ impl std::ops::Deref for FromTable {
 }
 
 impl FromTable {
-    pub fn get(&self, row: u8) -> Option<&From> {
+    pub fn get(&self, row: u8) -> Option<&Origin> {
         self.0.matching(0, typed::key(&[&row])).next()
     }
 }
@@ -244,10 +249,10 @@ impl TallyTable {
 }
 
 #[derive(Default)]
-pub struct Tier11Table(typed::Table<Tier11>);
+pub struct Tier11Table(typed::Table<HighTier>);
 
 impl std::ops::Deref for Tier11Table {
-    type Target = typed::Table<Tier11>;
+    type Target = typed::Table<HighTier>;
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -255,16 +260,16 @@ impl std::ops::Deref for Tier11Table {
 }
 
 impl Tier11Table {
-    pub fn get(&self, id: u8) -> Option<&Tier11> {
+    pub fn get(&self, id: u8) -> Option<&HighTier> {
         self.0.matching(0, typed::key(&[&id])).next()
     }
 }
 
 #[derive(Default)]
-pub struct Tier11Table_(typed::Table<Tier11_>);
+pub struct Tier11Table_(typed::Table<LowTier>);
 
 impl std::ops::Deref for Tier11Table_ {
-    type Target = typed::Table<Tier11_>;
+    type Target = typed::Table<LowTier>;
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -272,15 +277,15 @@ impl std::ops::Deref for Tier11Table_ {
 }
 
 impl Tier11Table_ {
-    pub fn get(&self, id: u8) -> Option<&Tier11_> {
+    pub fn get(&self, id: u8) -> Option<&LowTier> {
         self.0.matching(0, typed::key(&[&id])).next()
     }
 
-    pub fn by_slot_1(&self, slot_1: u8) -> impl std::iter::Iterator<Item = &Tier11_> {
+    pub fn by_slot_1(&self, slot_1: u8) -> impl std::iter::Iterator<Item = &LowTier> {
         self.0.matching(1, typed::key(&[&slot_1]))
     }
 
-    pub fn by_slot1(&self, slot1: u8) -> impl std::iter::Iterator<Item = &Tier11_> {
+    pub fn by_slot1(&self, slot1: u8) -> impl std::iter::Iterator<Item = &LowTier> {
         self.0.matching(2, typed::key(&[&slot1]))
     }
 }
@@ -306,7 +311,7 @@ impl WorldTable {
     }
 }
 
-impl typed::Row for From {
+impl typed::Row for Origin {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "from",
         key: &["row"],
@@ -320,7 +325,7 @@ impl typed::Row for From {
     ];
 }
 
-impl From {
+impl Origin {
     pub const ROW: typed::Column<Self, u8> = typed::Column::new("row");
 
     pub fn all() -> typed::Query<Self> {
@@ -407,10 +412,10 @@ impl typed::Row for Sample {
             ("span", "duration"),
             ("maybe", "option<u32>"),
             ("note", "option<string>"),
-            ("mood", "(Calm | Wild)"),
-            ("figure", "(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)"),
-            ("pair", "{0: u8, 1: option<(Calm | Wild)>}"),
-            ("grid", "list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>"),
+            ("mood", "(Calm | Wild | ..)"),
+            ("figure", "(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}> | ..)"),
+            ("pair", "{0: u8, 1: option<(Calm | Wild | ..)>}"),
+            ("grid", "list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}> | ..)>>>"),
         ],
     };
 
@@ -438,8 +443,8 @@ impl Sample {
     pub const SPAN: typed::Column<Self, std::time::Duration> = typed::Column::new("span");
     pub const MAYBE: typed::Column<Self, Option<u32>> = typed::Column::new("maybe");
     pub const NOTE: typed::Column<Self, Option<String>> = typed::Column::new("note");
-    pub const MOOD: typed::Column<Self, SampleMood> = typed::Column::new("mood");
-    pub const FIGURE: typed::Column<Self, SampleFigure> = typed::Column::new("figure");
+    pub const MOOD: typed::Column<Self, Mood> = typed::Column::new("mood");
+    pub const FIGURE: typed::Column<Self, Figure> = typed::Column::new("figure");
 
     pub fn all() -> typed::Query<Self> {
         typed::Query::default()
@@ -452,7 +457,7 @@ impl typed::Row for Slot {
         key: &["__proto__"],
         columns: &[
             ("__proto__", "u32"),
-            ("slot_columns", "(Value: u32 | Payload: u32)"),
+            ("slot_columns", "(Value: u32 | Payload: u32 | ..)"),
         ],
     };
 
@@ -463,7 +468,7 @@ impl typed::Row for Slot {
 
 impl Slot {
     pub const PROTO: typed::Column<Self, u32> = typed::Column::new("__proto__");
-    pub const SLOT_COLUMNS: typed::Column<Self, SlotSlotColumns> = typed::Column::new("slot_columns");
+    pub const SLOT_COLUMNS: typed::Column<Self, Cargo> = typed::Column::new("slot_columns");
 
     pub fn all() -> typed::Query<Self> {
         typed::Query::default()
@@ -516,7 +521,7 @@ impl Tally {
     }
 }
 
-impl typed::Row for Tier11 {
+impl typed::Row for HighTier {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tier_11",
         key: &["id"],
@@ -530,7 +535,7 @@ impl typed::Row for Tier11 {
     ];
 }
 
-impl Tier11 {
+impl HighTier {
     pub const ID: typed::Column<Self, u8> = typed::Column::new("id");
 
     pub fn all() -> typed::Query<Self> {
@@ -538,7 +543,7 @@ impl Tier11 {
     }
 }
 
-impl typed::Row for Tier11_ {
+impl typed::Row for LowTier {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tier_1_1",
         key: &["id"],
@@ -556,7 +561,7 @@ impl typed::Row for Tier11_ {
     ];
 }
 
-impl Tier11_ {
+impl LowTier {
     pub const ID: typed::Column<Self, u8> = typed::Column::new("id");
     pub const SLOT_1: typed::Column<Self, u8> = typed::Column::new("slot_1");
     pub const SLOT1: typed::Column<Self, u8> = typed::Column::new("slot1");
@@ -576,7 +581,7 @@ impl typed::Row for World_ {
             ("params", "u32"),
             ("to_string", "u32"),
             ("keys", "u32"),
-            ("value", "(Value: u8 | Packing: {task: option<{}>} | WorldValue)"),
+            ("value", "(Value: u8 | Packing: {task: option<{}>} | WorldValue | ..)"),
         ],
     };
 
@@ -592,7 +597,7 @@ impl World_ {
     pub const PARAMS: typed::Column<Self, u32> = typed::Column::new("params");
     pub const TO_STRING: typed::Column<Self, u32> = typed::Column::new("to_string");
     pub const KEYS: typed::Column<Self, u32> = typed::Column::new("keys");
-    pub const VALUE: typed::Column<Self, WorldValue> = typed::Column::new("value");
+    pub const VALUE: typed::Column<Self, Choice> = typed::Column::new("value");
 
     pub fn all() -> typed::Query<Self> {
         typed::Query::default()
@@ -644,7 +649,7 @@ impl Tick {
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub struct From {
+pub struct Origin {
     pub row: u8,
 }
 
@@ -692,17 +697,17 @@ pub struct Sample {
     pub span: std::time::Duration,
     pub maybe: Option<u32>,
     pub note: Option<String>,
-    pub mood: SampleMood,
-    pub figure: SampleFigure,
+    pub mood: Mood,
+    pub figure: Figure,
     pub pair: SamplePair,
-    pub grid: Vec<Vec<Option<SampleFigure>>>,
+    pub grid: Vec<Vec<Option<Figure>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
 pub struct Slot {
     pub proto: u32,
-    pub slot_columns: SlotSlotColumns,
+    pub slot_columns: Cargo,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
@@ -727,13 +732,13 @@ pub struct Tick {
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub struct Tier11 {
+pub struct HighTier {
     pub id: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub struct Tier11_ {
+pub struct LowTier {
     pub id: u8,
     pub slot_1: u8,
     pub slot1: u8,
@@ -747,12 +752,12 @@ pub struct World_ {
     pub params: u32,
     pub to_string: u32,
     pub keys: u32,
-    pub value: WorldValue,
+    pub value: Choice,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub struct SampleFigurePath {
+pub struct Point {
     pub x: f32,
     pub y: f32,
 }
@@ -761,97 +766,154 @@ pub struct SampleFigurePath {
 #[data(crate = types)]
 pub struct SamplePair {
     pub item_0: u8,
-    pub item_1: Option<SampleMood>,
+    pub item_1: Option<Mood>,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
 pub struct DigResult {
-    pub finds: Vec<DigResultFinds>,
+    pub item_0: Haul,
+    pub item_1: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub struct DigResultFinds {
+pub struct Haul {
+    pub finds: Vec<Find>,
+    pub bait: Vec<Bait>,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Find {
+    pub weight: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Bait {
     pub weight: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
 pub struct FishResult {
-    pub finds: Vec<FishResultFinds>,
-}
-
-#[derive(Clone, Debug, PartialEq, typed::Data)]
-#[data(crate = types)]
-pub struct FishResultFinds {
-    pub weight: u16,
+    pub item_0: Haul,
+    pub item_1: u8,
 }
 
 #[derive(Clone, Copy, Eq, Hash, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub enum SampleMood {
+pub enum Mood {
     Calm,
     Wild,
+    /// The number of a variant that the module has gained since this file was written.
+    #[data(other)]
+    Unrecognized(u8),
 }
 
-impl typed::Literal for SampleMood {
+impl typed::Literal for Mood {
     fn sql(&self) -> String {
         typed::Literal::sql(match self {
             Self::Calm => "Calm",
             Self::Wild => "Wild",
+            Self::Unrecognized(_) => "an unrecognized variant",
         })
     }
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub enum SampleFigure {
+pub enum Figure {
     Nothing,
     Circle(u32),
-    Path(Vec<SampleFigurePath>),
+    Path(Vec<Point>),
+    /// The number of a variant that the module has gained since this file was written.
+    #[data(other)]
+    Unrecognized(u8),
 }
 
-impl typed::Literal for SampleFigure {
+impl typed::Literal for Figure {
     fn sql(&self) -> String {
         typed::Literal::sql(match self {
             Self::Nothing => "Nothing",
             Self::Circle(_) => "Circle",
             Self::Path(_) => "Path",
+            Self::Unrecognized(_) => "an unrecognized variant",
         })
     }
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub enum SlotSlotColumns {
+pub enum Cargo {
     Value(u32),
     Payload(u32),
+    /// The number of a variant that the module has gained since this file was written.
+    #[data(other)]
+    Unrecognized(u8),
 }
 
-impl typed::Literal for SlotSlotColumns {
+impl typed::Literal for Cargo {
     fn sql(&self) -> String {
         typed::Literal::sql(match self {
             Self::Value(_) => "Value",
             Self::Payload(_) => "Payload",
+            Self::Unrecognized(_) => "an unrecognized variant",
         })
     }
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
-pub enum WorldValue {
+pub enum Choice {
     Value(u8),
     Packing(Packing),
-    WorldValue_,
+    WorldValue,
+    /// The number of a variant that the module has gained since this file was written.
+    #[data(other)]
+    Unrecognized(u8),
 }
 
-impl typed::Literal for WorldValue {
+impl typed::Literal for Choice {
     fn sql(&self) -> String {
         typed::Literal::sql(match self {
             Self::Value(_) => "Value",
             Self::Packing(_) => "Packing",
-            Self::WorldValue_ => "WorldValue",
+            Self::WorldValue => "WorldValue",
+            Self::Unrecognized(_) => "an unrecognized variant",
         })
+    }
+}
+
+#[derive(Clone, Copy, Eq, Hash, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum ShopError {
+    SoldOut,
+    TooPoor,
+    /// The number of a variant that the module has gained since this file was written.
+    #[data(other)]
+    Unrecognized(u8),
+}
+
+impl typed::Literal for ShopError {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::SoldOut => "SoldOut",
+            Self::TooPoor => "TooPoor",
+            Self::Unrecognized(_) => "an unrecognized variant",
+        })
+    }
+}
+
+impl ShopError {
+    /// The variant with which a reducer failed, if it is one of these.
+    pub fn of(error: &typed::CallError) -> Option<Self> {
+        let typed::CallError::Failed(types::Failure { kind: types::FailureKind::Error, message }) = error else { return None };
+        match message.as_str() {
+            "SoldOut" => Some(Self::SoldOut),
+            "TooPoor" => Some(Self::TooPoor),
+            _ => None,
+        }
     }
 }

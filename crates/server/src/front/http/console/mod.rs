@@ -81,8 +81,15 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
 }
 
 /// Lets the page of one node read from the others. Any page may, since a browser adds no token by itself.
-pub(super) fn share(method: &Method, mut response: HttpResponse) -> HttpResponse {
-    if matches!(*method, Method::GET | Method::OPTIONS) {
+/// A page may see what came of a `POST` only if it has a token, so that it cannot get one as a guest.
+pub(super) fn is_shared(request: &HttpRequest) -> bool {
+    let has_token = request.headers().contains_key(header::AUTHORIZATION)
+        && request.uri().path().starts_with("/v1/worlds/");
+    matches!(*request.method(), Method::GET | Method::OPTIONS) || has_token
+}
+
+pub(super) fn share(is_shared: bool, mut response: HttpResponse) -> HttpResponse {
+    if is_shared {
         let anyone = HeaderValue::from_static("*");
         (response.headers_mut()).insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, anyone);
     }
