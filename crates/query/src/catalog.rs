@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::live::audit::{check, seal_of};
+use crate::once::Report;
 use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Condition, Select};
 use crate::{LiveQuery, Query, bad_query};
@@ -186,9 +187,38 @@ impl Catalog {
         arguments: &[String],
         viewer: Identity,
     ) -> Result<Query, Error> {
-        let select = sql::parse_select(sql, Some(arguments))?;
-        let (scope, filter) = self.bind(&select, viewer)?;
-        Query::plan(&select, &scope, filter)
+        self.plan(sql, Some(arguments), viewer)
+            .map(|(query, _)| query)
+    }
+
+    /// Also gives the types of its parameters. Only what is no ordinary query is tried as a report.
+    fn plan(
+        &self,
+        sql: &str,
+        arguments: sql::Arguments<'_>,
+        viewer: Identity,
+    ) -> Result<(Query, Vec<Type>), Error> {
+        let plan = |select: &Select, report: Option<&sql::ReportSyntax>| {
+            let (scope, filter) = self.bind(select, viewer)?;
+            let report = report
+                .map(|it| Report::bind(it, &scope).map(Box::new))
+                .transpose()?;
+            let mut query = Query::plan(select, &scope, filter)?;
+            query.report = report;
+
+            // One that meets no column is a number of rows.
+            let mut met = scope.parameters.take();
+            let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
+            Ok((query, parameters.collect()))
+        };
+        sql::parse_select(sql, arguments)
+            .and_then(|it| plan(&it, None))
+            .or_else(
+                |error| match viewer.is_owner().then(|| sql::parse_report(sql, arguments)) {
+                    Some(Ok(report)) if report.is_extended() => plan(&report.source, Some(&report)),
+                    _ => Err(error),
+                },
+            )
     }
 
     /// What such a query takes and gives.
@@ -196,16 +226,10 @@ impl Catalog {
         if sql::is_write(sql) {
             return self.outline_write(sql, viewer);
         }
-        let select = sql::parse_select(sql, None)?;
-        let (scope, filter) = self.bind(&select, viewer)?;
-        let columns = Query::plan(&select, &scope, filter)?.columns().to_vec();
-
-        // One that meets no column is a number of rows.
-        let mut met = scope.parameters.take();
-        let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
+        let (query, parameters) = self.plan(sql, None, viewer)?;
         Ok(Outline {
-            parameters: parameters.collect(),
-            columns,
+            parameters,
+            columns: query.columns().to_vec(),
         })
     }
 

@@ -1,5 +1,7 @@
 //! The bounds on what a query may say and cost. None of them decides an outcome in the log.
 
+/// The columns, constants and operators in all of a report's formulas.
+pub const MAX_REPORT_TERMS: usize = 256;
 /// Brackets and `NOT`s nest no deeper than this.
 pub const MAX_NESTING: usize = 32;
 /// Comparisons in a query. An `IN` list counts as one.

@@ -400,3 +400,13 @@ fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
     );
     assert_says(refusal.unwrap_err(), "not UTF-8");
 }
+
+#[test]
+fn psql_lists_and_describes_tables() {
+    let stage = Stage::with("bank");
+    let ask = |command| psql(&settings(&stage, "bank", &stage.token), command);
+
+    assert_says(ask("\\dt").unwrap(), "public,account,table");
+    assert_says(ask("\\d account").unwrap(), "balance,i64,,not null");
+    assert_says(ask("\\d acount").unwrap_err(), "Did not find");
+}

@@ -4,6 +4,7 @@ mod explain;
 mod groups;
 mod join;
 mod output;
+mod report;
 mod total;
 
 use std::cmp::Ordering;
@@ -20,6 +21,7 @@ use crate::sql::Select;
 use join::{JoinPlan, Joined};
 pub(crate) use output::Selected;
 use output::{Output, Projection};
+pub(crate) use report::Report;
 pub(crate) use total::{Tally, Total};
 
 /// A planned query. It can be run on any [`Tables`] with the schema that it was planned for.
@@ -31,6 +33,8 @@ pub struct Query {
     /// If the filter has subqueries, it is planned again with what they find.
     plan: JoinPlan,
     output: Output,
+    /// If there is one, it takes the place of the output.
+    pub(crate) report: Option<Box<Report>>,
     offset: usize,
     limit: usize,
     /// The column of the plan, if that is what was asked for.
@@ -51,6 +55,7 @@ impl Query {
             plan: JoinPlan::new(&scope.sources, &filter, &output.order)?,
             filter,
             output,
+            report: None,
             offset: select.offset.unwrap_or(0),
             limit: select.limit.unwrap_or(usize::MAX),
             explained: select.is_explained.then(explain::columns),
@@ -67,7 +72,10 @@ impl Query {
     pub fn columns(&self) -> &[Field] {
         match &self.explained {
             Some(columns) => columns,
-            None => &self.output.fields,
+            None => self
+                .report
+                .as_ref()
+                .map_or(&self.output.fields, |it| it.columns()),
         }
     }
 
@@ -99,6 +107,14 @@ impl Query {
             .then(|| self.replan(&self.filter, tables, budget))
             .transpose()?;
         let plan = replanned.as_ref().unwrap_or(&self.plan);
+        if let Some(report) = &self.report {
+            let rows = report.run(plan, tables, self.offset.saturating_add(self.limit), budget)?;
+            return Ok(rows
+                .into_iter()
+                .skip(self.offset)
+                .take(self.limit)
+                .collect());
+        }
         match &self.output.projection {
             _ if self.limit == 0 => Ok(Vec::new()),
             Projection::Columns(columns) if !self.needs_sort(plan) => {

@@ -143,7 +143,7 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    fn take_comparison(&mut self) -> Option<Comparison> {
+    pub(super) fn take_comparison(&mut self) -> Option<Comparison> {
         let comparison = match self.peek() {
             Token::Eq => Comparison::Equal,
             Token::Neq => Comparison::NotEqual,
@@ -168,9 +168,37 @@ impl Cursor<'_> {
         }
     }
 
+    /// Takes `DATE '2027-01-31'` or `TIMESTAMP '2027-01-31 09:00:00'`, in UTC. A rule may have neither, since
+    /// every release must be able to read it.
+    fn take_time(&mut self) -> Result<Option<u128>, Error> {
+        let (false, Token::Word(word), Token::SingleQuotedString(text)) =
+            (self.is_rule, self.peek(), self.peek_second())
+        else {
+            return Ok(None);
+        };
+        let full = match word.keyword {
+            Keyword::TIMESTAMP if text.contains(':') => text.clone(),
+            Keyword::TIMESTAMP | Keyword::DATE => format!("{text} 00:00:00"),
+            _ => return Ok(None),
+        };
+        let since = humantime::parse_rfc3339_weak(&full)
+            .ok()
+            .and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        let since = since.ok_or_else(|| {
+            bad_query(format!(
+                "'{text:.64}' is not a time in UTC, such as '2027-01-31' or '2027-01-31 09:00:00'"
+            ))
+        })?;
+        (0..2).for_each(|_| self.parser.advance_token());
+        Ok(Some(since.as_micros()))
+    }
+
     pub(super) fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
         if let Some((place, argument)) = self.take_parameter()? {
             return Ok(Some(Literal::Parameter(place, argument)));
+        }
+        if let Some(micros) = self.take_time()? {
+            return Ok(Some(Literal::Number(micros.to_string())));
         }
         let (literal, tokens) = match (self.peek(), self.peek_second()) {
             (Token::Number(digits, false), _) => (Literal::Number(digits.clone()), 1),

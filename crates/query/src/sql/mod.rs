@@ -7,6 +7,7 @@
 mod condition;
 mod cursor;
 mod lexer;
+mod report;
 mod select;
 mod write;
 
@@ -15,9 +16,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use reprise_types::Error;
+use reprise_types::write::Operation;
 
 use cursor::Cursor;
 pub use lexer::{Lexeme, LexemeKind, lex};
+pub(crate) use report::{Aggregate, Function, ReportSyntax, parse_report};
 pub use write::is_write;
 pub(crate) use write::{Change, Formula, Piece, parse_writes};
 
@@ -191,6 +194,12 @@ impl Comparison {
             Self::Greater => ordering.is_gt(),
             Self::AtLeast => ordering.is_ge(),
         }
+    }
+
+    pub(crate) fn operation(self) -> Operation {
+        Operation::Compare(
+            [Ordering::Less, Ordering::Equal, Ordering::Greater].map(|it| self.accepts(it)),
+        )
     }
 
     /// The same test with its operands exchanged.

@@ -51,6 +51,29 @@ impl Cursor<'_> {
         self.require_keyword(Keyword::SELECT)?;
         select.items = self.list(Self::item)?;
 
+        self.sources(&mut select)?;
+        if self.take_keyword(Keyword::GROUP) {
+            self.require_keyword(Keyword::BY)?;
+            select.groups = self.list(Self::column_name)?;
+        }
+        if self.take_keyword(Keyword::ORDER) {
+            self.require_keyword(Keyword::BY)?;
+            select.order = self.list(Self::order_by)?;
+        }
+        select.limit = self.row_count(Keyword::LIMIT)?;
+        select.offset = self.row_count(Keyword::OFFSET)?;
+
+        let lists = [select.items.len(), select.groups.len(), select.order.len()];
+        if lists.iter().any(|&length| length > MAX_COLUMNS) {
+            return Err(bad_query(format!(
+                "a query lists at most {MAX_COLUMNS} columns"
+            )));
+        }
+        Ok(select)
+    }
+
+    /// Reads `FROM`, its joins and `WHERE`.
+    pub(super) fn sources(&mut self, select: &mut Select) -> Result<(), Error> {
         self.require_keyword(Keyword::FROM)?;
         select.tables.push(self.table()?);
         while self.take_keyword(Keyword::JOIN)
@@ -64,29 +87,12 @@ impl Cursor<'_> {
         if self.take_keyword(Keyword::WHERE) {
             select.conditions.push(self.condition()?);
         }
-        if self.take_keyword(Keyword::GROUP) {
-            self.require_keyword(Keyword::BY)?;
-            select.groups = self.list(Self::column_name)?;
-        }
-        if self.take_keyword(Keyword::ORDER) {
-            self.require_keyword(Keyword::BY)?;
-            select.order = self.list(Self::order_by)?;
-        }
-        select.limit = self.row_count(Keyword::LIMIT)?;
-        select.offset = self.row_count(Keyword::OFFSET)?;
-
         if select.tables.len() > MAX_JOINED_TABLES {
             return Err(bad_query(format!(
                 "a query joins at most {MAX_JOINED_TABLES} tables"
             )));
         }
-        let lists = [select.items.len(), select.groups.len(), select.order.len()];
-        if lists.iter().any(|&length| length > MAX_COLUMNS) {
-            return Err(bad_query(format!(
-                "a query lists at most {MAX_COLUMNS} columns"
-            )));
-        }
-        Ok(select)
+        Ok(())
     }
 
     fn item(&mut self) -> Result<Item, Error> {
@@ -144,7 +150,7 @@ impl Cursor<'_> {
         Ok(FromTable { table, alias })
     }
 
-    fn alias(&mut self) -> Result<Option<String>, Error> {
+    pub(super) fn alias(&mut self) -> Result<Option<String>, Error> {
         if self.take_keyword(Keyword::AS) {
             return self.name("a name").map(Some);
         }
@@ -166,7 +172,7 @@ impl Cursor<'_> {
         })
     }
 
-    fn row_count(&mut self, clause: Keyword) -> Result<Option<usize>, Error> {
+    pub(super) fn row_count(&mut self, clause: Keyword) -> Result<Option<usize>, Error> {
         if !self.take_keyword(clause) {
             return Ok(None);
         }

@@ -5,7 +5,7 @@ use reprise_types::write::Arithmetic;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use super::{Arguments, ColumnName, Condition, Cursor, Literal, lex};
+use super::{Aggregate, Arguments, ColumnName, Condition, Cursor, Literal, lex};
 use crate::bad_query;
 use crate::limits::MAX_NESTING;
 
@@ -20,11 +20,15 @@ pub(crate) enum Change {
 /// A value to store. Operands come before their operator.
 pub(crate) type Formula = Vec<Piece>;
 
+#[derive(Clone)]
 pub(crate) enum Piece {
     Null,
     Literal(Literal),
     Column(ColumnName),
     Operator(Arithmetic),
+    /// A field of the struct that comes before it. Only a report has this, and the next.
+    Field(String),
+    Total(Aggregate),
 }
 
 /// Whether some SQL begins as a write does.
@@ -103,7 +107,7 @@ impl Cursor<'_> {
             .transpose()
     }
 
-    fn sum(&mut self) -> Result<Formula, Error> {
+    pub(super) fn sum(&mut self) -> Result<Formula, Error> {
         self.series(
             &[
                 (Token::Plus, Arithmetic::Add),
@@ -142,21 +146,28 @@ impl Cursor<'_> {
         if let Some(literal) = self.take_literal()? {
             return Ok(vec![Piece::Literal(literal)]);
         }
-        if matches!(self.peek(), Token::Word(_)) {
-            return Ok(vec![Piece::Column(self.column_name()?)]);
-        }
         if self.depth > MAX_NESTING {
             return Err(bad_query(format!(
                 "a value nests at most {MAX_NESTING} deep"
             )));
         }
         self.depth += 1;
-        let formula = self.negation_or_brackets();
+        let formula = self.compound();
         self.depth -= 1;
         formula
     }
 
-    fn negation_or_brackets(&mut self) -> Result<Formula, Error> {
+    fn compound(&mut self) -> Result<Formula, Error> {
+        if let Some(call) = self.take_call()? {
+            return Ok(call);
+        }
+        if matches!(self.peek(), Token::Word(_)) {
+            let mut formula = vec![Piece::Column(self.column_name()?)];
+            while self.take(&Token::Period) {
+                formula.push(Piece::Field(self.name("a field")?));
+            }
+            return Ok(formula);
+        }
         if self.take(&Token::Minus) {
             let mut formula = self.value()?;
             formula.extend([

@@ -2,7 +2,7 @@
 //!
 //! The condition alone decides which rows change. The ranges may cover too much, but never too little.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Bound::{self, Included};
 
@@ -96,12 +96,10 @@ impl Binder<'_> {
             }
             _ => return Err(unsupported()),
         };
-        let accepted =
-            [Ordering::Less, Ordering::Equal, Ordering::Greater].map(|it| comparison.accepts(it));
         Ok(vec![
             Operation::Column(place),
             other,
-            Operation::Compare(accepted),
+            comparison.operation(),
         ])
     }
 

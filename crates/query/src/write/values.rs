@@ -25,6 +25,9 @@ impl Binder<'_> {
         let bind = |piece: &Piece| match piece {
             Piece::Null if matches!(ty, Type::Option(_)) => Ok(Operation::Null),
             Piece::Null => Err(refuse("which cannot be null")),
+            Piece::Field(_) | Piece::Total(_) => Err(bad_query(
+                "a write cannot read a struct's fields, or totals",
+            )),
             Piece::Operator(operator) => Ok(Operation::Arithmetic(*operator)),
             Piece::Column(_) if !has_row => Err(bad_query(
                 "a new row cannot read a column; write text in single quotes",

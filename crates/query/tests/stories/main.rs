@@ -15,6 +15,7 @@ mod needed_indexes;
 mod prying;
 mod refits;
 mod refusals;
+mod reports;
 mod resuming;
 mod selecting;
 mod standing;

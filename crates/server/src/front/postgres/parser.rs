@@ -6,6 +6,7 @@
 use reprise_query::{Lexeme, LexemeKind, is_write, lex};
 use reprise_types::{Error, ErrorCode};
 
+use super::describing::Question;
 use super::settings::{ISOLATION, READ_ONLY, Setting};
 use super::statement::Statement;
 use super::writes::Writes;
@@ -18,6 +19,12 @@ pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, Error> {
     statements
         .map(|rest| Parser { sql, rest }.statement())
         .collect()
+}
+
+fn no_catalog() -> Error {
+    ErrorCode::BadQuery.because(
+        "there is no `pg_catalog` or `information_schema`; use SHOW TABLES to list the tables",
+    )
 }
 
 struct Parser<'a> {
@@ -74,13 +81,16 @@ impl Parser<'_> {
             [select, one] if select.is("SELECT") && &self.sql[one.span.clone()] == "1" => {
                 Ok(Statement::Ping)
             }
-            _ if lexemes.windows(2).any(names_catalog) => Err(ErrorCode::BadQuery.because(
-                "there is no `pg_catalog` or `information_schema`; use SHOW TABLES to list the tables",
-            )),
+            _ if lexemes.windows(2).any(names_catalog) => Question::of(lexemes)
+                .map(Statement::Describe)
+                .ok_or_else(no_catalog),
             _ => {
                 let span = lexemes[0].span.start..lexemes[lexemes.len() - 1].span.end;
                 let sql = &self.sql[span];
-Ok(match is_write(sql) { true => Statement::Write(Writes::one(&lexemes[0].value, sql)), false => Statement::Query(sql.to_owned()) })
+                Ok(match is_write(sql) {
+                    true => Statement::Write(Writes::one(&lexemes[0].value, sql)),
+                    false => Statement::Query(sql.to_owned()),
+                })
             }
         }
     }

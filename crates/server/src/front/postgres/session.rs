@@ -401,6 +401,7 @@ impl<'a> Session<'a> {
             Statement::Empty
             | Statement::Ping
             | Statement::ShowTables
+            | Statement::Describe(_)
             | Statement::Query(_)
             | Statement::Write(_) => {
                 return Ok(None);

@@ -9,6 +9,7 @@ use reprise_types::protocol::Freshness;
 use reprise_types::{Bytes, Data, Error, ErrorCode, Field, Type};
 use serde_json::Value as Json;
 
+use super::describing::Question;
 use super::settings::{Setting, Settings};
 use super::writes::Writes;
 use crate::front::address_limiter::Visit;
@@ -40,6 +41,7 @@ pub(super) enum Statement {
     /// `SELECT 1`, by which a pool tests a connection.
     Ping,
     ShowTables,
+    Describe(Question),
     Query(String),
     Write(Writes),
 }
@@ -75,7 +77,7 @@ impl Statement {
     pub(super) fn gives_rows(&self) -> bool {
         matches!(
             self,
-            Self::Show(_) | Self::Ping | Self::ShowTables | Self::Query(_)
+            Self::Show(_) | Self::Ping | Self::ShowTables | Self::Describe(_) | Self::Query(_)
         )
     }
 }
@@ -121,7 +123,7 @@ impl Reader<'_> {
                 arguments,
                 freshness: Freshness::Latest,
             },
-            Statement::ShowTables => RequestKind::Schema,
+            Statement::ShowTables | Statement::Describe(_) => RequestKind::Schema,
             Statement::Ping => {
                 self.check().await?;
                 return Ok(Found::single("?column?", &1_i32));
@@ -138,7 +140,10 @@ impl Reader<'_> {
                 columns: found.columns,
                 rows: found.rows,
             },
-            Answer::Json(schema) => list_columns(&schema),
+            Answer::Json(schema) => match statement {
+                Statement::Describe(question) => question.answer(&schema),
+                _ => list_columns(&schema),
+            },
             Answer::Elsewhere(_) | Answer::Value(..) => {
                 unreachable!("one is an error here, and no reducer is called")
             }
