@@ -233,7 +233,7 @@ pub struct Publication {
 /// How far a publish goes before it is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Until {
-    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}], "unused"}`.
+    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients", "breaks_players"}], "unused"}`.
     Planned,
     /// As `Live`, unless it is an upgrade: then `{"upgrade"}`, as in the world's status.
     Begun,

@@ -13,7 +13,7 @@ pub(super) fn confirm(plans: &[Plan]) -> Result<()> {
     let mut clients = 0;
     for plan in plans
         .iter()
-        .filter(|plan| plan.steps.iter().any(|it| it.breaks_clients))
+        .filter(|plan| plan.steps.iter().any(|it| it.breaks_players))
     {
         let status = plan.target.send(Request::get("status"))?;
         clients += status["clients"].as_u64().unwrap_or(0);

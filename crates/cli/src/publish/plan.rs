@@ -23,7 +23,9 @@ pub(crate) struct Plan {
 pub(super) struct Step {
     text: String,
     destroys: Option<String>,
-    pub(super) breaks_clients: bool,
+    breaks_clients: bool,
+    #[serde(default)]
+    pub(super) breaks_players: bool,
 }
 
 impl Plan {

@@ -11,7 +11,7 @@ fn an_operator_sees_the_cluster_its_tables_its_log_and_its_history_and_then_a_no
     let folder = TempDir::new().unwrap();
     let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
     let (operator, mut stage) = Operator::with_cluster("mischief", &[place], &[]);
-    let issued = operator.gets(&["token", "issue", "console", "--worlds", "*"]);
+    let issued = operator.gets(&["token", "issue", "console", "--worlds", "*", "--write"]);
     let (token, players_token) = (
         issued["token"].as_str().unwrap(),
         Player::starting_at(&stage, 1).token,

@@ -15,6 +15,8 @@ const UNKNOWN: (u16, &str) = (
     r#"{"error":{"code":"unknown","message":"no outcome"}}"#,
 );
 const FORBIDDEN: (u16, &str) = (403, r#"{"error":{"code":"forbidden","message":"no"}}"#);
+const STATUS_AND_SCHEMA: &str =
+    r#"{"nonce":"0000000000000001","tables":[{"name":"account","columns":{}}]}"#;
 const ELSEWHERE: &str = r#"{"error":{"code":"elsewhere","message":"not here"}}"#;
 const PROXY_GAVE_UP: (u16, &str) = (502, "<h1>Bad Gateway</h1>");
 
@@ -28,7 +30,7 @@ fn error_after(first: (u16, &'static str), arguments: &[&str]) -> String {
             let mut method = [0; 3];
             stream.read_exact(&mut method).unwrap();
             let (status, body) = match &method {
-                b"GET" => (200, r#"{"nonce":"0000000000000001"}"#),
+                b"GET" => (200, STATUS_AND_SCHEMA),
                 _ => first.take().unwrap_or(FORBIDDEN),
             };
             let length = body.len();

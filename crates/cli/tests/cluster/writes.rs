@@ -2,9 +2,9 @@
 
 use serde_json::json;
 
-use crate::commands::reprise;
+use crate::backups::with_folder;
 use crate::psql::{connect, psql, settings};
-use crate::rig::{Player, Stage, assert_says, find, output};
+use crate::rig::{Player, Stage, assert_says};
 
 const BALANCES: &str = "SELECT * FROM account ORDER BY id";
 
@@ -16,8 +16,9 @@ fn bank() -> Stage {
 
 #[test]
 fn statements_are_one_transaction_and_the_history_has_their_text() {
-    let stage = bank();
-    let sql = |text: &str| output(&mut reprise(&stage, &["sql", text]));
+    let (_folder, operator, stage) = with_folder("bank");
+    stage.run("open", json!({"first": 1, "count": 2, "balance": 100}));
+    let sql = |text: &str| operator.reads(&["sql", text]);
 
     let said = sql(
         "UPDATE account SET id = id + 1, balance = -(balance + 5) * 2; \
@@ -51,12 +52,9 @@ fn statements_are_one_transaction_and_the_history_has_their_text() {
         stage.rows(BALANCES),
         json!([{"id": 1, "balance": 7}, {"id": 2, "balance": -210}])
     );
-    let history = find("the write in the history", || {
-        let page = stage
-            .http(0, "GET", "worlds/bank/history", &stage.token, b"")
-            .ok()?;
-        Some(page.body.to_string()).filter(|it| it.contains("(sql)"))
-    });
+    stage.wait_for_archive();
+    let history = operator.reads(&["history"]).unwrap();
+    assert_says(&history, "(sql)");
     assert_says(history, "SET id = id + 1");
 }
 

@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
 use crate::evolution::{can_call, can_read};
-use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value};
+use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value, Visibility};
 
 /// One thing that an upgrade does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -16,6 +16,8 @@ pub struct Step {
     pub destroys: Option<String>,
     /// Whether a client that was built for the old schema may stop working.
     pub breaks_clients: bool,
+    /// Whether that goes for a player's client, which can use no private table and none of the owner's reducers.
+    pub breaks_players: bool,
 }
 
 impl Step {
@@ -24,14 +26,21 @@ impl Step {
             text,
             destroys: None,
             breaks_clients: false,
+            breaks_players: false,
         }
     }
 
     fn breaking(text: String) -> Self {
         Self {
             breaks_clients: true,
+            breaks_players: true,
             ..Self::harmless(text)
         }
+    }
+
+    fn about(mut self, old: &Table) -> Self {
+        self.breaks_players &= old.visibility != Visibility::Private;
+        self
     }
 
     fn dropping(kind: &str, name: String, has_data: bool) -> Self {
@@ -47,16 +56,21 @@ impl Plan {
         let mut steps = Vec::new();
         for (id, table) in (0..).map(TableId).zip(&self.old.tables) {
             if self.heir_of(id).is_none() {
-                steps.push(Step::dropping(
-                    "table",
-                    table.name.clone(),
-                    is_stored(table),
-                ));
+                steps.push(
+                    Step::dropping("table", table.name.clone(), is_stored(table)).about(table),
+                );
             }
         }
         for (table, descent) in self.new.tables.iter().zip(&self.tables) {
             match descent {
-                Some(descent) => self.tell_of_table(table, descent, revision, &mut steps),
+                Some(descent) => {
+                    let mut own = Vec::new();
+                    self.tell_of_table(table, descent, revision, &mut own);
+                    steps.extend(
+                        own.into_iter()
+                            .map(|it| it.about(self.old.table(descent.from))),
+                    );
+                }
                 None => steps.push(Step::harmless(format!("add table `{}`", table.name))),
             }
         }
@@ -131,6 +145,7 @@ impl Plan {
                 new.is_some_and(|new| new.trigger == old.trigger && can_call(old, new));
             steps.push(Step {
                 breaks_clients: is_called(old) && !still_fits,
+                breaks_players: old.trigger == Trigger::Anyone && !still_fits,
                 ..Step::harmless(format!("{verb} reducer `{}`", old.name))
             });
         }
