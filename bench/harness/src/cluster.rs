@@ -80,6 +80,8 @@ impl Cluster {
         file.write_all(module)?;
         let mut command = self.command();
         command.arg("publish").arg(file.path());
+        // It is not given as a flag, since the binary may be of an earlier release.
+        command.env("REPRISE_BREAK_CLIENTS", "true");
         run(command.args(["--world", world]))
     }
 

@@ -190,11 +190,8 @@ impl Load {
             seat(&mut self.players, "operator".into(), operator)?;
             let mender = Box::new(failed_timers::retry_failed_timers);
             seat(&mut self.players, "mender".into(), mender)?;
-            seat(
-                &mut self.players,
-                "support".into(),
-                Box::new(support::write_by_sql),
-            )?;
+            let support = Box::new(support::write_by_sql);
+            seat(&mut self.players, "support".into(), support)?;
             if target.is_fleet {
                 let shuffler = Box::new(operator::shuffle_read_copies);
                 seat(&mut self.players, "shuffler".into(), shuffler)?;

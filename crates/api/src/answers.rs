@@ -3,8 +3,9 @@
 use reprise_actor::{Effect, RequestKind, Ticket};
 use reprise_types::json::from_unreadable_result;
 use reprise_types::{Answer, Error, ErrorCode, Outcome, Type, WorldId};
+use serde_json::Value as Json;
 
-use crate::{Api, describe};
+use crate::{Api, describe, writes};
 use crate::{PendingRequest, Requester, Wait};
 
 /// A refusal of one copy of a request, while another copy may still run.
@@ -12,6 +13,17 @@ fn in_doubt(mut error: Error) -> Error {
     let message = format!("{}; retry with the same idempotency key", error.message);
     (error.code, error.message) = (ErrorCode::Unknown, message);
     error
+}
+
+impl PendingRequest {
+    /// The answer as this kind of request gives it.
+    fn shape(&self, answer: &Answer, usual: Result<Json, Error>) -> Result<Json, Error> {
+        match self.kind {
+            RequestKind::Import { .. } => describe::import(answer),
+            RequestKind::Write { .. } => writes::describe_answer(answer),
+            _ => usual,
+        }
+    }
 }
 
 impl Api<'_> {
@@ -92,13 +104,7 @@ impl Api<'_> {
                 let refusal = self.explain_refusal(&pending, error.message);
                 self.fail(pending.requester, refusal);
             }
-            (_, _) if matches!(pending.kind, RequestKind::Import { .. }) => {
-                self.respond(pending.requester, describe::import(answer));
-            }
-            (_, _) if matches!(pending.kind, RequestKind::Write { .. }) => {
-                self.respond(pending.requester, crate::writes::describe_answer(answer));
-            }
-            (result, _) => self.respond(pending.requester, result),
+            (result, _) => self.respond(pending.requester, pending.shape(answer, result)),
         }
     }
 

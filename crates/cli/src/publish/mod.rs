@@ -33,7 +33,7 @@ pub(crate) struct Publish {
     #[arg(long)]
     destroy: bool,
     /// Go ahead without asking, although connected clients that have not been rebuilt may be closed
-    #[arg(long)]
+    #[arg(long, env = "REPRISE_BREAK_CLIENTS")]
     break_clients: bool,
     /// Go ahead although this migration function, or the `was` that gives this name, does nothing
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = path_step)]

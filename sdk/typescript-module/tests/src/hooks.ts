@@ -6,6 +6,7 @@ import {
   onDisconnect,
   onInit,
   reducer,
+  refusals,
   t,
   table,
 } from "@reprise/module";
@@ -77,3 +78,14 @@ export const roll = reducer({
 /** The generator's first bytes while the script is loaded, when its key is all zeros. */
 const unseeded = Math.random();
 export const keystream = reducer({ returns: t.f64, run: () => unseeded });
+
+const Door = refusals("DoorError", "Locked");
+
+export const knock = reducer({
+  args: { plain: t.struct({ times: t.u8 }), manner: t.enum("soft", "loud").named("Manner") },
+  returns: t.struct({ times: t.u8 }).named("Echo"),
+  run(_tx, { plain, manner }) {
+    ensure(manner === "loud", Door.Locked);
+    return plain;
+  },
+});

@@ -104,3 +104,22 @@ fn types_have_the_modules_names_and_those_with_none_are_named_after_their_reduce
         }
     }
 }
+
+#[test]
+fn a_typescript_module_names_its_types_and_refusals_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command
+        .arg("generate")
+        .arg(repository("sdk/typescript-module/tests"));
+    run(command
+        .args(["--language=rust", "--out"])
+        .arg(folder.path()));
+
+    let text = fs::read_to_string(folder.path().join("world.rs")).unwrap();
+    assert_says(
+        &text,
+        "plain: KnockPlain, manner: Manner) -> typed::Call<Echo>",
+    );
+    assert_says(&text, "impl DoorError");
+}

@@ -174,16 +174,11 @@ impl Player {
             "fetch" => (0..number(0)).for_each(|_| self.fetch()),
             "invent" => _ = world.reducers.store(1, invention()).await?,
             "copy" => {
-                let sample = world
-                    .reducers
-                    .store(number(1), self.sample(number(0)))
-                    .await?;
+                let cached = self.sample(number(0));
+                let sample = world.reducers.store(number(1), cached).await?;
                 world.reducers.store(number(1) + 1, sample).await?;
             }
-            "haggle" => {
-                let error = world.reducers.haggle(number(0)).await.unwrap_err();
-                return Ok(vec![format!("{:?}", ShopError::of(&error).unwrap())]);
-            }
+            "haggle" => return self.haggle(number(0)).await,
             "match" => return self.alike(self.sample(number(0))).await,
             "garble" => {
                 let mut sample = super::values::invention();
@@ -214,6 +209,11 @@ impl Player {
             _ => world.close().await,
         }
         Ok(Vec::new())
+    }
+
+    async fn haggle(&self, offer: u32) -> Answer {
+        let error = self.world.reducers.haggle(offer).await.unwrap_err();
+        Ok(vec![format!("{:?}", ShopError::of(&error).unwrap())])
     }
 
     fn sample(&self, id: u32) -> Sample {

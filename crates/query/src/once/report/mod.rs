@@ -38,6 +38,8 @@ pub(crate) struct Report {
     order: Vec<SortKey>,
 }
 
+type Packed = Result<Vec<u8>, Error>;
+
 /// Columns that are worked out from others.
 #[derive(Debug, Default)]
 struct Computed {
@@ -50,7 +52,7 @@ impl Computed {
     fn over<'a>(
         &'a self,
         columns: &'a [Field],
-    ) -> Result<impl Fn(&[u8], &mut Budget) -> Result<Vec<u8>, Error> + 'a, Error> {
+    ) -> Result<impl Fn(&[u8], &mut Budget) -> Packed + 'a, Error> {
         let expressions = prepare(&self.formulas, columns)?;
         let cost = self.formulas.iter().map(Vec::len).sum::<usize>() / OPERATIONS_PER_ROW;
         Ok(move |row: &[u8], budget: &mut Budget| {

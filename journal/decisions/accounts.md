@@ -1,0 +1,29 @@
+# Showing a game its players' accounts
+
+## The problem
+
+An identity is a hash of a token's issuer and subject, so a game could not match a payment or a ticket to a row. A guest could not become an account, and a session ended for good with its pass.
+
+## Options
+
+These were weighed on paper, and the last was built.
+
+| Option | Against it |
+|---|---|
+| Log the claims with every call | Hundreds of bytes on each action |
+| Keep them in the session, behind a new host function | New state to hash and bound, and HTTP calls have no session |
+| **Give them to `connect` as its argument** | Other reducers must read them from a table that `connect` fills |
+
+`connect` already runs for sockets, HTTP calls and queries, so one rule covers all three. Nothing is logged unless the module takes the argument, so other games keep no personal data.
+
+A gateway may not have heard of the upgrade that added the argument. The world then answers `unavailable`. Passing nothing would have shown a banned player as a guest.
+
+The pass carries the account as one more item in its list of worlds, which an older node ignores during a rolling upgrade. A JWT's own worlds are filtered for that mark.
+
+## Guests
+
+Keeping the guest's identity would need a replicated table of links, read at each sign-in, where today a token needs no look-up. So the player shows both tokens, and the game moves the rows.
+
+## Refreshing
+
+A client asks its game once between two welcomes. Asking at each refusal would loop for ever for a player whom the issuer has shut out.

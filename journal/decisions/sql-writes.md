@@ -1,0 +1,37 @@
+# An administrator's SQL writes
+
+## The problem
+
+Support staff could mend a row only by exporting and importing it, and could not delete one. An import checks that the row is unchanged, so it keeps failing on the row of someone who is playing.
+
+## Options
+
+| What is logged | For | Against |
+|---|---|---|
+| The text | The least code, and every condition of a query | The parser, the planner and its budgets become the log's format. A better plan would change which old statements ran out of budget |
+| Rows that the gateway found, each to be written if unchanged | The world needs nothing new | `gold = gold + 5` starves on a busy row, and rows that come to match are missed |
+| **A plan: an index's ranges, and expressions** | It is serializable, and only one small file is frozen | Conditions are evaluated in a second place, without `LIKE` or subqueries |
+
+Only the last was built. People try a `WHERE` in a `SELECT` first, so the two must agree. A test compares them on 2,352 conditions, with nulls, NaN and numbers out of range.
+
+## Figures
+
+The whole command, on three local nodes of a development build, on a busy machine. One run each, so they are rough.
+
+| Statement | 1,000 rows | 500,000 rows |
+|---|---|---|
+| `UPDATE` by key | 49 ms | 48 ms |
+| `DELETE` that scans and finds nothing | 32 ms | 303 ms |
+| `SELECT COUNT(*)` with the same condition | 31 ms | 333 ms |
+| `UPDATE` of up to 99,999 rows | 56 ms | 599 ms |
+
+A scan costs what a query's does, but it holds the world's thread, so it is bounded. This is not the path of an action, and we did not tune it.
+
+## PostgreSQL
+
+Drivers open a transaction unasked, and their users expect `ROLLBACK` to undo. We could hold statements until `COMMIT`, but each must report its count at once. So a write after `BEGIN` is refused.
+`READ ONLY` had been ignored as harmless, and now had to be honoured.
+
+## Reports
+
+The same expressions gave administrators arithmetic, `AVG`, `DISTINCT` and `HAVING`. They run above the ordinary plan, and only when the ordinary grammar has refused the text, so players' queries and live ones are untouched.
