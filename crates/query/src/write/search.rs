@@ -10,9 +10,8 @@ use reprise_types::write::{Expression, Operation, Search};
 use reprise_types::{Bytes, Error, Index, IndexId, row};
 
 use super::Binder;
-use super::values::are_alike;
 use crate::bad_query;
-use crate::plan::is_comparable;
+use crate::plan::{is_comparable, without_option};
 use crate::sql::{Comparison, Condition, Literal, Operand};
 
 type Ranges = Vec<[Bound<Bytes>; 2]>;
@@ -86,7 +85,9 @@ impl Binder<'_> {
             (Operand::Column(left), Operand::Column(right)) => {
                 let places = [self.place(left)?, self.place(right)?];
                 let [first, second] = places.map(|it| self.column(it));
-                if !is_comparable(&first.ty) || !are_alike(&first.ty, &second.ty) {
+                if !is_comparable(&first.ty)
+                    || without_option(&first.ty) != without_option(&second.ty)
+                {
                     return Err(bad_query(format!(
                         "`{}` cannot be compared with `{}`",
                         first.name, second.name

@@ -138,8 +138,8 @@ fn text_of(literal: &Literal) -> Option<&str> {
     }
 }
 
-/// Whether values of one type can be compared with, and stored as, those of the other.
-pub(super) fn are_alike(left: &Type, right: &Type) -> bool {
+/// Whether values of one type can be stored as those of the other.
+fn are_alike(left: &Type, right: &Type) -> bool {
     without_option(left) == without_option(right)
         || (is_integer(left) && is_integer(right))
         || (is_float(left) && is_float(right))

@@ -399,6 +399,7 @@ impl History {
             Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
         ) && !output.published
             && !is_about_timers
+            && !has_written(input, &step.told, position)
         {
             self.failure_leaves_no_trace(&step.runs)?;
         }
@@ -461,6 +462,12 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
         NoticeBody::Detached(_) => Told::Detached,
     };
     (notice.to, told)
+}
+
+/// Whether an administrator's SQL has just succeeded. One that is refused or repeated must leave no trace.
+fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bool {
+    input.keyed().is_some_and(|it| it.action.write().is_some())
+        && matches!(told, [(_, Told::Answered(Fate::Ran(at, Ok(_))))] if *at == position)
 }
 
 fn is_about_timers(input: &Input) -> bool {

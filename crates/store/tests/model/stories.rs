@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use reprise_store::{Audit, IndexPredicate, Mirror, Span, Store, WriteError};
 use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
-use reprise_types::{IndexId, Table, TableId, TableKind, Type, Value};
+use reprise_types::upgrade::Plan;
+use reprise_types::{IndexId, Revision, Table, TableId, TableKind, Type, Value};
 
 use crate::tables::{checked, index, pack, table};
 
@@ -181,7 +182,7 @@ fn a_migration_follows_tables_by_name_and_refuses_to_reinterpret_rows() {
     let other = || table("other", &[Type::U8], &[0]);
 
     let mut refusal = |table| store.migrate(checked(vec![table])).unwrap_err();
-    assert!(refusal(table("note", &[Type::U16, Type::Bytes], &[0])).contains("from u8 to u16"));
+    assert!(refusal(table("note", &[Type::I8, Type::Bytes], &[0])).contains("from u8 to i8"));
     assert!(refusal(table("note", &[Type::U8, Type::Bytes], &[1])).contains("the same key"));
 
     store.migrate(checked(vec![other(), notes()])).unwrap();
@@ -232,4 +233,23 @@ fn a_predicate_that_is_given_again_takes_the_place_of_the_last() {
 
     assert_eq!(Arc::strong_count(&first), 1);
     Audit::new(store.freeze()).finish().unwrap();
+}
+
+#[test]
+fn a_key_is_widened_without_a_function_but_not_in_an_older_log() {
+    let mut store = Store::new(checked(vec![notes()]));
+    store.insert(FIRST, &note(1, 3)).unwrap();
+    store.commit(&mut Vec::new());
+    let wider = checked(vec![table("note", &[Type::U16, Type::Bytes], &[0])]);
+
+    let older = Plan::at(
+        Revision(5),
+        store.tables().schema().clone(),
+        wider.clone(),
+        &[],
+    );
+    assert!(older.unwrap_err().contains("from u8 to u16"));
+
+    store.migrate(wider).unwrap();
+    assert_eq!(store.tables().get(FIRST, &[0, 1]).unwrap()[1..], note(1, 3));
 }
