@@ -406,6 +406,7 @@ fn psql_lists_and_describes_tables() {
     let stage = Stage::with("bank");
     let ask = |command| psql(&settings(&stage, "bank", &stage.token), command);
 
+    assert_says(ask("select pg_catalog.version()").unwrap(), "PostgreSQL 15");
     assert_says(ask("\\dt").unwrap(), "public,account,table");
     assert_says(ask("\\d account").unwrap(), "balance,i64,,not null");
     assert_says(ask("\\d acount").unwrap_err(), "Did not find");

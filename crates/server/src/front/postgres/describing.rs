@@ -1,4 +1,4 @@
-//! What `psql` asks of the catalog for `\dt`, `\d` and `\d TABLE`.
+//! What `psql` asks of the catalog for `\dt`, `\d` and `\d TABLE`, and what drivers ask as they connect.
 //!
 //! There is no catalog to run such a query on. Each is known by how it begins, and is answered from the schema.
 
@@ -9,6 +9,11 @@ use serde_json::Value as Json;
 
 use super::statement::Found;
 
+const CONSTANTS: [(&str, &str); 2] = [
+    ("version", "PostgreSQL 15.0 (Reprise)"),
+    ("current_schema", "public"),
+];
+
 /// A table's name serves as its object id.
 #[derive(Clone)]
 pub(super) enum Question {
@@ -17,13 +22,25 @@ pub(super) enum Question {
     Find(String),
     Traits,
     Columns(String),
-    /// Policies, statistics, publications or inheritance, of which a table has none.
+    /// Policies, statistics, publications or inheritance, of which a table has none, or the type `hstore`.
     Nothing,
+    /// A function with no arguments, and its value.
+    Constant(&'static str, &'static str),
 }
 
 impl Question {
     pub(super) fn of(lexemes: &[Lexeme]) -> Option<Self> {
         let words = Vec::from_iter(lexemes.iter().map(|it| &*it.value)).join(" ");
+        let call = words.to_ascii_lowercase().replace("pg_catalog . ", "");
+        if let Some((name, value)) = CONSTANTS
+            .into_iter()
+            .find(|it| call == format!("select {} ( )", it.0))
+        {
+            return Some(Self::Constant(name, value));
+        }
+        if !words.contains("pg_catalog . ") && !words.contains("FROM pg_type ") {
+            return None;
+        }
         let mut texts = lexemes
             .iter()
             .filter(|it| it.kind == LexemeKind::Text)
@@ -43,6 +60,7 @@ impl Question {
         };
         let extras = [
             "pol . polname , pol . polpermissive",
+            "t . oid , typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns . oid WHERE typname = hstore",
             "oid , stxrelid",
             "pubname , NULL , NULL",
             "c . oid :: pg_catalog . regclass",
@@ -106,6 +124,7 @@ impl Question {
                     }),
                 )
             }
+            Self::Constant(name, value) => texts([*name], [[*value]]),
             Self::Nothing => texts([""], []),
         }
     }

@@ -81,9 +81,8 @@ impl Parser<'_> {
             [select, one] if select.is("SELECT") && &self.sql[one.span.clone()] == "1" => {
                 Ok(Statement::Ping)
             }
-            _ if lexemes.windows(2).any(names_catalog) => Question::of(lexemes)
-                .map(Statement::Describe)
-                .ok_or_else(no_catalog),
+            _ if let Some(question) = Question::of(lexemes) => Ok(Statement::Describe(question)),
+            _ if lexemes.windows(2).any(names_catalog) => Err(no_catalog()),
             _ => {
                 let span = lexemes[0].span.start..lexemes[lexemes.len() - 1].span.end;
                 let sql = &self.sql[span];
