@@ -105,7 +105,9 @@ impl Model {
                 Fate::NotRun(ErrorCode::Unknown)
             }
             None => {
-                let is_unkeyed = matches!(keyed.action, Action::Sent { digest: None, .. });
+                // Only a call is remembered by one bit. A write keeps its whole receipt.
+                let is_unkeyed = matches!(keyed.action, Action::Sent { digest: None, .. })
+                    && keyed.action.write().is_none();
                 let source = match is_unkeyed {
                     true => Source::Unkeyed(keyed.key),
                     false => Source::Key(keyed.key),
