@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use reprise_past::Point;
-use reprise_types::{Escaped, Field, Type, json};
+use reprise_types::{ErrorCode, Escaped, Field, Type, json};
 use reprise_world::edit::{STAMP_FIELD, stamps};
 use serde_json::Value;
 
@@ -115,7 +115,14 @@ impl Export {
             true => Request::post("sql", format!("SELECT * FROM \"{}\"", self.table)),
             false => Request::get(format!("export/{}", self.table)),
         };
-        let answer = self.target.send(request.repeatable())?;
+        let answer = self.target.send(request.repeatable()).map_err(|refusal| {
+            match refusal.is(ErrorCode::QueryTooCostly) {
+                true => {
+                    refusal.after("the table is too large for a node to send, so add `--at latest`")
+                }
+                false => refusal,
+            }
+        })?;
         let columns = match self.format {
             Format::Csv => columns_of(&self.target.send(Request::get("schema"))?, &self.table)?,
             Format::Json | Format::Jsonl => Vec::new(),
