@@ -31,3 +31,8 @@ fn place(tx: &mut Tx, tag: u32, bonus: Option<i64>, zone: i64, worth: i64) -> Re
         worth,
     })?)
 }
+
+#[reducer(owner)]
+fn take_away(tx: &mut Tx, tag: u32) {
+    tx.piece().delete(lasting::key_of(tag));
+}
