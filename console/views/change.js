@@ -59,8 +59,8 @@ export function change(pulse, world) {
       button.disabled = true;
       try {
         await load();
-        const headers = { "Idempotency-Key": keys.get(id) };
-        const answer = await askWorld(`${path}?nonce=${nonce}`, { method: "POST", body, headers });
+        const headers = { "Idempotency-Key": keys.get(id), "Reprise-Nonce": nonce };
+        const answer = await askWorld(path, { method: "POST", body, headers });
         keys.delete(id);
         fill(outcome, badge("good", `position ${answer.position}`), " ", describe(answer));
       } catch (error) {

@@ -368,7 +368,7 @@ fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
             "SELECT 1",
             "READ COMMITTED",
         ),
-        ("", r"\dt", "SHOW TABLES"),
+        ("", r"\df", "SHOW TABLES"),
     ] {
         assert_says(
             psql(&format!("{settings} {option}"), sql).unwrap_err(),

@@ -125,7 +125,7 @@ fn a_view_of_converted_rows_is_reloaded_and_one_of_a_dropped_table_is_told_why_i
     grower.run::<()>("tend", &(5_u32, 1_u8));
     collector.watch(&["SELECT * FROM scrap"]);
 
-    publish(&stage, 4, &["--destroy"]).unwrap();
+    publish(&stage, 4, &["--destroy", "--break-clients"]).unwrap();
 
     grower.run::<()>("tend", &(5_u32, 1_u8));
     assert_eq!(grower.sees::<FourthTree>("tree"), [(5, 1, 11, 5, 1)]);

@@ -52,7 +52,7 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
             .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
             .header(
                 header::ACCESS_CONTROL_ALLOW_HEADERS,
-                "Authorization, Idempotency-Key",
+                "Authorization, Idempotency-Key, Reprise-Nonce",
             )
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
