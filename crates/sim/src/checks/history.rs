@@ -394,13 +394,8 @@ impl History {
             let detail = format!("at position {position} of {name}, {}", problem.detail);
             problem.promise.broken(detail)
         })?;
-        if !matches!(
-            input,
-            Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
-        ) && !output.published
-            && !is_about_timers
-            && !has_written(input, &step.told, position)
-        {
+        let is_exempt = is_tick(input) || output.published || is_about_timers;
+        if !is_exempt && !has_written(input, &step.told, position) {
             self.failure_leaves_no_trace(&step.runs)?;
         }
         step.runs.into_iter().for_each(|run| self.record(run));
@@ -468,6 +463,13 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
 fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bool {
     input.keyed().is_some_and(|it| it.action.write().is_some())
         && matches!(told, [(_, Told::Answered(Fate::Ran(at, Ok(_))))] if *at == position)
+}
+
+fn is_tick(input: &Input) -> bool {
+    matches!(
+        input,
+        Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
+    )
 }
 
 fn is_about_timers(input: &Input) -> bool {
