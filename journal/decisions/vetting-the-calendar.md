@@ -61,7 +61,14 @@ So the bar is lowered only by a calendar that was outvoted just before it fell. 
 A second reader broke that by taking the third node down meanwhile, which left no majority to outvote anyone. So a tie now outvotes too, and the verdict stands while no peer is in reach.
 The next check restarted the third node instead. Its unsettled calendar counted as a node but not as a vote, which undid the tie. So only settled calendars are counted.
 At worst that withholds an honest return until the peers confirm it, which can be undone.
-A node that had no peers at all while it was wrong still keeps its old bar for up to two hours.
+
+A fourth reader broke the vote three ways. Two nodes that booted wrong *together* were never outvoted. A clock that was put right in two stages kept the bar of the first.
+And with an even number of nodes, clocks that fell behind one by one left half of them unable to return, since the other half is no majority.
+
+The vote was the wrong mechanism: it asked when to forget a lead, and each answer missed a case. The rule now says when a lead may be *remembered*. **A calendar may return only to a lead that
+every settled calendar in reach had come to.** That is what a world needs in order to step, so a return gives it nothing new. It is one number, with no threshold and no count.
+The price is that a node which has only ever seen a slow peer has no place to return to, so its own return from a fall waits for its peers or an operator.
+A node that has never heard a settled peer still keeps its old bar for up to two hours.
 
 ## What checks it
 

@@ -57,8 +57,9 @@ pub(crate) struct VettedCalendar {
     greatest: Timestamp,
     window_ends_at: Moment,
     is_settled: bool,
-    /// Whether the lead that was last accepted was far ahead of half the settled calendars in reach, when any last were.
-    is_outvoted: bool,
+    /// The greatest lead that this calendar and every settled peer's in reach had come to at one time.
+    /// It is `None` until a settled peer has been heard, since a node that is alone has only its own word.
+    undisputed: Option<Timestamp>,
 }
 
 impl VettedCalendar {
@@ -70,7 +71,7 @@ impl VettedCalendar {
             greatest: lead,
             window_ends_at: now.steady + SETTLING_TIME,
             is_settled: false,
-            is_outvoted: false,
+            undisputed: None,
         }
     }
 
@@ -96,18 +97,9 @@ impl VettedCalendar {
     /// Takes the calendar's present reading.
     pub(crate) fn observe(&mut self, now: Now, peers: impl Iterator<Item = Reading>) {
         if self.trust(now).withheld.is_zero() {
-            if self.is_outvoted && self.accepted.since(lead(now)) > MAX_STEP {
-                // It has been put right, so what it read before is no evidence for a later leap.
-                (self.baseline, self.greatest) = (self.baseline.min(lead(now)), lead(now));
-                self.is_outvoted = false;
-            }
             self.accepted = lead(now);
             self.greatest = self.greatest.max(self.accepted);
-            let settled = peers.filter(|it| it.is_settled);
-            let (behind, nodes) = count(settled, |it| now.wall.since(it) > MAX_STEP);
-            if nodes > 1 {
-                self.is_outvoted = 2 * behind >= nodes;
-            }
+            self.forget_disputed_leads(now, peers);
         } else if is_confirmed(now.wall, peers) {
             reached("node: peers confirm a calendar's leap");
             self.accept(now);
@@ -124,11 +116,29 @@ impl VettedCalendar {
         }
     }
 
+    /// A calendar may return only to a lead that every calendar in reach had come to. That is also what a
+    /// world needs in order to step, so a return takes no world further than it could already have gone.
+    fn forget_disputed_leads(&mut self, now: Now, peers: impl Iterator<Item = Reading>) {
+        let settled = peers.filter(|it| it.is_settled);
+        if let Some(wall) = settled.map(|it| it.time.min(now.wall)).min() {
+            let undisputed = self.undisputed.get_or_insert(Timestamp(0));
+            if self.is_settled {
+                *undisputed = lead(Now { wall, ..now }).max(*undisputed);
+            }
+        }
+        if let Some(undisputed) = self.undisputed.filter(|_| self.is_settled) {
+            let furthest = undisputed.max(self.accepted);
+            self.baseline = self.baseline.min(furthest);
+            self.greatest = self.greatest.min(furthest);
+        }
+    }
+
     /// Takes the calendar to be right, whatever it read before.
     pub(crate) fn accept(&mut self, now: Now) {
         *self = Self {
             window_ends_at: now.steady + STEP_WINDOW,
             is_settled: true,
+            undisputed: Some(lead(now)),
             ..Self::new(now)
         };
     }
@@ -140,21 +150,12 @@ fn lead(now: Now) -> Timestamp {
 
 /// Whether a majority of the nodes, among which this one does not agree, already read about this time.
 fn is_confirmed(time: Timestamp, peers: impl Iterator<Item = Reading>) -> bool {
-    let (agreeing, nodes) = count(peers, |it| time.since(it) <= MAX_STEP);
-    agreeing > nodes / 2
-}
-
-/// How many peers have settled on a time that agrees, and how many nodes there are with this one.
-fn count(
-    peers: impl Iterator<Item = Reading>,
-    agrees: impl Fn(Timestamp) -> bool,
-) -> (usize, usize) {
     let (mut nodes, mut agreeing) = (1, 0);
     for peer in peers {
         nodes += 1;
-        agreeing += usize::from(peer.is_settled && agrees(peer.time));
+        agreeing += usize::from(peer.is_settled && time.since(peer.time) <= MAX_STEP);
     }
-    (agreeing, nodes)
+    agreeing > nodes / 2
 }
 
 #[cfg(test)]
@@ -280,6 +281,39 @@ mod tests {
             node.peers.push((0, false));
             assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
             assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
+        }
+    }
+
+    #[test]
+    fn two_calendars_that_started_ahead_together_may_not_leap_there_again() {
+        let mut node = Node::settled(DAY);
+        node.peers = vec![(DAY, true), (0, true)];
+        assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
+        assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
+    }
+
+    #[test]
+    fn a_calendar_that_was_put_right_in_stages_may_not_leap_back_to_any() {
+        for (stages, peers_later) in [([DAY, DAY / 2, 0], 0), ([120, 60, 0], 2)] {
+            let mut node = Node::settled(stages[0]);
+            node.peers = vec![(0, true); 2];
+            node.run(1, stages[0]);
+            node.peers.truncate(peers_later);
+            assert_eq!(stages.map(|error_s| node.run(1, error_s)), stages);
+            assert_eq!(node.run(1, stages[1] + 1), 0);
+        }
+    }
+
+    #[test]
+    fn calendars_that_fell_behind_one_by_one_come_back_however_many_they_are() {
+        for peers in 1..8 {
+            let mut node = Node::settled(0);
+            node.peers = vec![(0, true); peers];
+            for peer in 0..peers {
+                node.run(1, 0);
+                node.peers[peer].0 = -DAY;
+            }
+            assert_eq!([0, -DAY, 0].map(|it| node.run(1, it)), [0, -DAY, 0]);
         }
     }
 
