@@ -5,9 +5,6 @@ use reprise_types::Timestamp;
 use uuid::fmt::Hyphenated;
 use uuid::{Builder, Variant, Version};
 
-/// The start of 2024, when UUIDv7 was standardised. A device that has lost its time gives an earlier one.
-const EARLIEST_DATE: Timestamp = Timestamp(1_704_067_200_000_000);
-
 /// When a key was made, if it says. The header's draft standard puts a key in double quotes.
 pub fn date_of_key(key: &str) -> Option<Timestamp> {
     let uuid = key
@@ -18,7 +15,7 @@ pub fn date_of_key(key: &str) -> Option<Timestamp> {
     let is_dated =
         uuid.get_version() == Some(Version::SortRand) && uuid.get_variant() == Variant::RFC4122;
     let milliseconds = (uuid.as_u128() >> 80) as i64;
-    Some(Timestamp(milliseconds * 1000)).filter(|&it| is_dated && it >= EARLIEST_DATE)
+    is_dated.then_some(Timestamp(milliseconds * 1000))
 }
 
 /// A UUIDv7 of this time, with 74 of the bits of `random`, among which are its lowest 62.
@@ -40,13 +37,9 @@ mod tests {
         for spelling in [key.clone(), key.to_uppercase(), format!("\"{key}\"")] {
             assert_eq!(date_of_key(&spelling), Some(time));
         }
+        assert_eq!(date_of_key(&dated_key(Timestamp(0), 1)), Some(Timestamp(0)));
         let version_4 = format!("{}4{}", &key[..14], &key[15..]);
-        for other in [
-            version_4,
-            key.replace('-', ""),
-            dated_key(Timestamp(0), 1),
-            "rent".into(),
-        ] {
+        for other in [version_4, key.replace('-', ""), "rent".into()] {
             assert_eq!(date_of_key(&other), None, "{other}");
         }
     }

@@ -85,6 +85,8 @@ features! {
     ends_absent_sessions: 5,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
+    /// `connect` may go a little over a quota or a cap. Beyond that, the player is told to try again.
+    connects_to_a_full_world: 6,
 
     // Imports and restores.
 

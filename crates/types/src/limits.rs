@@ -44,7 +44,8 @@ pub const PRESENCE_GRACE: Duration = Duration::from_secs(5);
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(600);
 /// How long an administrator's keys keep their receipts after that, while there is room.
 pub const KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// A key whose date is further than this ahead of the world's time counts as having none.
+/// How far ahead of the world's time a player's key may be dated. An administrator's may be [`KEY_RETENTION`]
+/// further ahead, and its receipt then lasts longer by as much.
 pub const MAX_KEY_LEAD: Duration = Duration::from_secs(300);
 /// All that a WebSocket may send up to the end of its first message, which must sign it in.
 pub const MAX_GREETING_BYTES: usize = 16 << 10;

@@ -301,7 +301,7 @@ impl Target {
         let key = dated_key(Timestamp(0) + since_epoch, rand::random());
         let request = self.address(request.once_for(key));
         match self.cluster.send(&request) {
-            // No attempt is in doubt, so the key has never been used, and only this machine's clock is behind.
+            // No attempt is in doubt, so the key has never been used, and only a clock is wrong.
             Err(refusal) if refusal.is(ErrorCode::KeyExpired) => {
                 let undated = format!("{:032x}", rand::random::<u128>());
                 self.cluster.send(&request.once_for(undated))

@@ -14,7 +14,7 @@ use super::{Fate, Model, Source, Told};
 pub(super) struct Receipt {
     action: Action,
     fate: Fate,
-    /// That of its key, if it was believed.
+    /// That of its key, unless it was refused for being too far ahead.
     date: Option<Timestamp>,
     stage: Stage,
 }
@@ -30,7 +30,7 @@ enum Stage {
 pub(super) struct Horizons {
     everyone: Option<Timestamp>,
     players: Option<Timestamp>,
-    /// Every key with a believed date that has ever been given a receipt, which no world could afford to keep.
+    /// Every key with such a date that has ever been given a receipt, which no world could afford to keep.
     used: BTreeSet<(Identity, u128)>,
     /// The first of those to have been taken for new again.
     reused: Option<(Identity, u128)>,
@@ -53,17 +53,21 @@ impl Model {
         }
 
         horizons.reused = horizons.reused.or(horizons.used.get(&id).copied());
-        let is_believed = date <= self.time + MAX_KEY_LEAD;
+        let lead = date.since(self.time + MAX_KEY_LEAD);
         let day_before = date - KEY_RETENTION - HORIZON_STEP;
-        if is_believed
+        if lead.is_zero()
             && keyed.caller.is_owner()
             && horizons.everyone < Some(day_before - HORIZON_STEP)
         {
             horizons.everyone = Some(day_before);
         }
+        if lead > KEY_RETENTION * u32::from(keyed.caller.is_owner()) {
+            return self.keyed(&refused(keyed), schema);
+        }
         self.keyed(keyed, schema);
-        if let Some(receipt) = self.receipts.get_mut(&id).filter(|_| is_believed) {
-            receipt.date = Some(date);
+        let expiry = self.expiry() + lead;
+        if let Some(receipt) = self.receipts.get_mut(&id) {
+            (receipt.date, receipt.stage) = (Some(date), Stage::Expiring(expiry));
             self.horizons.used.insert(id);
         }
     }
@@ -217,4 +221,15 @@ fn is_retry(first: &Action, later: &Action) -> bool {
         }
         _ => first == later,
     }
+}
+
+/// A request that is answered as one is whose key is dated too far ahead. Only calls have dated keys here.
+fn refused(keyed: &Keyed) -> Keyed {
+    let mut keyed = keyed.clone();
+    if let Action::Sent { packing, .. } = &mut keyed.action
+        && !matches!(packing, Packing::Unfit(_))
+    {
+        *packing = Packing::NoLongerFit(ErrorCode::KeyExpired.because(""));
+    }
+    keyed
 }

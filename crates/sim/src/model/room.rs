@@ -40,6 +40,9 @@ impl Model {
         };
         let most = match reducer.map(|it| it.trigger) {
             Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect) => room + room / 8,
+            Some(Trigger::Connect) if Features::at(self.revision).connects_to_a_full_world => {
+                room + room / 16
+            }
             Some(Trigger::Migration | Trigger::Upgrade) => u64::MAX,
             _ => room,
         };

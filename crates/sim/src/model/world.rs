@@ -9,8 +9,8 @@ use std::time::Duration;
 use reprise_types::input::{Input, Invocation, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Revision, Schema,
-    Sequence, SessionId, Signature, Timestamp, Trigger, Type, Value,
+    Bytes, ErrorCode, FailureKind, Features, Identity, Position, Reducer, ReducerId, Revision,
+    Schema, Sequence, SessionId, Signature, Timestamp, Trigger, Type, Value,
 };
 use reprise_world::Pause;
 
@@ -285,19 +285,27 @@ impl Model {
 
     /// Asks the game to let a player in.
     pub(super) fn connect(&mut self, caller: Identity, id: SessionId) -> Result<(), ErrorCode> {
-        (self
-            .hook(Trigger::Connect, caller, Source::Hook(id))
-            .then_some(()))
-        .ok_or(ErrorCode::Forbidden)
+        let may_retry = Features::at(self.revision).connects_to_a_full_world;
+        match self.hook(Trigger::Connect, caller, Source::Hook(id)) {
+            None => Ok(()),
+            Some(FailureKind::OutOfMemory) if may_retry => Err(ErrorCode::Overloaded),
+            Some(_) => {
+                self.turned_away.insert(caller);
+                Err(ErrorCode::Forbidden)
+            }
+        }
     }
 
-    /// Runs the reducer for a trigger, if there is one, and says whether all went well.
-    pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity, source: Source) -> bool {
+    /// Runs the reducer for a trigger, if there is one, and says how it failed.
+    pub(super) fn hook(
+        &mut self,
+        trigger: Trigger,
+        caller: Identity,
+        source: Source,
+    ) -> Option<FailureKind> {
         let schema = self.state.schema().clone();
-        let reducer = schema.reducers.iter().find(|it| it.trigger == trigger);
-        let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, source).is_ok());
-        (self.turned_away).extend((trigger == Trigger::Connect && !is_well).then_some(caller));
-        is_well
+        let reducer = schema.reducers.iter().find(|it| it.trigger == trigger)?;
+        self.run(reducer, &[], caller, source).err()
     }
 
     /// An input's first transaction has the input's position, and each later one the next.

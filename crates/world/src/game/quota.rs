@@ -117,7 +117,7 @@ impl Game {
             return Ok(());
         };
         let used = self.used_bytes(revision);
-        match used <= quota || used - quota <= self.leeway(reducer, quota) {
+        match used <= quota || used - quota <= self.leeway(reducer, quota, revision) {
             true => Ok(()),
             false if self.limits.quota_bytes() != Some(quota) => Err(no_room()),
             false => Err(over(quota)),
@@ -161,11 +161,15 @@ impl Game {
     }
 
     /// No one can try a timer or a disconnect again, and it may be putting back what a player left
-    /// with it. So these go on for a while after calls have been stopped.
-    fn leeway(&self, reducer: Option<ReducerId>, quota: u64) -> u64 {
+    /// with it. So these go on for a while after calls have been stopped. Players must be able to return to a
+    /// full world, to read it and to hear of their calls, so `connect` may use the first half of that leeway.
+    fn leeway(&self, reducer: Option<ReducerId>, quota: u64, revision: Revision) -> u64 {
         match reducer.map(|it| self.tables().schema().reducer(it).trigger) {
             Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
                 quota / QUOTA_LEEWAY_DIVISOR
+            }
+            Some(Trigger::Connect) if Features::at(revision).connects_to_a_full_world => {
+                quota / QUOTA_LEEWAY_DIVISOR / 2
             }
             _ => 0,
         }

@@ -7,7 +7,8 @@ use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{
-    BootId, Error, ErrorCode, Failure, Features, Identity, NodeId, SessionId, Trigger, probe,
+    BootId, Error, ErrorCode, Failure, FailureKind, Features, Identity, NodeId, SessionId, Trigger,
+    probe,
 };
 
 use crate::limits::MAX_SESSIONS;
@@ -146,8 +147,13 @@ impl World {
             &mut self.clock,
             out,
         )?;
-        let forbid = |failure: Failure| ErrorCode::Forbidden.because(failure.message);
-        Ok(ran.result.map(drop).map_err(forbid))
+        // Clients give up when they are forbidden, and a lack of room is not the game's verdict.
+        let may_retry = Features::at(self.revision()).connects_to_a_full_world;
+        let reject = |failure: Failure| match failure.kind {
+            FailureKind::OutOfMemory if may_retry => ErrorCode::Overloaded.because(failure.message),
+            _ => ErrorCode::Forbidden.because(failure.message),
+        };
+        Ok(ran.result.map(drop).map_err(reject))
     }
 
     pub(super) fn detach(

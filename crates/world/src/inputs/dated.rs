@@ -1,9 +1,15 @@
 //! Keyed requests whose retries may come late. `keys/retention.rs` has the rules.
 
+use std::time::Duration;
+
 use reprise_sandbox::HostFault;
 use reprise_types::input::Keyed;
-use reprise_types::{Answer, ErrorCode, Features, LogLevel, LogLine, Timestamp, probe};
+use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
+use reprise_types::{
+    Answer, Error, ErrorCode, Features, Identity, LogLevel, LogLine, Timestamp, probe,
+};
 
+use crate::keys::KeyedReceipt;
 use crate::limits::{LEAST_RETAINED_BYTES, ROOM_PER_RETAINED_BYTE};
 use crate::receipt_room::room;
 use crate::{NoticeBody, Output, World};
@@ -27,8 +33,40 @@ impl World {
             out.tell(keyed.origin, NoticeBody::Answered(Answer::Refused(error)));
             return Ok(());
         }
-        let date = self.keys.believe(keyed.caller, date, self.clock.time);
-        self.keyed(keyed, date, out)
+        if keyed.caller.is_owner() && self.excess_lead(date).is_zero() {
+            self.keys.refuse_a_day_before(date);
+        }
+        self.keyed(keyed, Some(date), out)
+    }
+
+    /// Keeps the receipt of a request that has been settled, and returns its answer.
+    ///
+    /// Dropping a receipt raises a horizon to its key's date, which must not pass the keys of clients whose clocks
+    /// are right. So the receipt of a key from a fast clock lasts until the world has caught up with it.
+    pub(super) fn keep_receipt(&mut self, keyed: &Keyed, mut receipt: KeyedReceipt) -> Answer {
+        // Such a request was refused, so its key may safely count as new again.
+        receipt
+            .date
+            .take_if(|it| self.is_too_far_ahead(keyed.caller, *it));
+        let lead = receipt
+            .date
+            .map_or(Duration::ZERO, |it| self.excess_lead(it));
+        let expires = self.clock.receipt_expiry() + lead;
+        self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
+        receipt.answer
+    }
+
+    /// Players share their room for receipts, so none of them may hold a part of it for longer than usual.
+    pub(super) fn is_too_far_ahead(&self, caller: Identity, date: Timestamp) -> bool {
+        let allowed = match caller.is_owner() {
+            true => KEY_RETENTION,
+            false => Duration::ZERO,
+        };
+        self.excess_lead(date) > allowed
+    }
+
+    fn excess_lead(&self, date: Timestamp) -> Duration {
+        date.since(self.clock.time + MAX_KEY_LEAD)
     }
 
     pub(super) fn expire_keys(&mut self, cutoff: Timestamp, out: &mut Output) {
@@ -66,4 +104,12 @@ impl World {
             None => usual,
         }
     }
+}
+
+pub(super) fn too_far_ahead() -> Error {
+    probe::reached("world: a key is dated too far ahead");
+    ErrorCode::KeyExpired.because(
+        "this key is dated too far ahead of the world's time to be remembered, so the request was not run; \
+         correct the clock that made it, or the nodes' clocks, and use a new key",
+    )
 }

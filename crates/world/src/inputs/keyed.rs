@@ -5,7 +5,7 @@ use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
 use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::sent;
+use super::{dated, sent};
 use crate::keys::KeyedReceipt;
 use crate::limits::{EXPIRY_STEP, SMALL_RESULT_BYTES};
 use crate::receipt_room::RoomFor;
@@ -32,7 +32,7 @@ impl World {
         let first = self.first_answer(keyed.caller, keyed.key, action);
         let answer = match first.or_else(|| self.lack_of_room(keyed.caller).map(Answer::Refused)) {
             Some(answer) => answer,
-            None => match self.act_within_room(keyed, out)? {
+            None => match self.act_within_room(keyed, date, out)? {
                 answer @ Answer::Refused(_) => answer,
                 // A receipt would refuse the very retry that the caller is told to make.
                 Answer::NeverRuns(error) if error.code == ErrorCode::Unavailable => {
@@ -45,9 +45,7 @@ impl World {
                         date,
                         sent: None,
                     };
-                    let expires = self.clock.receipt_expiry();
-                    self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
-                    receipt.answer
+                    self.keep_receipt(keyed, receipt)
                 }
             },
         };
@@ -90,8 +88,12 @@ impl World {
     pub(super) fn act_within_room(
         &mut self,
         keyed: &Keyed,
+        date: Option<Timestamp>,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
+        if date.is_some_and(|it| self.is_too_far_ahead(keyed.caller, it)) {
+            return Ok(Answer::NeverRuns(dated::too_far_ahead()));
+        }
         if self.receipt_limit_bytes() == 0 || self.room_for(keyed.caller) != RoomFor::SmallResult {
             return self.act(keyed, out);
         }

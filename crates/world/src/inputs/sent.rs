@@ -32,7 +32,7 @@ impl World {
                 self.act(keyed, out)?
             }
             (_, Some(error)) => Answer::Refused(error),
-            (_, None) => self.act_within_room(keyed, out)?,
+            (_, None) => self.act_within_room(keyed, date, out)?,
         };
         Ok(NoticeBody::Answered(match answer {
             Answer::Refused(_) => answer,
@@ -63,9 +63,7 @@ impl World {
                     date,
                     sent: Some(sent),
                 };
-                let expires = self.clock.receipt_expiry();
-                self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
-                receipt.answer
+                self.keep_receipt(keyed, receipt)
             }
         }))
     }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use reprise_store::{Direction, KeyRange};
-use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD};
+use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
 use reprise_types::{Blob, Data, Identity, Timestamp, probe};
 
 use super::{BY_EXPIRY, Key, KeyedReceipt, Keys, RECEIPTS, unpack};
@@ -120,28 +120,17 @@ impl Keys {
         is_behind && !probe::planted("keys-without-a-horizon")
     }
 
-    /// Takes the date of a key that is about to be used, and gives it back if it can be believed. One that is far
-    /// ahead would raise a horizon beyond the keys of clients whose clocks are right.
-    ///
-    /// It also refuses keys from a day before it, so that an old key is refused in a new world as in any other.
-    pub(crate) fn believe(
-        &mut self,
-        caller: Identity,
-        date: Timestamp,
-        now: Timestamp,
-    ) -> Option<Timestamp> {
-        if date > now + MAX_KEY_LEAD {
-            return None;
-        }
+    /// Refuses keys from a day before an administrator's newest, so that an old key is refused in a new world as
+    /// in any other.
+    pub(crate) fn refuse_a_day_before(&mut self, date: Timestamp) {
         let (everyone, day_before) = (
             (Identity::WORLD, HORIZON),
             date - KEY_RETENTION - HORIZON_STEP,
         );
-        if caller.is_owner() && self.time_in(everyone) < Some(day_before - HORIZON_STEP) {
+        if self.time_in(everyone) < Some(day_before - HORIZON_STEP) {
             self.raise(everyone, day_before);
             self.commit();
         }
-        Some(date)
     }
 
     /// Does a tick's share of retaining the receipts whose expiry is no later than `cutoff`, and of dropping others.
@@ -187,7 +176,9 @@ impl Keys {
             return Some(if is_retained {
                 retained_since(expires)
             } else {
-                expires
+                // The receipt of a key from a fast clock must still outlast its date.
+                let outlasting = receipt.date.map_or(expires, |it| it + RECEIPT_LIFETIME);
+                outlasting.clamp(expires, expires + KEY_RETENTION)
             });
         }
         // Each caller's own is merged into everyone's, so that a restore cannot bring rows that never expire.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_types::input::{Action, Input};
-use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
+use reprise_types::limits::{KEY_RETENTION, MAX_KEY_LEAD, RECEIPT_LIFETIME};
 use reprise_types::{Answer, ErrorCode, Identity, Timestamp};
 use reprise_world::World;
 
@@ -88,7 +88,8 @@ fn neither_the_worlds_clock_nor_another_callers_gets_a_new_key_refused() {
     let year = KEY_RETENTION * 365;
     let mut stage = stage();
     for caller in [PLAYER, BACKEND] {
-        value(stage.answer(dated(request(caller, 1), START + year)));
+        let answer = stage.answer(dated(request(caller, 1), START + year));
+        assert_eq!(never_runs(answer), ErrorCode::KeyExpired);
         value(stage.answer(dated(request(caller, 2), START)));
     }
 
@@ -98,6 +99,37 @@ fn neither_the_worlds_clock_nor_another_callers_gets_a_new_key_refused() {
     for caller in [PLAYER, BACKEND] {
         value(stage.answer(dated(request(caller, 3), START + SECOND)));
     }
+}
+
+#[test]
+fn a_key_from_a_fast_clock_runs_at_most_once_and_gets_no_other_key_refused() {
+    for (caller, lead, runs) in [
+        (BACKEND, HOUR * 14, 1),
+        (BACKEND, HOUR * 200, 0),
+        (PLAYER, SECOND * 200, 1),
+        (PLAYER, HOUR * 14, 1),
+    ] {
+        let mut stage = stage();
+        for hour in 1..=60 {
+            stage.answer(dated(request(caller, 0), START + lead));
+            let timely = keyed(SUPPORT, hour, invoke("act", 1u8));
+            value(stage.answer(dated(timely, stage.now)));
+            wait(&mut stage, HOUR);
+        }
+        let ran = stage.ran();
+        assert_eq!(ran.iter().filter(|it| *it == "act(0)").count(), runs);
+    }
+}
+
+#[test]
+fn a_repeat_of_a_key_that_was_too_far_ahead_does_not_run_behind_its_refusal() {
+    let mut stage = stage();
+    let request = dated(request(PLAYER, 1), stage.now + MAX_KEY_LEAD + SECOND);
+    let first = stage.answer(request.clone());
+    wait(&mut stage, SECOND * 2);
+
+    assert_eq!(stage.answer(request), first);
+    assert_eq!(never_runs(first), ErrorCode::KeyExpired);
 }
 
 #[test]

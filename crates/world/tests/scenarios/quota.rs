@@ -1,6 +1,7 @@
 //! A world at its quota.
 
 use reprise_types::input::{Action, Input};
+use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{Answer, ErrorCode, FailureKind, Identity, Outcome};
 use reprise_world::World;
 
@@ -84,4 +85,21 @@ fn a_cap_stops_growth_whatever_the_quota_and_outlasts_a_snapshot_until_it_is_lif
     );
     stage.apply([Input::Cap(None)]);
     value(stage.ask(invoke("fill", 100u32)));
+}
+
+#[test]
+fn a_player_can_return_to_a_full_world_and_is_never_forbidden_for_its_lack_of_room() {
+    let mut stage = Stage::over(Stage::new().world.at_newest_revision());
+    let session = stage.join(2);
+    stage.apply(Vec::from_iter((1..=100).map(|it| act(session, it, 1))));
+    stage.apply([Input::Cap(Some(stage.world.room().used_bytes))]);
+    stage.apply([detach(session, 1, false)]);
+    stage.wait(PRESENCE_GRACE);
+    assert_eq!(stage.attached(resume(2, session, 2)), session);
+
+    stage.apply([detach(session, 2, false), Input::Cap(Some(1))]);
+    stage.wait(PRESENCE_GRACE);
+    assert!(stage.rejection(resume(2, session, 3)).is_transient());
+    stage.apply([Input::Cap(None)]);
+    assert_eq!(stage.attached(resume(2, session, 4)), session);
 }
