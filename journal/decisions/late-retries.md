@@ -29,6 +29,7 @@ and the world's log warns of it once an hour.
 - One key from a clock that is a year fast would raise a horizon past all honest keys. The first version therefore took a key dated over five minutes ahead for undated. The promise check slowed the nodes' clocks by ten minutes, and a correct key ran twice.
   Refusing all such keys would mend that, but would stop a backend whose time zone is wrong, or whose nodes are slow. So the receipt lasts longer by the key's lead, and the horizon rises only once the world has caught up.
   That holds room, so it is allowed only to administrators, who have their own, and for a day. Any other key that is ahead is refused. The refusal is kept as a receipt, or a repeat could run a second after its caller was told no.
+  A second reader found that the last step of an import in parts went round that refusal. It ran and lost its date, so it could run again a day later. An assertion now guards every path.
 - Each administrator has a horizon for what lack of room has dropped, so a busy backend does not narrow the margin of anyone else's clock. Players share one, since their identities are free.
   A player whose clock is over ten minutes slow, and who sends UUIDv7s over HTTP, can therefore be refused. That cannot be told from a late retry.
 - The shared horizon also follows 25 to 26 hours behind the newest administrator's key. Otherwise a two-day-old key would work in a studio's tests, and be refused only in a world that had been live for a day.

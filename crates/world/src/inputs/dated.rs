@@ -45,9 +45,10 @@ impl World {
     /// are right. So the receipt of a key from a fast clock lasts until the world has caught up with it.
     pub(super) fn keep_receipt(&mut self, keyed: &Keyed, mut receipt: KeyedReceipt) -> Answer {
         // Such a request was refused, so its key may safely count as new again.
-        receipt
+        let dropped = receipt
             .date
             .take_if(|it| self.is_too_far_ahead(keyed.caller, *it));
+        debug_assert!(dropped.is_none() || !matches!(receipt.answer, Answer::Ran(_)));
         let lead = receipt
             .date
             .map_or(Duration::ZERO, |it| self.excess_lead(it));

@@ -25,10 +25,13 @@ impl World {
             return Ok(first);
         }
         let is_brief = self.keeps_only_a_bit_of(&keyed.action);
+        let is_too_far_ahead = date.is_some_and(|it| self.is_too_far_ahead(keyed.caller, it));
         let answer = match (packing, self.lack_of_room(keyed.caller)) {
             _ if is_brief => self.act(keyed, out)?,
             (Packing::Unfit(error), _) => Answer::Refused(error.clone()),
-            (&Packing::Staged { id, .. }, _) if self.is_staging(keyed.caller, id) => {
+            (&Packing::Staged { id, .. }, _)
+                if self.is_staging(keyed.caller, id) && !is_too_far_ahead =>
+            {
                 self.act(keyed, out)?
             }
             (_, Some(error)) => Answer::Refused(error),

@@ -5,7 +5,7 @@
 //!
 //! A key may say when it was made, which is its *date*. Dropping such a key's receipt raises a *horizon* to that date,
 //! and a key that has no receipt is refused unless its date is beyond the horizon. So a dated key never runs twice.
-//! Dates are compared with other dates and not with the world's time, so no node's calendar can get a key refused.
+//! A horizon comes from other keys' dates and not from the world's time, so no node's calendar can make a key seem old.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;

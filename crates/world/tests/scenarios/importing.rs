@@ -1,7 +1,7 @@
 //! The owner writes rows without a reducer.
 
-use reprise_types::input::{Action, Import, Packing, Restoration, Staging};
-use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::input::{Action, Import, Input, Packing, Restoration, Staging};
+use reprise_types::limits::{KEY_RETENTION, RECEIPT_LIFETIME};
 use reprise_types::{Blob, Bytes, Data, ErrorCode, Identity, Timestamp};
 use reprise_world::World;
 use reprise_world::limits::MAX_STAGED_BYTES;
@@ -102,6 +102,21 @@ fn parts_are_out_of_sight_until_one_transaction_writes_them_even_after_a_snapsho
     assert_eq!(stage.out.changes.len(), many.len() + 1);
     assert_eq!(numbers(&stage), [&[1, 5], &many[..]].concat());
     assert!(receipt_bytes(&mut stage) < 2_000);
+}
+
+#[test]
+fn parts_are_not_applied_under_a_key_that_is_too_far_ahead_to_be_remembered() {
+    let mut stage = Stage::over(Stage::new().world.at_newest_revision());
+    value(stage.ask(part(1, 0, &[5])));
+    let request = keyed(Identity::OWNER, 7, apply(1, 1));
+    let request = Box::new(request.keyed().unwrap().clone());
+
+    let answer = stage.answer(Input::Dated(request, stage.now + KEY_RETENTION * 365));
+
+    assert_eq!(numbers(&stage), [1]);
+    assert_eq!(never_runs(answer), ErrorCode::KeyExpired);
+    value(stage.ask(apply(1, 1)));
+    assert_eq!(numbers(&stage), [1, 5]);
 }
 
 #[test]
