@@ -87,6 +87,8 @@ features! {
     pause_skips_connect: 5,
     /// A module's `connect` may take the player's account.
     connect_takes_account: 6,
+    /// `connect` may go a little over a quota or a cap. Beyond that, the player is told to try again.
+    connects_to_a_full_world: 6,
 
     // Imports and restores.
 

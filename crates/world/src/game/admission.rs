@@ -5,7 +5,8 @@
 
 use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
 use reprise_types::{
-    Bytes, Error, ErrorCode, Features, Identity, ReducerId, SessionId, Timestamp, Trigger,
+    Bytes, Error, ErrorCode, FailureKind, Features, Identity, ReducerId, SessionId, Timestamp,
+    Trigger,
 };
 
 use super::{Game, Rules, cost};
@@ -86,12 +87,19 @@ impl Game {
         let Some(reducer) = self.tables().schema().reducer_for(Trigger::Connect) else {
             return Ok(Ok(()));
         };
-        match self.arguments(reducer, caller, self.account.clone()) {
-            Ok(arguments) => self
-                .run(reducer, &arguments, (caller, Some(session)), clock, out)
-                .map(verdict),
-            Err(error) => Ok(Err(error)),
-        }
+        let arguments = match self.arguments(reducer, caller, self.account.clone()) {
+            Ok(arguments) => arguments,
+            Err(error) => return Ok(Err(error)),
+        };
+        let finished = self.run(reducer, &arguments, (caller, Some(session)), clock, out)?;
+        // Clients give up when they are forbidden, and a lack of room is not the game's verdict.
+        let may_retry = Features::at(clock.revision).connects_to_a_full_world;
+        Ok(match finished.result {
+            Err(failure) if may_retry && failure.kind == FailureKind::OutOfMemory => {
+                Err(ErrorCode::Overloaded.because(failure.message))
+            }
+            _ => verdict(finished),
+        })
     }
 
     /// What `connect` is given. A gateway that has yet to hear of an upgrade sends no account, and its player
