@@ -115,3 +115,38 @@ fn postgres_clients_write_unless_they_may_expect_to_roll_back_or_only_to_read() 
         json!([{"id": 1, "balance": 105}, {"id": 3, "balance": 6}])
     );
 }
+
+#[test]
+fn a_write_is_refused_after_a_begin_that_was_itself_refused() {
+    let stage = bank();
+    let mut client = connect(&stage, &stage.token);
+    stage.settle();
+
+    for begin in [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN; DELETE FROM account WHERE id = 1",
+        "SET role = 'none'; start transaction; SELECT 1",
+    ] {
+        client.batch_execute(begin).unwrap_err();
+        let deleted = client.batch_execute("DELETE FROM account");
+        assert_says(format!("{deleted:?}"), "autocommit");
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+    assert_eq!(client.execute("DELETE FROM account", &[]).unwrap(), 2);
+}
+
+#[test]
+fn an_update_to_zero_gives_no_row_a_new_number() {
+    let stage = Stage::with("mischief");
+    stage.settle();
+    let sql = |text| psql(&settings(&stage, stage.world(), &stage.token), text);
+    sql("INSERT INTO note (text) VALUES ('a'), ('b')").unwrap();
+
+    assert_says(
+        sql("UPDATE note SET id = id - 1").unwrap_err(),
+        "cannot be 0",
+    );
+
+    let ids = stage.rows("SELECT id FROM note ORDER BY text");
+    assert_eq!(ids, json!([{"id": 1}, {"id": 2}]));
+}

@@ -193,9 +193,13 @@ impl Writer<'_> {
                 self.store.update(self.id, &new).map_err(refusal)?;
             }
         }
-        moved
-            .iter()
-            .try_for_each(|row| self.store.insert(self.id, row).map(drop).map_err(refusal))
+        for row in &moved {
+            // The store takes a 0 as a request for the next number, which is not what was assigned.
+            if self.store.insert(self.id, row).map_err(refusal)?.is_some() {
+                return Err(refusal("a column that auto-increments cannot be 0"));
+            }
+        }
+        Ok(())
     }
 
     fn assign(&self, old: &[u8], expressions: &[(u16, Expression<'_>)]) -> Result<Vec<u8>, Error> {

@@ -21,6 +21,13 @@ pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, Error> {
         .collect()
 }
 
+/// Whether any statement of a text asks for a transaction, even if it cannot be had.
+pub(super) fn asks_to_begin(sql: &str) -> bool {
+    let (lexemes, _) = lex(sql);
+    let mut verbs = lexemes.split(|it| it.is(";")).filter_map(<[_]>::first);
+    verbs.any(|it| it.is("BEGIN") || it.is("START"))
+}
+
 fn no_catalog() -> Error {
     ErrorCode::BadQuery.because(
         "there is no `pg_catalog` or `information_schema`; use SHOW TABLES to list the tables",

@@ -37,6 +37,8 @@ pub(super) struct Session<'a> {
     /// The latest columns that have had a number too large for a binary `bigint`. They are described as `numeric`.
     wide_columns: VecDeque<Field>,
     is_in_transaction: bool,
+    /// A script goes on after its `BEGIN` is refused, and still counts on its `ROLLBACK`.
+    has_refused_begin: bool,
     /// After an error, the rest of a client's messages are passed over until it sends `Sync`.
     is_skipping: bool,
 }
@@ -88,6 +90,7 @@ impl<'a> Session<'a> {
             portals: BTreeMap::new(),
             wide_columns: VecDeque::new(),
             is_in_transaction: false,
+            has_refused_begin: false,
             is_skipping: false,
         }
     }
@@ -154,8 +157,13 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// A pool resets a connection with several statements at once, but only the first may give rows.
     async fn run_simple(&mut self, sql: &str) -> Result<(), Failure> {
+        let result = self.run_statements(sql).await;
+        result.inspect_err(|_| self.has_refused_begin |= parser::asks_to_begin(sql))
+    }
+
+    /// A pool resets a connection with several statements at once, but only the first may give rows.
+    async fn run_statements(&mut self, sql: &str) -> Result<(), Failure> {
         let mut statements = writes::join(parser::parse(sql)?)?;
         if statements.iter().skip(1).any(Statement::gives_rows) {
             return Err(one_at_a_time().into());
@@ -178,7 +186,8 @@ impl<'a> Session<'a> {
             MAX_POSTGRES_STATEMENTS,
             "statements",
         )?;
-        let mut statements = parser::parse(&parse.query)?;
+        let mut statements = parser::parse(&parse.query)
+            .inspect_err(|_| self.has_refused_begin |= parser::asks_to_begin(&parse.query))?;
         let statement = statements.pop().unwrap_or(Statement::Empty);
         if !statements.is_empty() {
             return Err(one_at_a_time());
@@ -330,7 +339,10 @@ impl<'a> Session<'a> {
 
     async fn execute(&mut self, portal: &mut Portal, most: usize) -> Result<(), Failure> {
         if let Statement::Write(statements) = &portal.statement {
-            writes::check_allowed(self.is_in_transaction, &self.settings)?;
+            writes::check_allowed(
+                self.is_in_transaction || self.has_refused_begin,
+                &self.settings,
+            )?;
             let arguments = portal
                 .arguments
                 .take()
@@ -369,6 +381,7 @@ impl<'a> Session<'a> {
             }
             Statement::End { commits, chains } => {
                 self.is_in_transaction &= chains;
+                self.has_refused_begin &= chains;
                 self.settings.end_transaction(commits);
                 if commits { "COMMIT" } else { "ROLLBACK" }
             }

@@ -37,7 +37,7 @@ const DEFAULTS: [(&str, &str); 7] = [
 ];
 
 /// These have no bearing on any answer. Times are numbers here, so no zone, style or locale applies to them,
-/// and nothing writes. A name with a dot is the application's own.
+/// and every write is durable. A name with a dot is the application's own.
 const HARMLESS: [&str; 19] = [
     "application_name",
     "datestyle",

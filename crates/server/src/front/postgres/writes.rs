@@ -81,7 +81,7 @@ pub(super) fn check_allowed(is_in_transaction: bool, settings: &Settings) -> Res
 
 fn commits_at_once() -> Error {
     ErrorCode::BadQuery.because(
-        "a write commits at once, so send it without BEGIN, and turn on your driver's autocommit; \
+        "a write commits at once, so send it without BEGIN or after ROLLBACK, and turn on your driver's autocommit; \
          several writes in one query are one transaction",
     )
 }
