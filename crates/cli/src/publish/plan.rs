@@ -26,6 +26,8 @@ pub(super) struct Step {
     breaks_clients: bool,
     #[serde(default)]
     pub(super) breaks_players: bool,
+    #[serde(default)]
+    is_growth: bool,
 }
 
 impl Plan {
@@ -63,6 +65,10 @@ impl Plan {
     pub(crate) fn describe(&self) -> String {
         let line = |step: &Step| match (&step.destroys, step.breaks_clients) {
             (Some(_), _) => format!("  - {}  (DESTROYS DATA)", step.text),
+            (None, true) if step.is_growth => format!(
+                "  - {}  (clients carry on, unless their SDK is too old for growing types)",
+                step.text
+            ),
             (None, true) => format!("  - {}  (clients that use it need rebuilding)", step.text),
             (None, false) => format!("  - {}", step.text),
         };

@@ -18,6 +18,9 @@ pub struct Step {
     pub breaks_clients: bool,
     /// Whether that goes for a player's client, which can use no private table and none of the owner's reducers.
     pub breaks_players: bool,
+    /// Whether a type only grows. That breaks only clients of releases that cannot translate types, which
+    /// `breaks_players` leaves out too.
+    pub is_growth: bool,
 }
 
 impl Step {
@@ -27,6 +30,7 @@ impl Step {
             destroys: None,
             breaks_clients: false,
             breaks_players: false,
+            is_growth: false,
         }
     }
 
@@ -144,7 +148,8 @@ impl Plan {
             let still_fits =
                 new.is_some_and(|new| new.trigger == old.trigger && can_call(old, new));
             steps.push(Step {
-                breaks_clients: is_called(old) && !still_fits,
+                breaks_clients: is_called(old),
+                is_growth: still_fits,
                 breaks_players: old.trigger == Trigger::Anyone && !still_fits,
                 ..Step::harmless(format!("{verb} reducer `{}`", old.name))
             });
@@ -199,9 +204,11 @@ fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<
         }
         if before.ty != *ty {
             let text = format!("change column `{name}` from {} to {ty}", before.ty);
+            let is_growth = can_read(&before.ty, ty);
             steps.push(Step {
-                breaks_clients: !can_read(&before.ty, ty),
-                ..Step::harmless(text)
+                breaks_players: !is_growth,
+                is_growth,
+                ..Step::breaking(text)
             });
         }
     }

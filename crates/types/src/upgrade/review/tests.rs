@@ -421,3 +421,16 @@ fn a_column_that_a_function_consumes_needs_no_consent_but_a_real_loss_does() {
             .is_err()
     );
 }
+
+#[test]
+fn a_column_that_changes_type_breaks_players_unless_they_can_still_read_it() {
+    let breaks = |old, new| {
+        let step = purse(old)
+            .plan(&purse(new))
+            .steps(Revision::NEWEST)
+            .remove(0);
+        (step.breaks_clients, step.breaks_players)
+    };
+    assert_eq!(breaks("id gold", "id gold:u64"), (true, true));
+    assert_eq!(breaks("id coin:A|B", "id coin:A|B|C"), (true, false));
+}
