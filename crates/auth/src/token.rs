@@ -3,7 +3,7 @@
 //! | Whose | Looks like |
 //! |---|---|
 //! | A guest's or an administrator's | `IDENTITY.SEAL` |
-//! | The pass of a player whom the studio vouched for | `IDENTITY:EXPIRY:WORLD,WORLD,@ACCOUNT.SEAL` |
+//! | The pass of a player whom the studio vouched for | `IDENTITY:0EXPIRY:WORLD,WORLD,@ACCOUNT.SEAL` |
 //!
 //! The studio's own token is traded for a pass at once. It may expire within minutes, and a player
 //! must be able to move to another node hours later, along with thousands of others.
@@ -116,7 +116,7 @@ impl Authenticator {
         Bearer {
             account: packed,
             identity,
-            new_token: self.sign(&format!("{identity}:{}:{worlds}", expiry.0)),
+            new_token: self.sign(&format!("{identity}:0{}:{worlds}", expiry.0)),
             worlds: account.worlds,
         }
     }
@@ -139,7 +139,10 @@ fn read_claim(claim: &str) -> Option<(Bearer, Timestamp)> {
         return Some((bearer, Timestamp(i64::MAX)));
     };
     bearer.worlds = parts.next()?.split(',').map(str::to_owned).collect();
-    if let Some(account) = bearer.worlds.pop_if(|it| it.starts_with(ACCOUNT_MARK)) {
+    // Earlier releases put no 0 before the expiry, and copied a JWT's worlds even if they had the mark.
+    if expiry.starts_with('0')
+        && let Some(account) = bearer.worlds.pop_if(|it| it.starts_with(ACCOUNT_MARK))
+    {
         bearer.account = hex::decode(&account[1..]).ok().map(Into::into);
     }
     Some((bearer, Timestamp(expiry.parse().ok()?)))
@@ -147,4 +150,21 @@ fn read_claim(claim: &str) -> Option<(Bearer, Timestamp)> {
 
 fn refuse(reason: &str) -> Error {
     ErrorCode::Unauthenticated.because(reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_world_in_the_pass_of_an_earlier_release_is_never_taken_for_an_account() {
+        let read = |rest| read_claim(&format!("{}:{rest}", Identity::account(7))).unwrap();
+        let ((earlier, _), (present, expiry)) = (read("99:*,@01"), read("099:*,@01"));
+
+        assert_eq!(earlier.account, None);
+        assert_eq!(
+            (present.account, expiry),
+            (Some(vec![1].into()), Timestamp(99))
+        );
+    }
 }

@@ -239,7 +239,7 @@ impl Gateway {
             schema: catalog
                 .expect("a world without a module has no sessions")
                 .schema()
-                .clone(),
+                .for_clients(),
             nodes: self.directory.urls(world, &self.process.config),
         }));
         connection.outbox.say_at(position, &welcome);

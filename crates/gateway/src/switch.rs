@@ -12,7 +12,7 @@ use super::signatures::reconnect;
 fn message(switch: &Switch, is_kept: bool) -> Vec<u8> {
     wire::encode(&ServerMessage::Upgraded(Box::new(Upgraded {
         position: switch.position,
-        schema: switch.catalog.schema().clone(),
+        schema: switch.catalog.schema().for_clients(),
         kept: is_kept.then(|| switch.passage.sources()),
     })))
 }

@@ -1,5 +1,7 @@
 //! What a game's `connect` may learn of a player whom the studio has vouched for.
 
+use std::sync::Arc;
+
 use crate::{Data, Field, Identity, Malformed, Reader, Schema, Trigger, Type};
 
 /// What a player's token said when they signed in. Logs hold it packed, so its fields never change.
@@ -53,6 +55,19 @@ impl Data for Account {
 }
 
 impl Schema {
+    /// As clients are told it. None can call `connect`, and older ones take its parameter for a fault.
+    pub fn for_clients(self: &Arc<Self>) -> Arc<Self> {
+        let mut schema = self.clone();
+        if let Some(connect) = self.reducer_for(Trigger::Connect)
+            && self.connect_takes_account()
+        {
+            Arc::make_mut(&mut schema).reducers[usize::from(connect.0)]
+                .parameters
+                .clear();
+        }
+        schema
+    }
+
     /// Whether its `connect` takes the player's account. Only then are accounts logged.
     pub fn connect_takes_account(&self) -> bool {
         self.reducer_for(Trigger::Connect)

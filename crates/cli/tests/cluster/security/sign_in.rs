@@ -363,6 +363,10 @@ fn a_game_reads_the_accounts_of_several_issuers_and_the_guest_that_a_player_was(
     );
     assert_eq!(account_of(&sign_in(&stage, 1, &ann.token)), expected);
 
+    // Clients of earlier releases reject a schema in which `connect` has a parameter.
+    let told = ann.client.read(|it| it.schema().connect_takes_account());
+    assert!(!crate::rig::finish(told).unwrap());
+
     let namesake = sign_in(&stage, 0, &keys[1].sign(&second.url, json!({"aud": "app"})));
     assert_ne!(namesake.identity, ann.identity);
 
