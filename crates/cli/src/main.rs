@@ -106,9 +106,9 @@ enum Command {
     Restore(backup::Restore),
     /// Make a new world that is as a live one is
     Fork(backup::Fork),
-    /// Print a table's rows as JSON lines
+    /// Print a table's rows as JSON lines, JSON or CSV
     Export(tables::Export),
-    /// Write JSON lines into a table
+    /// Write CSV or JSON into tables
     Import(tables::Import),
     /// Create, list or delete worlds
     #[command(subcommand)]

@@ -10,6 +10,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{CellReader, Decimal};
 use super::reader::Rows;
+use super::totals::Totals;
 
 const SEPARATORS: [u8; 4] = *b"|\t;,";
 /// How far into a file its header must have come.
@@ -56,11 +57,18 @@ pub(super) fn csv_rows(
         has_semicolons: separator == b';',
     };
 
+    let mut totals = Totals::default();
     Ok(Box::new(std::iter::from_fn(move || {
         let cells = records.next().transpose()?;
         Some(cells.and_then(|cells| {
             ensure!(cells != names, "line {} repeats the header", records.line);
-            read_row(&cells, &header, reader, records.line)
+            let row = read_row(&cells, &header, reader, records.line)?;
+            ensure!(
+                !totals.are_in(&row, &header),
+                "line {} has the totals of the rows above it; remove it, or put it first if it is data",
+                records.line
+            );
+            Ok(row)
         }))
     })))
 }

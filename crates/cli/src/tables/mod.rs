@@ -7,6 +7,7 @@ mod import;
 mod json_rows;
 mod reader;
 mod sources;
+mod totals;
 
 pub(crate) use self::export::Export;
 pub(crate) use self::import::Import;

@@ -129,6 +129,23 @@ mod tests {
     }
 
     #[test]
+    fn a_row_of_totals_is_refused_and_one_that_only_resembles_it_is_not() {
+        let ending_in = |row| {
+            read(
+                &format!("name;item_id;weight\na;1;0,1\nb;2;0,2\n{row}"),
+                None,
+            )
+        };
+        for row in ["Total;3;", " Totals: ;0;0,3", "Summe;3;0,3"] {
+            let refusal = ending_in(row).unwrap_err().to_string();
+            assert!(refusal.contains("line 4 has the totals"), "{refusal}");
+        }
+        for row in ["c;3;0,3", "Summoner;3;0,3", "Total;4;0,5"] {
+            assert_eq!(ending_in(row).unwrap().lines().count(), 3);
+        }
+    }
+
+    #[test]
     fn what_does_not_fit_is_named_by_line_and_column() {
         for (file, problem) in [
             (
