@@ -459,10 +459,16 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
     (notice.to, told)
 }
 
-/// Whether an administrator's SQL has just succeeded. One that is refused or repeated must leave no trace.
+/// Whether an administrator's SQL has just written rows. One that matches none, or is refused or repeated, must
+/// leave no trace.
 fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bool {
-    input.keyed().is_some_and(|it| it.action.write().is_some())
-        && matches!(told, [(_, Told::Answered(Fate::Ran(at, Ok(_))))] if *at == position)
+    let [(_, Told::Answered(Fate::Ran(at, Ok(counts))))] = told else {
+        return false;
+    };
+    *at == position
+        && input.keyed().is_some_and(|it| it.action.write().is_some())
+        && reprise_types::Data::from_packed(counts)
+            .is_ok_and(|it: Vec<u64>| it.iter().any(|&rows| rows > 0))
 }
 
 fn is_tick(input: &Input) -> bool {

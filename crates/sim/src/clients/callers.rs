@@ -201,6 +201,8 @@ impl Caller {
                 identity.inspect(|&it| history.admissions.follow(it));
             }
             (Goal::Publish(..), _) => self.has_published = true,
+            // Whatever is read from now on must include it.
+            (Goal::Write(..), _) => {}
             (Goal::Query(asked), Some(answer)) => {
                 require!(
                     Promise::SerialOrder,
@@ -263,6 +265,7 @@ impl Caller {
                 self.has_got_through |= task.began_in_calm;
                 Ok(true)
             }
+            Goal::Write(_, Some(_)) => Ok(error.code != ErrorCode::Unknown),
             goal => Ok(!goal.must_settle()),
         }
     }
