@@ -27,3 +27,9 @@ Keeping the guest's identity would need a replicated table of links, read at eac
 ## Refreshing
 
 A client asks its game once between two welcomes. Asking at each refusal would loop for ever for a player whom the issuer has shut out.
+
+## A second reading
+
+- The last release's Rust client closed with "the schema is not valid" in any world whose `connect` took an account. Clients are now sent the schema without that parameter.
+- By reading: the last release did not filter a JWT's worlds for the mark, and its passes outlive an upgrade by twelve hours. A player who could edit their claim of worlds could so have shown any account, with anyone as its guest.
+  The mark now counts only after an expiry that begins with `0`, which that release never wrote.

@@ -36,3 +36,8 @@ Names in `Type` would have made a rename a change of schema, and changed the wel
 A map from shapes to names was the first idea, but `Point` and `Velocity` have one shape.
 
 A typed error travels as its variant's name in the failure's message. Old clients, HTTP callers and receipts need nothing new, and reordering variants is safe. The price is that it holds no value.
+
+## A second reading
+
+Widening a public column from `u32` to `i64` was published without a question while a client watched it: that step set `breaks_clients`, and the question had moved to `breaks_players`.
+A new variant was also called harmless, though it closes the last release's clients, and scripts may gate on `breaks_clients`. That is true again, and the plan says which clients carry on.

@@ -17,7 +17,8 @@ Several tables needed no new input: the parts of one import may now name differe
 ## Figures
 
 Of 63 rewritings of a CSV sample, 33 gave the same rows, 9 changed a value on purpose or kept it as typed, and 20 were refused with their cause.
-One differed in silence: a row of totals, which fitted every column and cannot be told from data.
+One differed in silence: a row of totals, which fitted every column. We first thought that it could not be told from data. A sum alone proves nothing, since ids 1, 2 and 3 have one,
+and nor does a label. A row with both is now refused. A total with no label still gets in, if its blank cells fit.
 
 With a development build on a busy machine, replacing 1,000 rows took 0.07 s. 500,000 took 8.1 s from CSV and 8.6 s from JSON, and 1.7 s to export.
 The command's own processor time was 0.5 and 0.7 s of that. The rest is waiting for the nodes, which take the parts one at a time. That is the gap to close next.

@@ -35,3 +35,12 @@ Drivers open a transaction unasked, and their users expect `ROLLBACK` to undo. W
 ## Reports
 
 The same expressions gave administrators arithmetic, `AVG`, `DISTINCT` and `HAVING`. They run above the ordinary plan, and only when the ordinary grammar has refused the text, so players' queries and live ones are untouched.
+
+## A second reading
+
+- `BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE …; ROLLBACK;`, piped to `psql`, emptied the table. The `BEGIN` was refused, so the session was in no transaction, and `psql` went on. A refused `BEGIN` now bars writes too, until a `ROLLBACK` or a `COMMIT`.
+- `UPDATE item SET id = id - 1` turned ids 1, 2 and 3 into 4, 1 and 2. A moved row is inserted again, and the store took its 0 as a request for the next number. That is now refused.
+- Through a failover, a publish, a paused primary and a killed one, 1,685 keyed and 1,639 keyless increments each counted once.
+
+Two of the simulator's checks were changed after seeds had failed, and in both the check had been wrong. One held that the hash changes only if a reducer succeeds. It now exempts a write only if the model says that it has
+just written some rows, which are still compared with the model's. The other expected a repeated keyless write to be told `unknown`, and now demands its first outcome, which is more.

@@ -90,7 +90,7 @@ One line for each fix, with its bug's id. [The changelog](../../CHANGELOG.md) ha
 - All that waits to be sent to clients has [one room](../../docs/reference/limits.md#shares-of-memory) on a node, with a share for each address or token. A view or an answer that does not fit is refused, to be asked for again (S6, S19).
 - A query stops when its client goes. The guests of an address share an allowance for reading, and no address or token has more than half of the threads for it (S16).
 - Worlds [stop growing](../../docs/reference/limits.md#neighbours) as they near 75% of a node's `--memory-mb`, whatever their quotas add up to. An upgrade fails if its new tables and indexes do not fit there beside the old (K32).
-- `reprise import` writes a file [wholly or not at all](../../docs/operate/backups.md#tables-as-json-lines). One whose rows pass 256 MiB needs `--piecemeal`, which imports it a MiB at a time as before (N23, N45).
+- `reprise import` writes a file [wholly or not at all](../../docs/operate/backups.md#tables-as-files). One whose rows pass 256 MiB needs `--piecemeal`, which imports it a MiB at a time as before (N23, N45).
 - The guests of an address have [one share](../../docs/reference/limits.md#shares-of-memory) of a world's keyed receipts, and of the sessions that are left behind (S17).
 - An HTTP call without an `Idempotency-Key` needs no [room for a receipt](../../docs/reference/limits.md#shares-of-memory), and small keyed calls may borrow memory that the nodes can spare (N31, S17).
 - `WorldDown` rings when the nodes of all a world's copies are down, and `WorldShortOfCopies` counts only voters (U8). Load the new `deploy/alerts.yml`.
