@@ -44,3 +44,4 @@ The same expressions gave administrators arithmetic, `AVG`, `DISTINCT` and `HAVI
 
 Two of the simulator's checks were changed after seeds had failed, and in both the check had been wrong. One held that the hash changes only if a reducer succeeds. It now exempts a write only if the model says that it has
 just written some rows, which are still compared with the model's. The other expected a repeated keyless write to be told `unknown`, and now demands its first outcome, which is more.
+To try them we broke the world in three ways, and each failed within 18 seeds of the bank: keeping half of a refused request, and keeping no receipt for a keyed write or for a keyless one.
