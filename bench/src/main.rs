@@ -53,6 +53,10 @@ enum Scenario {
     Fleet(scenarios::fleet::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
     LargeWorld,
+    /// The busy world over 2 GB with calls four times as costly, through a restart and a rebuild
+    HeavyCalls,
+    /// Publishing a module of 430 tables, 780 reducers and 12 MB, upgrading it, and a restart
+    LargeModule,
     /// The busy world, while one reducer after another loops
     Runaway,
     /// The busy world, with five times the load for 300 ms every 10 s, and one stall of 2 s
@@ -169,6 +173,8 @@ fn main() -> ExitCode {
             seed,
         ),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
+        Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, &options, seed),
+        Scenario::LargeModule => measure(scenarios::large_module::run, &options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
         Scenario::Rush(plan) => measure(

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Options;
 use crate::backup::Backup;
 
-const STANDARD_NODES: usize = 3;
+pub(crate) const STANDARD_NODES: usize = 3;
 pub(crate) const PLAYERS_PER_THREAD: usize = 625;
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 

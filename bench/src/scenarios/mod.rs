@@ -7,6 +7,7 @@ pub(crate) mod crowd;
 pub(crate) mod failover;
 pub(crate) mod fleet;
 pub(crate) mod hostile;
+pub(crate) mod large_module;
 pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;

@@ -158,7 +158,10 @@ pub struct Progress {
 /// What it would take to replay all that a state has run since it was loaded.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effort {
+    /// An estimate from the count of transactions, and the metered work of the costly ones.
     pub replay_us: u64,
+    /// What running them took on this node.
+    pub measured: std::time::Duration,
     pub log_bytes: u64,
     /// The reducers' own nominal time, of which `replay_us` counts only the costly.
     pub work_us: u64,

@@ -2,8 +2,8 @@
 
 use reprise_actor::ImportOptions;
 use reprise_types::{
-    Bytes, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce, json, row,
-    wire,
+    Bytes, ColumnSet, Data, Error, ErrorCode, Features, Field, Malformed, Table, Type, WorldNonce,
+    json, row, wire,
 };
 use reprise_world::edit::{Edit, Expected, Provenance, STAMP_FIELD, Stamp};
 
@@ -13,8 +13,8 @@ pub(crate) struct EditReader<'a> {
     options: &'a ImportOptions,
     /// What a row of JSON has: the table's columns, which are optional unless they are written, and then a stamp.
     fields: Vec<Field>,
-    /// A bit for each column that is written, or is in the primary key.
-    given: u64,
+    /// The columns that are written, or are in the primary key.
+    given: ColumnSet,
     world: Option<WorldNonce>,
     /// Whether the request may have been meant for an earlier world of the name.
     is_ambiguous: bool,
@@ -29,15 +29,12 @@ impl<'a> EditReader<'a> {
     ) -> Result<Self, Error> {
         let given = given_columns(table, options)?;
         let optional = |name, ty| Field::new(name, Type::Option(Box::new(ty)));
-        let fields =
-            table
-                .columns
-                .iter()
-                .enumerate()
-                .map(|(place, column)| match given >> place & 1 {
-                    1 => column.clone(),
-                    _ => optional(&column.name, column.ty.clone()),
-                });
+        let fields = table.columns.iter().enumerate().map(|(place, column)| {
+            match given.contains(place as u16) {
+                true => column.clone(),
+                false => optional(&column.name, column.ty.clone()),
+            }
+        });
         let fields = fields
             .chain([optional(STAMP_FIELD, Type::String)])
             .collect();
@@ -86,7 +83,7 @@ impl<'a> EditReader<'a> {
         let mut columns = row::columns(&self.fields, row);
         let mut values = Vec::with_capacity(row.len());
         for (place, value) in columns.by_ref().take(self.fields.len() - 1).enumerate() {
-            if self.given >> place & 1 == 1 {
+            if self.given.contains(place as u16) {
                 values.extend_from_slice(value);
             }
         }
@@ -111,7 +108,7 @@ impl<'a> EditReader<'a> {
     }
 }
 
-fn given_columns(table: &Table, options: &ImportOptions) -> Result<u64, Error> {
+fn given_columns(table: &Table, options: &ImportOptions) -> Result<ColumnSet, Error> {
     let refuse = |problem: &str| ErrorCode::BadArguments.because(problem);
     let named = match &options.columns {
         None => (0..table.columns.len() as u16).collect(),
@@ -130,5 +127,5 @@ fn given_columns(table: &Table, options: &ImportOptions) -> Result<u64, Error> {
         }
     };
     let places = named.iter().chain(&table.indexes[0].columns);
-    Ok(places.fold(0, |bits, place| bits | 1 << place))
+    Ok(places.copied().collect())
 }

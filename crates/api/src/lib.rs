@@ -54,7 +54,7 @@ use self::deletion::Deletion;
 use self::naming::Arrivals;
 use self::pool::RequestPools;
 use self::steps::Stepped;
-use crate::limits::{MAX_PENDING_REQUESTS, PUBLISH_TIMEOUT};
+use crate::limits::{MAX_PENDING_REQUESTS, publish_timeout};
 
 pub use self::host::{Host, Route};
 
@@ -482,8 +482,11 @@ impl Api<'_> {
             .pending
             .get_mut(&ticket)
             .expect("only requests are prodded");
+        let offered_bytes = pending.offered.as_ref().map_or(0, |it| it.len());
         let timeout = match pending.kind {
-            RequestKind::Publish(_) | RequestKind::Restore { .. } if !has_left => PUBLISH_TIMEOUT,
+            RequestKind::Publish(_) | RequestKind::Restore { .. } if !has_left => {
+                publish_timeout(offered_bytes)
+            }
             RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => tuning.request_timeout * 2,
             _ => tuning.request_timeout,
         };
@@ -505,7 +508,7 @@ impl Api<'_> {
                 self.proceed_with(ticket);
                 Ok(())
             }
-            Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
+            Wait::Result if waited < publish_timeout(offered_bytes) => Ok(()),
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))
             }

@@ -14,7 +14,9 @@ pub(crate) const LARGE_REQUESTS: PoolLimits = PoolLimits {
 /// ...for those that take more than this.
 pub(crate) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// How long a publish may take, compiling included.
-pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) fn publish_timeout(module_bytes: usize) -> Duration {
+    Duration::from_secs(60) + reprise_types::limits::time_to_compile(module_bytes)
+}
 /// The rows of one import, once they are packed. It is the largest input that is logged.
 pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
 /// A keyed request of more than this is sent to the log only once its key is known to have no receipt.

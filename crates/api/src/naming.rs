@@ -12,11 +12,12 @@ use std::collections::VecDeque;
 use reprise_actor::{DirectorySnapshot, FleetRequest, Pulse, RequestKind, Until, unknown_world};
 use reprise_auth::Need;
 use reprise_directory::{self as directory, WorldRow};
+use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::probe::reached;
 use reprise_types::{Error, ErrorCode, Moment, WorldId, WorldNonce};
 
 use crate::Api;
-use crate::limits::PUBLISH_TIMEOUT;
+use crate::limits::publish_timeout;
 use crate::{PendingRequest, Requester, Wait};
 
 /// When this gateway has lately heard of new worlds, each time with the newest that it knew before.
@@ -28,7 +29,8 @@ impl Arrivals {
         let [before, after] = [old, new].map(|it| directory::newest_world(it.tables()));
         if after > before {
             // No request lasts longer.
-            let is_old = |it: &mut (Moment, _)| now.since(it.0) > PUBLISH_TIMEOUT * 2;
+            let is_old =
+                |it: &mut (Moment, _)| now.since(it.0) > publish_timeout(MAX_MODULE_BYTES) * 2;
             while self.0.pop_front_if(is_old).is_some() {}
             self.0.push_back((now, before));
         }

@@ -43,6 +43,7 @@ impl Api<'_> {
         ceiling_us: Option<u32>,
     ) -> Result<(), Error> {
         self.check_ceiling(pending, ceiling_us)?;
+        self.check_declared_memory(pending)?;
         let live = self.directory.revision();
         let Some(module) = pending
             .compiled

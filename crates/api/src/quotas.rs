@@ -34,6 +34,22 @@ impl Api<'_> {
         }
     }
 
+    /// A token's module may declare no more memory than the token's worlds may have for their rows.
+    pub(crate) fn check_declared_memory(&self, pending: &PendingRequest) -> Result<(), Error> {
+        let declared = pending
+            .compiled
+            .as_ref()
+            .and_then(|it| it.declared_memory_bytes());
+        let quota = self.grant_behind(pending)?.and_then(|it| it.quota_bytes);
+        match declared.zip(quota) {
+            Some((declared, quota)) if declared as u64 > quota => Err(ErrorCode::Forbidden.because(format!(
+                "this token's quota is {quota} bytes, and the module declares {declared} of memory; lower \
+                 `memory_mib`, or ask for a token with a larger quota"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// The step that tells a world with no module its quota, if it needs telling.
     pub(crate) fn impose_quota(
         &mut self,

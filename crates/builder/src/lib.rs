@@ -25,10 +25,8 @@ use crate::toolchain::{TARGET, Toolchain};
 const STACK_BYTES: usize = 256 << 10;
 
 /// Overflow checks stay on: a purse that wraps around is worse than a call that fails.
-const PROFILE: [(&str, &str); 7] = [
+const PROFILE: [(&str, &str); 5] = [
     ("OPT_LEVEL", "3"),
-    ("LTO", "fat"),
-    ("CODEGEN_UNITS", "1"),
     ("PANIC", "abort"),
     ("OVERFLOW_CHECKS", "true"),
     ("DEBUG", "false"),
@@ -37,6 +35,33 @@ const PROFILE: [(&str, &str); 7] = [
 
 /// Where this repository keeps its modules.
 const BUNDLED_FOLDERS: [&str; 2] = ["examples", "tests/modules"];
+
+/// How hard the compiler works on a module in Rust.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Profile {
+    /// The whole module is optimised as one, on one core.
+    Release,
+    /// Its parts are optimised separately, on every core, and only those that have changed.
+    Quick,
+}
+
+impl Profile {
+    fn settings(self) -> impl Iterator<Item = (&'static str, &'static str)> {
+        let own = match self {
+            Self::Release => [
+                ("LTO", "fat"),
+                ("CODEGEN_UNITS", "1"),
+                ("INCREMENTAL", "false"),
+            ],
+            Self::Quick => [
+                ("LTO", "off"),
+                ("CODEGEN_UNITS", "256"),
+                ("INCREMENTAL", "true"),
+            ],
+        };
+        PROFILE.into_iter().chain(own)
+    }
+}
 
 /// A module that has been built.
 pub struct Built {
@@ -48,26 +73,29 @@ pub struct Built {
 
 /// Builds the module in `folder`, first installing what that needs. An error carries the compiler's
 /// messages.
-pub fn build(folder: &Path) -> Result<Built> {
+pub fn build(folder: &Path, profile: Profile) -> Result<Built> {
     #[cfg(feature = "typescript")]
     if typescript::is_project(folder) {
         return typescript::build(folder);
     }
-    build_package(folder)
+    build_package(folder, profile)
 }
 
 /// The same, for its WebAssembly alone.
 pub fn build_module(folder: impl AsRef<Path>) -> Result<Vec<u8>> {
-    Ok(build(folder.as_ref())?.wasm)
+    Ok(build(folder.as_ref(), Profile::Release)?.wasm)
 }
 
-fn build_package(folder: &Path) -> Result<Built> {
-    let package = Package::read(folder)?;
+fn build_package(folder: &Path, profile: Profile) -> Result<Built> {
+    let mut package = Package::read(folder)?;
+    if profile == Profile::Quick {
+        package.output.set_extension("quick");
+    }
     let toolchain = Toolchain::find(&package.folder)?;
 
     // Cargo's own lock is released before we have read what it built.
     let _lock = system::lock(&package.output)?;
-    system::run(&mut build_command(&toolchain, &package))
+    system::run(&mut build_command(&toolchain, &package, profile))
         .with_context(|| format!("cannot build the module in {}", package.folder.display()))?;
 
     let wasm = package.wasm_path();
@@ -119,7 +147,7 @@ pub fn bundled_module(name: &str) -> Result<Vec<u8>> {
     Ok(built[name].clone())
 }
 
-fn build_command(toolchain: &Toolchain, package: &Package) -> Command {
+fn build_command(toolchain: &Toolchain, package: &Package, profile: Profile) -> Command {
     let mut flags = vec![format!("-Clink-arg=-zstack-size={STACK_BYTES}")];
 
     // Panics name their source file. The module's bytes must not depend on where that was.
@@ -133,7 +161,11 @@ fn build_command(toolchain: &Toolchain, package: &Package) -> Command {
         .args(["rustc", "--lib", "--crate-type", "cdylib", "--release"])
         .args(["--quiet", "--target", TARGET, "--target-dir"])
         .arg(&package.output)
-        .envs(PROFILE.map(|(name, value)| (format!("CARGO_PROFILE_RELEASE_{name}"), value)))
+        .envs(
+            profile
+                .settings()
+                .map(|(name, value)| (format!("CARGO_PROFILE_RELEASE_{name}"), value)),
+        )
         .current_dir(&package.folder);
     command
 }

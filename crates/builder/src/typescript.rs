@@ -2,13 +2,15 @@
 //!
 //! The engine and the SDK are part of this crate, so a project needs only Node, and esbuild from npm.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use reprise_types::{abi, write_length};
+use reprise_types::{abi, resources, write_length};
+use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::{Built, system};
@@ -41,9 +43,10 @@ pub fn is_project(folder: &Path) -> bool {
 pub(crate) fn build(folder: &Path) -> Result<Built> {
     let bundled = bundle(folder, "module")?;
     let read = |name| fs::read(bundled.path().join("out").join(name));
-    let inputs: Vec<PathBuf> = serde_json::from_slice(&read("inputs.json")?)?;
+    let mut inputs: Vec<PathBuf> = serde_json::from_slice(&read("inputs.json")?)?;
+    inputs.push("package.json".into());
     Ok(Built {
-        wasm: link(&read("script")?),
+        wasm: link(&declared_resources(folder)?, &read("script")?),
         inputs: inputs.iter().map(|it| folder.join(it)).collect(),
     })
 }
@@ -98,14 +101,53 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     Ok(home)
 }
 
-fn link(script: &[u8]) -> Vec<u8> {
-    let mut section = Vec::new();
-    write_length(&mut section, abi::SCRIPT_SECTION.len() as u64);
-    section.extend_from_slice(abi::SCRIPT_SECTION.as_bytes());
-    section.extend_from_slice(script);
+/// The declarations under `reprise` in the project's `package.json`.
+fn declared_resources(project: &Path) -> Result<Vec<u8>> {
+    #[derive(Deserialize)]
+    struct Manifest {
+        #[serde(default)]
+        reprise: BTreeMap<String, u32>,
+    }
 
-    let mut wasm = [ENGINE, &[CUSTOM_SECTION]].concat();
-    write_length(&mut wasm, section.len() as u64);
-    wasm.extend(section);
+    let (path, mut declarations) = (project.join("package.json"), Vec::new());
+    if !path.is_file() {
+        return Ok(declarations);
+    }
+    let cannot_read = || format!("cannot read {}", path.display());
+    let text = fs::read_to_string(&path).with_context(cannot_read)?;
+    let manifest: Manifest =
+        serde_json::from_str(text.trim_start_matches('\u{feff}')).with_context(cannot_read)?;
+    for (name, amount) in manifest.reprise {
+        let resource = resources::ALL
+            .iter()
+            .find(|it| it.name == name)
+            .with_context(|| {
+                format!(
+                    "{} declares `{name}`; a module may declare `memory_mib` and `prepare_ms`",
+                    path.display()
+                )
+            })?;
+        declarations.extend(resource.declare(amount));
+    }
+    Ok(declarations)
+}
+
+fn link(declarations: &[u8], script: &[u8]) -> Vec<u8> {
+    let mut wasm = ENGINE.to_vec();
+    if !declarations.is_empty() {
+        append_section(&mut wasm, resources::SECTION, declarations);
+    }
+    append_section(&mut wasm, abi::SCRIPT_SECTION, script);
     wasm
+}
+
+fn append_section(wasm: &mut Vec<u8>, name: &str, contents: &[u8]) {
+    let mut section = Vec::new();
+    write_length(&mut section, name.len() as u64);
+    section.extend_from_slice(name.as_bytes());
+    section.extend_from_slice(contents);
+
+    wasm.push(CUSTOM_SECTION);
+    write_length(wasm, section.len() as u64);
+    wasm.extend(section);
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use reprise_builder::{build_module, bundled_module};
+use reprise_builder::{Profile, build, build_module, bundled_module};
 use tempfile::TempDir;
 
 const USES_STD: &str = r#"
@@ -79,4 +79,15 @@ fn a_module_outside_the_repository_names_no_folder_of_this_machine() {
     ] {
         assert!(!text.contains(local), "it names {local}");
     }
+}
+
+#[test]
+fn a_quick_build_leaves_the_release_build_as_it_was() {
+    let folder = package(USES_STD, "");
+
+    let profiles = [Profile::Release, Profile::Quick, Profile::Release];
+    let [before, quick, after] = profiles.map(|it| build(folder.path(), it).unwrap().wasm);
+
+    assert!(quick.starts_with(b"\0asm") && quick != before);
+    assert!(before == after);
 }

@@ -5,10 +5,12 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use reprise_builder::Profile;
 use serde_json::json;
 
 use crate::output::Output;
-use crate::publish::read_module;
+use crate::project::runtime;
+use crate::publish::read_module_as;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -20,6 +22,9 @@ pub(crate) struct Build {
     /// The `.wasm` file to write
     #[arg(long, short)]
     out: PathBuf,
+    /// Build as `dev` does: sooner, but calls cost a little more
+    #[arg(long)]
+    quick: bool,
 }
 
 impl Build {
@@ -29,7 +34,15 @@ impl Build {
             "{} is not a module, so it was left alone; name a `.wasm` file",
             self.out.display()
         );
-        let module = read_module(&self.path, output)?;
+        let profile = if self.quick {
+            Profile::Quick
+        } else {
+            Profile::Release
+        };
+        let module = read_module_as(&self.path, profile, output)?;
+        output
+            .during("checking the module", || runtime()?.admit(&module))
+            .context("no world would accept the module")?;
         let (file, bytes) = (self.out.display(), module.len());
 
         let written = self.out.parent().map_or(Ok(()), fs::create_dir_all);

@@ -18,13 +18,28 @@ impl Stopwatch for Metered {
     }
 }
 
+/// Adds up another stopwatch's laps.
+pub(super) struct Summing<'a> {
+    pub stopwatch: &'a mut dyn Stopwatch,
+    pub total: &'a mut Duration,
+}
+
+impl Summing<'_> {
+    #[inline]
+    fn lap(&mut self, metered: Duration) -> Duration {
+        let lap = self.stopwatch.lap(metered);
+        *self.total += lap;
+        lap
+    }
+}
+
 /// Runs the next part of a batch, and says whether that was the last.
 pub(super) fn apply_timed(
     world: &mut World,
     (entry, batch): (LogIndex, &Batch),
     done: &mut usize,
     output: &mut Output,
-    stopwatch: &mut dyn Stopwatch,
+    mut stopwatch: Summing<'_>,
     (timings, departures): (&mut Timings, &mut DisconnectCosts),
 ) -> Result<bool, HostFault> {
     let (mut place, mut runs, mut costs) = (*done, output.runs.len(), output.costs.len());

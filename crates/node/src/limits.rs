@@ -117,6 +117,13 @@ pub(crate) const WAITING_CALL_BYTES: usize = 256;
 
 /// However large a world is, it is saved once its log has grown by this much.
 pub(crate) const MAX_SNAPSHOT_LOG_BYTES: u64 = 256 << 20;
+/// Catching up is reckoned at no more than this multiple of the work to replay. A world whose thread is nearly
+/// full would otherwise take snapshots without a pause, and they too cost the thread time.
+pub(crate) const MAX_CATCH_UP_MULTIPLE: u32 = 2;
+/// How many snapshots back a copy remembers what its log took to run.
+pub(crate) const REPLAY_READINGS: usize = 64;
+/// A cautious rate for fetching a peer's snapshot and loading it.
+pub(crate) const SNAPSHOT_FETCH_BYTES_PER_S: u64 = 50 << 20;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);

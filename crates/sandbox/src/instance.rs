@@ -149,6 +149,7 @@ impl Instance {
         let ran = machine.run_reducer(context.reducer.0.into(), budget);
         std::mem::swap(store, &mut machine.host().store);
         let (result, fuel) = ran?;
+        let result = result.map_err(|failure| self.module.resources.explain(failure));
 
         // Clearing up is part of the call, or a few instructions could cause a great deal of it.
         let image = self.module.image();
@@ -157,7 +158,8 @@ impl Instance {
             probe::reached("sandbox: memory grew in a call");
             self.module.price_of_new_machine()
         } else {
-            machine.reset(image, result.is_err())? as i64 * price::CARD_RESTORED
+            self.module
+                .price_of_reset(machine.reset(image, result.is_err())?)
         };
         let work = budget - fuel + clearing_up;
 

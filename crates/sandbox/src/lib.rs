@@ -7,6 +7,7 @@
 //! calls, the machine, or the version of the compiler underneath. Whatever could differ between
 //! machines is a [`HostFault`] instead. `docs/reference/metering.md` states the rules.
 
+mod compile_cost;
 mod deep;
 mod error;
 mod host;
@@ -21,6 +22,7 @@ mod module;
 mod native_frames;
 mod panel;
 mod price;
+mod resources;
 mod rewrite;
 mod runtime;
 mod script;

@@ -3,12 +3,12 @@
 
 pub use reprise_types::budget::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US};
 
-/// The budget for preparing a module, and again for describing it.
+/// The budget for describing a module, and for preparing one that declares no other.
 pub(crate) const LOAD_BUDGET_US: u32 = 200_000;
 
 /// WebAssembly's unit of memory.
 pub(crate) const PAGE_BYTES: usize = 64 << 10;
-/// A module's memory, however it came by it.
+/// A module's memory, however it came by it, unless it declares its own.
 pub(crate) const MAX_MEMORY_PAGES: u64 = 512;
 /// Writes are tracked in cards of `1 << CARD_SHIFT` bytes.
 pub(crate) const CARD_SHIFT: u32 = 9;
@@ -48,6 +48,9 @@ pub(crate) const MAX_LOG_LINES: usize = 64;
 /// An error, a panic's message or a log line. Any more is cut off.
 pub(crate) const MAX_TEXT_BYTES: usize = 2048;
 
+/// The sum of the squares of the branches in each function of a module that is offered. At this bound they
+/// add about 40 s to compiling it.
+pub(crate) const MAX_SQUARED_BRANCHES: u64 = 16_000_000_000;
 /// The stack that a thread needs to have free when it calls a module.
 pub const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 /// The runtime's own limit, which ours keeps a module from reaching. A frame is pushed before it is

@@ -6,8 +6,7 @@ use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 use crate::host::Host;
 use crate::image::Image;
 use crate::limits::{
-    CARD_SHIFT, LOAD_BUDGET_US, MAX_INTERPRETER_STACK_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES,
-    PAGE_BYTES,
+    CARD_SHIFT, MAX_INTERPRETER_STACK_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES, PAGE_BYTES,
 };
 use crate::panel::Panel;
 use crate::rewrite::export;
@@ -71,12 +70,16 @@ impl Machine {
     }
 
     /// Runs `reprise_prepare` or `reprise_describe`, if the module has it.
-    pub(crate) fn run_at_load(&mut self, name: &str) -> Result<Result<Bytes, Failure>, HostFault> {
+    pub(crate) fn run_at_load(
+        &mut self,
+        name: &str,
+        budget_us: u32,
+    ) -> Result<Result<Bytes, Failure>, HostFault> {
         let Some(function) = self.instance.get_func(&mut self.runtime, name) else {
             return Ok(Ok(Bytes::new()));
         };
         self.host().max_result_bytes = MAX_SCHEMA_BYTES;
-        let fuel = i64::from(LOAD_BUDGET_US) * price::MICROSECOND;
+        let fuel = i64::from(budget_us) * price::MICROSECOND;
         let enter = |machine: &mut Self| function.call(&mut machine.runtime, &[], &mut []);
         Ok(self.run(fuel, enter)?.0)
     }
@@ -113,11 +116,13 @@ impl Machine {
         Ok((result, fuel))
     }
 
-    /// Makes an image of the present state.
-    pub(crate) fn capture(&mut self) -> Image {
+    /// Makes an image of the present state, with zeros after it up to `least_bytes`. Those take no memory.
+    pub(crate) fn capture(&mut self, least_bytes: usize) -> Image {
         let value = |global: &Global| global.get(&mut self.runtime);
         let globals = self.own_globals.iter().map(value).collect();
-        let memory: Box<[u8]> = (*self.memory()).into();
+        let used = self.memory();
+        let mut memory = vec![0; used.len().max(least_bytes)].into_boxed_slice();
+        memory[..used.len()].copy_from_slice(used);
         Image {
             prepared: self.panel().cards()[..memory.len() >> CARD_SHIFT].into(),
             memory,

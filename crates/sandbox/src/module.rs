@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
+use reprise_types::limits::MAX_PATCHED_COLUMNS;
 use reprise_types::upgrade::{Declarations, Heritage, Version};
 use reprise_types::{Bytes, Failure, FailureKind, Features, Revision, Schema, abi, probe, wire};
 use wasmtime::{InstancePre, Linker, Trap};
@@ -11,6 +12,7 @@ use crate::host::Host;
 use crate::image::Image;
 use crate::limits::{LOAD_BUDGET_US, MAX_SPARE_INSTANCES, PAGE_BYTES};
 use crate::machine::Machine;
+use crate::resources::Resources;
 use crate::{HostFault, LoadError, deep, price, script};
 
 /// A published module, shared by all the worlds that run it.
@@ -22,6 +24,7 @@ pub struct Module {
     linked: InstancePre<Host>,
     deep_linker: Arc<Linker<Host>>,
     image: Image,
+    pub(crate) resources: Resources,
     fits_the_stack: bool,
     vocabulary: Box<[u8]>,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
@@ -34,6 +37,7 @@ pub(crate) struct Compiled {
     pub(crate) code: wasmtime::Module,
     /// Whether no frame takes more of the native stack than it is counted as.
     pub(crate) has_true_weights: bool,
+    pub(crate) resources: Resources,
 }
 
 /// Each machine reserves gigabytes of addresses, so spares are counted over the whole process.
@@ -70,13 +74,14 @@ impl Module {
 
         // A module that is in a log must load as it always has, so the stricter count only marks it.
         let is_interpreter = script::is_interpreter(&compiled.code);
+        let resources = compiled.resources;
         let strictly = match is_interpreter {
-            true => Ok(prepare_script(&linked, &deep_linker, script)?),
-            false => prepare(&linked, Features::SINCE.frames_weigh_joins, &[]),
+            true => Ok(prepare_script(&linked, &deep_linker, script, resources)?),
+            false => prepare(&linked, Features::SINCE.frames_weigh_joins, &[], resources),
         };
         let fits_the_stack = strictly.is_ok() && compiled.has_true_weights;
         let (image, description) = match strictly {
-            Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST, &[])?,
+            Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST, &[], resources)?,
             prepared => prepared?,
         };
         let (schema, heritage, vocabulary) = read_description(&description)?;
@@ -93,6 +98,7 @@ impl Module {
             linked,
             deep_linker,
             image,
+            resources,
             fits_the_stack,
             spares: Mutex::default(),
         })
@@ -146,8 +152,19 @@ impl Module {
         }
     }
 
-    /// The first revision that has all its imports.
+    /// The first revision that has all that it uses.
     pub fn revision(&self) -> Revision {
+        if self.resources != Resources::default() {
+            return Features::SINCE.declared_resources;
+        }
+        if self
+            .schema
+            .tables
+            .iter()
+            .any(|it| it.columns.len() > MAX_PATCHED_COLUMNS)
+        {
+            return Features::SINCE.wide_tables;
+        }
         if script::is_interpreter(self.linked.module()) {
             return Features::SINCE.interpreters;
         }
@@ -177,6 +194,18 @@ impl Module {
 
     pub(crate) fn image(&self) -> &Image {
         &self.image
+    }
+
+    /// The memory that it declares for each world that runs it.
+    pub fn declared_memory_bytes(&self) -> Option<usize> {
+        self.resources.memory_bytes()
+    }
+
+    /// What a call pays for having so many cards found and put back.
+    #[inline(always)]
+    pub(crate) fn price_of_reset(&self, cards: usize) -> i64 {
+        let pages = self.resources.memory_pages().unwrap_or(0) as i64;
+        cards as i64 * price::CARD_RESTORED + pages * price::DECLARED_PAGE_SEARCHED
     }
 
     /// What a call pays for leaving a machine that cannot be reset.
@@ -213,7 +242,12 @@ impl Module {
         // With that bug, a spare would carry one simulation's memory into another.
         let is_clean = !probe::planted("skip-memory-reset");
         let mut spares = self.spares.lock().expect("pushing does not panic");
-        if is_clean && let Some(place) = SparePlace::take() {
+        // A machine keeps all the declared memory that its calls have touched.
+        let is_small = self.resources.memory_bytes().is_none();
+        if is_clean
+            && (is_small || spares.is_empty())
+            && let Some(place) = SparePlace::take()
+        {
             spares.push((machine, place));
         }
     }
@@ -224,13 +258,15 @@ fn prepare(
     linked: &InstancePre<Host>,
     revision: Revision,
     script: &[u8],
+    resources: Resources,
 ) -> Result<(Image, Bytes), LoadError> {
     let mut machine = Machine::new(linked).map_err(explain_instantiation)?;
     machine.host().revision = revision;
     machine.host().script = script.to_vec();
-    run_once(&mut machine, abi::PREPARE)?;
+    run_once(&mut machine, abi::PREPARE, resources)?;
     machine.host().script.clear();
-    Ok((machine.capture(), run_once(&mut machine, abi::DESCRIBE)?))
+    let image = machine.capture(resources.memory_bytes().unwrap_or(0));
+    Ok((image, run_once(&mut machine, abi::DESCRIBE, resources)?))
 }
 
 /// An interpreter's frames may weigh more than the native stack holds, so it has a second attempt.
@@ -238,8 +274,9 @@ fn prepare_script(
     linked: &InstancePre<Host>,
     deep_linker: &Linker<Host>,
     script: &[u8],
+    resources: Resources,
 ) -> Result<(Image, Bytes), LoadError> {
-    let attempt = |linked| prepare(linked, Features::SINCE.interpreters, script);
+    let attempt = |linked| prepare(linked, Features::SINCE.interpreters, script, resources);
     match attempt(linked) {
         Err(LoadError::Host(fault)) if deep::is_exhausted(&fault) => {
             let linked = deep::relink(linked.module(), deep_linker)?;
@@ -258,21 +295,31 @@ fn explain_instantiation(error: wasmtime::Error) -> LoadError {
     }
 }
 
-fn run_once(machine: &mut Machine, export: &str) -> Result<Bytes, LoadError> {
+fn run_once(machine: &mut Machine, export: &str, resources: Resources) -> Result<Bytes, LoadError> {
     let has_script = !machine.host().script.is_empty();
-    machine
-        .run_at_load(export)?
-        .map_err(|Failure { kind, message }| {
-            LoadError::Invalid(match (has_script, kind) {
-                (false, _) => format!("`{export}` failed: {message}"),
-                (true, FailureKind::OutOfBudget) => format!(
-                    "the script used up its budget of {} ms as it was loaded; do less outside \
-                 reducers, or import less",
-                    LOAD_BUDGET_US / 1000
-                ),
-                (true, _) => format!("the script failed as it was loaded: {message}"),
-            })
+    let is_preparing = export == abi::PREPARE;
+    let budget_us = if is_preparing {
+        resources.prepare_budget_us()
+    } else {
+        LOAD_BUDGET_US
+    };
+    machine.run_at_load(export, budget_us)?.map_err(|failure| {
+        let Failure { kind, mut message } = resources.explain(failure);
+        match kind {
+            FailureKind::OutOfBudget if is_preparing => {
+                message = format!(
+                    "it used up its budget of {} ms; do less outside reducers, or declare a larger `prepare_ms`",
+                    budget_us / 1000
+                );
+            }
+            FailureKind::OutOfMemory if resources.memory_bytes().is_none() => message += "; declare more as `memory_mib`",
+            _ => {}
+        }
+        LoadError::Invalid(match has_script {
+            true => format!("the script failed as it was loaded: {message}"),
+            false => format!("`{export}` failed: {message}"),
         })
+    })
 }
 
 fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>, &[u8]), LoadError> {

@@ -24,6 +24,8 @@ pub(crate) const NEW_INSTANCE_PAGE: i64 = 2 * MICROSECOND;
 pub(crate) const NEW_INTERPRETER_CARD: i64 = 400 * NANOSECOND;
 /// Putting back a card that was written.
 pub(crate) const CARD_RESTORED: i64 = 16 * NANOSECOND;
+/// Looking for those cards, in each page of a module that declares its memory.
+pub(crate) const DECLARED_PAGE_SEARCHED: i64 = 2 * NANOSECOND;
 
 /// Any call to the host.
 pub(crate) const HOST_CALL: i64 = 30 * NANOSECOND;

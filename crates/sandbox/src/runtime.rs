@@ -12,9 +12,10 @@ use crate::limits::{
     NODE_NATIVE_STACK_BYTES,
 };
 use crate::module::Compiled;
+use crate::resources::Resources;
 use crate::rewrite::{Rewritten, check_size, rewrite};
 use crate::script::{self, Scripted};
-use crate::{HostFault, LoadError, METERING_VERSION, Module, native_frames};
+use crate::{HostFault, LoadError, METERING_VERSION, Module, compile_cost, native_frames};
 
 /// Where modules are compiled. It makes no difference to what they do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,6 +164,9 @@ impl Runtime {
     }
 
     fn machine_code(&self, wasm: &[u8], source: Source) -> Result<Compiled, LoadError> {
+        if source == Source::Request {
+            compile_cost::check(wasm)?;
+        }
         let Some(compiler) = &self.compiler else {
             return compile_for(&self.linker, wasm);
         };
@@ -173,6 +177,7 @@ impl Runtime {
         Ok(Compiled {
             code: loaded.map_err(HostFault::from)?,
             has_true_weights,
+            resources: Resources::of(wasm)?,
         })
     }
 
@@ -228,11 +233,15 @@ fn linker(compilation: Compilation, stack_bytes: usize) -> wasmtime::Result<Link
 }
 
 fn compile_for(linker: &Linker<Host>, wasm: &[u8]) -> Result<Compiled, LoadError> {
-    let Rewritten { wasm, weights } = rewrite(wasm)?;
-    let code = wasmtime::Module::new(linker.engine(), wasm).map_err(HostFault::from)?;
+    let Rewritten {
+        wasm: rewritten,
+        weights,
+    } = rewrite(wasm)?;
+    let code = wasmtime::Module::new(linker.engine(), rewritten).map_err(HostFault::from)?;
     Ok(Compiled {
         has_true_weights: weights.is_some_and(|it| native_frames::are_within(&code, &it)),
         code,
+        resources: Resources::of(wasm)?,
     })
 }
 

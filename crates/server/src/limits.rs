@@ -201,10 +201,14 @@ pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 pub(crate) const READER_THREADS_DIVISOR: usize = 2;
 /// The threads of the process that compiles a module.
 pub(crate) const COMPILER_THREADS: usize = 4;
-/// Their processor time in all, their memory, and what they may make, for a module that is offered.
-pub(crate) const COMPILE_CPU: Duration = Duration::from_secs(20);
+/// Their processor time in all, for a module that is offered, beside what its size allows. No honest module
+/// comes near it, and passing it is no verdict on the module.
+pub(crate) const COMPILE_CPU: Duration = Duration::from_secs(120);
+/// Their memory, and how much more they have for each byte of the module.
 pub(crate) const COMPILE_MEMORY_BYTES: u64 = 1 << 30;
-pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 64 << 20;
+pub(crate) const COMPILE_MEMORY_PER_BYTE: u64 = 192;
+/// What they may make of it.
+pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 256 << 20;
 /// How far they stand back for the node's own threads.
 pub(crate) const COMPILER_NICENESS: i32 = 5;
 /// A module that is in a log gets this many times the time and the memory.

@@ -46,6 +46,10 @@ features! {
     frames_weigh_joins: 5,
     /// A module may be an interpreter with a script. It then has its own limit on depth, and its own prices.
     interpreters: 6,
+    /// A module may declare its memory, and its budget for being prepared.
+    declared_resources: 6,
+    /// A table may have over 64 columns.
+    wide_tables: 6,
 
     // Visibility rules and the quota.
 

@@ -6,6 +6,7 @@
 pub mod abi;
 mod account;
 pub mod budget;
+mod column_set;
 pub mod cursor;
 mod data;
 mod decoder;
@@ -26,6 +27,7 @@ mod outcome;
 mod packing;
 pub mod probe;
 pub mod protocol;
+pub mod resources;
 mod revision;
 pub mod row;
 mod schema;
@@ -42,6 +44,7 @@ pub mod write;
 
 pub use account::Account;
 pub use bytes::Bytes;
+pub use column_set::ColumnSet;
 pub use data::{Blob, Data, KeyPart, describe_once};
 pub use decoder::BatchDecoder;
 pub use error::{Error, ErrorCode};

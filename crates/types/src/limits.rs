@@ -9,8 +9,10 @@ pub const MAX_TYPE_DEPTH: usize = 16;
 pub const MAX_TABLES: usize = 1024;
 /// Reducers in a module.
 pub const MAX_REDUCERS: usize = 4096;
-/// Columns in a table; a change names its columns in one 64-bit mask.
-pub const MAX_COLUMNS: usize = 64;
+/// Columns in a table.
+pub const MAX_COLUMNS: usize = 256;
+/// A patch names its columns in one 64-bit mask. A wider row is sent whole when it changes.
+pub const MAX_PATCHED_COLUMNS: usize = u64::BITS as usize;
 /// Indexes on a table, the primary key included.
 pub const MAX_INDEXES: usize = 16;
 /// The name of a world, table, column, index or reducer.
@@ -26,6 +28,12 @@ pub const MAX_ARGUMENT_BYTES: usize = 512 << 10;
 pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// A module, as published.
 pub const MAX_MODULE_BYTES: usize = 16 << 20;
+
+/// How long a busy machine may need to compile a module of this size, which is about ten times what one idle
+/// core takes. Whatever waits for a compiler waits this much longer.
+pub const fn time_to_compile(module_bytes: usize) -> Duration {
+    Duration::from_secs(30 * (module_bytes as u64 >> 20))
+}
 
 /// A WebSocket message from a client.
 pub const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;

@@ -7,7 +7,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use reprise_types::input::Import;
-use reprise_types::{Bytes, Error, ErrorCode, Field, Malformed, Type, WorldNonce, row, wire};
+use reprise_types::{
+    Bytes, ColumnSet, Error, ErrorCode, Field, Malformed, Type, WorldNonce, row, wire,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -49,8 +51,8 @@ pub struct Version {
 /// One row of an import. The log holds it encoded, in place of a packed row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edit {
-    /// A bit for each column that it gives, by the column's place. Those of the primary key are among them.
-    pub columns: u64,
+    /// The columns that it gives. Those of the primary key are among them.
+    pub columns: ColumnSet,
     /// Their values, packed end to end.
     pub values: Bytes,
     /// What it may overwrite.

@@ -2,6 +2,7 @@
 
 mod data;
 mod migration;
+mod precomputed;
 mod reads;
 mod reducer;
 mod refusal;
@@ -77,6 +78,13 @@ pub fn reducer(options: TokenStream, item: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn migration(options: TokenStream, item: TokenStream) -> TokenStream {
     migration::expand(options.into(), parse_macro_input!(item)).into()
+}
+
+/// Lets a `static` have any expression as its value. That is computed when the module is loaded, and costs
+/// calls nothing. It may use other such statics, but no table.
+#[proc_macro_attribute]
+pub fn precomputed(options: TokenStream, item: TokenStream) -> TokenStream {
+    precomputed::expand(&options.into(), &parse_macro_input!(item)).into()
 }
 
 /// Lets a struct or an enum be a column, an argument or a result, in a crate that depends on

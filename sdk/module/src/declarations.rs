@@ -112,6 +112,8 @@ pub enum Declaration {
     Reducer(&'static ReducerDeclaration),
     /// The name of an enum of errors, and those of its variants.
     Errors(&'static str, &'static [&'static str]),
+    /// Computes a static.
+    Precomputed(fn()),
 }
 
 inventory::collect!(Declaration);

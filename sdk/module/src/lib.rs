@@ -29,6 +29,7 @@ mod guest;
 mod host;
 mod index;
 mod key;
+mod resources;
 mod rows;
 mod sweep;
 mod table;
@@ -41,7 +42,9 @@ pub use index::Index;
 pub use key::{Coordinate, Key, Matches};
 pub use log;
 pub use rand;
-pub use reprise_macros::{ModuleData as Data, Refusal, event, migration, reducer, table};
+pub use reprise_macros::{
+    ModuleData as Data, Refusal, event, migration, precomputed, reducer, table,
+};
 pub use reprise_types::{Account, Blob, Data, Identity, Position, Timestamp};
 pub use rows::Rows;
 pub use sweep::{Cursor, Job};
@@ -54,13 +57,14 @@ pub mod prelude {
 
     pub use crate::rand::Rng as _;
     pub use crate::{Blob, Cursor, Data, Identity, Result, Timestamp, Tx};
-    pub use crate::{bail, ensure, event, log, migration, reducer, table};
+    pub use crate::{bail, ensure, event, log, migration, precomputed, reducer, table};
 }
 
 /// What the macros expand to. Nothing here is stable.
 #[doc(hidden)]
 pub mod internal {
     pub use inventory;
+    pub use reprise_types::resources::{MEMORY_MIB, PREPARE_MS};
     pub use reprise_types::{
         Data, Field, KeyPart, Malformed, Reader, Trigger, Type, describe_once,
     };

@@ -2,6 +2,7 @@
 
 mod cold_start;
 mod gauge;
+pub(crate) mod heavy_calls;
 
 use anyhow::{Context, Result};
 use reprise_harness::LocalCluster;

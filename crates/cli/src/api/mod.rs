@@ -139,6 +139,12 @@ impl Request {
         Self { timeout, ..self }
     }
 
+    /// Its body is a module, which the node must compile before it answers.
+    pub(crate) fn with_time_to_compile(mut self) -> Self {
+        self.timeout += reprise_types::limits::time_to_compile(self.body.len());
+        self
+    }
+
     pub(crate) fn once_for(mut self, key: String) -> Self {
         self.key = Some(key);
         self.repeatable()

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reprise_bindings::Audience;
-use reprise_builder::typescript;
+use reprise_builder::{Profile, typescript};
 use reprise_site::Site;
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -45,6 +45,9 @@ pub(crate) struct Dev {
     /// Go ahead although this migration function, or the `was` that gives this name, does nothing
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = crate::api::path_step)]
     allow_unused: Vec<String>,
+    /// Build as `publish` does, which is slower, so that calls cost exactly what they will then
+    #[arg(long)]
+    release: bool,
     /// The language of the bindings
     #[arg(long, short, default_value = "typescript")]
     language: LanguageName,
@@ -94,7 +97,12 @@ impl Dev {
     fn build(&self, sources: &mut Sources, output: Output) -> Result<Vec<u8>> {
         refresh_sdk(&self.folder)?;
         let built = output.during("building the module", || {
-            reprise_builder::build(&self.folder)
+            let profile = if self.release {
+                Profile::Release
+            } else {
+                Profile::Quick
+            };
+            reprise_builder::build(&self.folder, profile)
         })?;
         sources.watch_also(built.inputs);
         Ok(built.wasm)

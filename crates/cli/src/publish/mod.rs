@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use reprise_builder::Profile;
 use serde_json::json;
 
 pub(crate) use self::plan::Plan;
@@ -67,7 +68,7 @@ impl Publish {
         let targets = self.worlds.targets()?;
 
         // Every plan is seen and agreed to before any world is touched.
-        let bar = output.bar("planning", targets.len() as u64);
+        let bar = output.bar("compiling and planning", targets.len() as u64);
         let plans = bar
             .wrap_iter(targets.into_iter())
             .map(|it| Plan::ask(it, &release));
@@ -106,6 +107,13 @@ impl Publish {
 
 /// Builds a module's folder with this release's SDK, or reads one that is built.
 pub(crate) fn read_module(path: &Path, output: Output) -> Result<Vec<u8>> {
+    read_module_as(path, Profile::Release, output)
+}
+
+pub(crate) fn read_module_as(path: &Path, profile: Profile, output: Output) -> Result<Vec<u8>> {
     crate::project::refresh_sdk(path)?;
-    output.during("building the module", || reprise_builder::read_module(path))
+    output.during("building the module", || match path.is_dir() {
+        true => Ok(reprise_builder::build(path, profile)?.wasm),
+        false => reprise_builder::read_module(path),
+    })
 }

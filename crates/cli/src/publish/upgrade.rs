@@ -29,7 +29,7 @@ impl Release {
         if !self.allow_unused.is_empty() {
             path += &format!("&allow_unused={}", self.allow_unused.join(","));
         }
-        Request::post(path, self.module.clone())
+        Request::post(path, self.module.clone()).with_time_to_compile()
     }
 
     /// Returns the position from which the module is live. The world is told what this plan
@@ -68,7 +68,10 @@ fn follow(mut target: Target, mut upgrade: Value, bar: &ProgressBar) -> Result<u
             Some("waiting") => {
                 bar.set_message(format!("waiting for a job in `{}`", plain(&upgrade["job"])))
             }
-            _ => bar.set_message("compiling on every copy"),
+            _ => bar.set_message(format!(
+                "compiling on every copy, {} done",
+                number("copies")
+            )),
         }
         thread::sleep(POLL_INTERVAL);
 

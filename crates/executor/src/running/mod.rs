@@ -30,7 +30,7 @@ use self::catalog_versions::is_step_of_upgrade;
 use self::handover::Handover;
 use super::candidates::Candidates;
 use super::checks::{Checks, HashQuorum};
-use super::timings::apply_timed;
+use super::timings::{Summing, apply_timed};
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 
 pub(super) struct Running {
@@ -253,7 +253,10 @@ impl Running {
             entry,
             &mut done,
             &mut self.output,
-            stopwatch,
+            Summing {
+                stopwatch,
+                total: &mut self.effort.measured,
+            },
             (&mut self.timings, &mut self.departures),
         );
         if self.world.revision() != revision {

@@ -20,8 +20,8 @@ use crate::limits::RECOUNT_TIMEOUTS;
 /// This copy's part in the upgrade that is under way.
 pub(crate) struct Upgrade {
     began: Position,
-    /// When this copy first knew of it.
-    known_at: Moment,
+    /// Until when the primary waits for other copies to compile it.
+    compile_by: Moment,
     compiling: Pending<Box<dyn Send>>,
     /// Keeps the module compiled.
     compiled: Option<Box<dyn Send>>,
@@ -83,7 +83,9 @@ impl Upgrade {
         let runtime = context.host.process.runtime.clone();
         Self {
             began,
-            known_at: context.now(),
+            compile_by: context.now()
+                + context.tuning().compile_timeout
+                + candidate.time_to_compile(),
             compiling: context.spawn("compile", move || {
                 Box::new(candidate.compile(&runtime)) as _
             }),
@@ -117,7 +119,7 @@ impl Upgrade {
         if !group.copies().any(is_awaited) {
             return true;
         }
-        let is_tired = context.has_come(self.known_at + context.tuning().compile_timeout);
+        let is_tired = context.has_come(self.compile_by);
         if is_tired {
             reached("node: an upgrade goes ahead without a copy that has not compiled it");
         }

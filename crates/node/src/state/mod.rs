@@ -22,6 +22,7 @@ mod giving_way;
 mod leases;
 mod need;
 pub(crate) mod poison;
+mod replay_time;
 mod restore;
 mod retraction;
 mod save;
@@ -408,7 +409,17 @@ impl StateManager {
                 .filter(|_| self.has_given_up()),
         };
         // A peer that is a little behind would rather have entries than a whole snapshot.
-        let is_unwanted = |index: &_| is_too_long || *index <= held_by_all;
+        // So would one that is within reach and still behind, since its link is what is slow.
+        let is_slow_to_replay = |index| {
+            context
+                .other_voters()
+                .any(|it| !context.host.peers.is_up(it))
+                && self
+                    .saver
+                    .is_quicker_to_fetch(held_by_all, index, context.tuning())
+        };
+        let is_unwanted =
+            |&index: &_| is_too_long || index <= held_by_all || is_slow_to_replay(index);
         needed.filter(is_unwanted).unwrap_or_default()
     }
 

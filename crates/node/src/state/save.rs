@@ -1,5 +1,7 @@
 //! Taking snapshots: when, how fast, and reading each back before it counts.
 
+use std::time::Duration;
+
 use rand::Rng;
 use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
 use reprise_limits::MAX_RETRY_WAIT;
@@ -10,6 +12,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 use reprise_world::Frozen;
 
+use super::replay_time::{Reading, ReplayTime};
 use super::shards::Shards;
 use super::snapshot_store::SnapshotStore;
 use crate::commit::delivery::Delivery;
@@ -23,6 +26,7 @@ pub(super) struct Saver {
     previous: Option<Snapshot>,
     /// What the executor had done when the last one was begun.
     saved: Option<Effort>,
+    replay_time: ReplayTime,
     /// Someone needs one from this entry or later.
     wanted: Option<LogIndex>,
     /// The same, for someone who cannot wait for a majority.
@@ -94,6 +98,22 @@ impl Saver {
     /// How much log is worth keeping for a peer that has fallen behind.
     pub(super) fn longest_log(&self, tuning: &Tuning) -> u64 {
         self.log_bytes_between(tuning) * 3
+    }
+
+    /// Whether a peer whose log ends at `held` would be back much sooner by fetching the snapshot of this entry.
+    pub(super) fn is_quicker_to_fetch(
+        &self,
+        held: LogIndex,
+        snapshot: LogIndex,
+        tuning: &Tuning,
+    ) -> bool {
+        let saving = |it: &Snapshot| {
+            self.replay_time
+                .saved_by_fetching(held, snapshot, it.disk_bytes())
+        };
+        self.previous
+            .as_ref()
+            .is_some_and(|it| saving(it) > tuning.snapshot_replay / 2)
     }
 
     fn log_bytes_between(&self, tuning: &Tuning) -> u64 {
@@ -247,12 +267,19 @@ impl Saver {
             .previous
             .as_ref()
             .is_none_or(|it| it.label().index < progress.index);
-        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, context));
+        let reading = Reading {
+            index: progress.index,
+            measured: progress.effort.measured,
+            at: context.now(),
+        };
+        let catch_up = self.replay_time.since_snapshot(reading);
+        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, catch_up, context));
         // One that is not proven never will be, so another must follow it.
         if !is_owed && snapshot_store.unproven().is_none() {
             return Step::Idle;
         }
         self.saved = Some(progress.effort);
+        self.replay_time.note(reading);
         let (frozen, promise) = Pending::new(context.world);
         self.is_confirmed = self.can_await_majority(snapshot_store, delivery);
         let proof = match self.is_confirmed {
@@ -264,7 +291,7 @@ impl Saver {
     }
 
     /// Whether the log has grown too long to replay, or too large to keep.
-    fn is_due(&self, effort: Effort, context: &Context<'_>) -> bool {
+    fn is_due(&self, effort: Effort, catch_up: Duration, context: &Context<'_>) -> bool {
         let config = context.config();
         // Each node takes its first at a different point, which keeps the later ones apart too.
         let place = config.node.0 - 1;
@@ -276,7 +303,9 @@ impl Saver {
 
         let saved = self.saved.unwrap_or_default();
         let replay_us = config.tuning.snapshot_replay.as_micros() as u64;
-        (effort.replay_us - saved.replay_us) * 3 >= replay_us * thirds
+        // The estimate is a floor, since a copy that has just loaded its rows runs slower than this one did.
+        let catch_up_us = (effort.replay_us - saved.replay_us).max(catch_up.as_micros() as u64);
+        catch_up_us * 3 >= replay_us * thirds
             || (effort.log_bytes - saved.log_bytes) * 3
                 >= self.log_bytes_between(&config.tuning) * thirds
     }

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use reprise_store::Tables;
-use reprise_types::limits::MAX_COLUMNS;
+use reprise_types::limits::MAX_PATCHED_COLUMNS;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{Error, Index, Reader, Table, TableKind, Type, Visibility};
 
@@ -62,9 +62,9 @@ impl Form {
             return Err(bad_query("events are given whole; write `SELECT *`"));
         }
         let Selected { fields, totals } = Selected::bind(&select.items, scope)?;
-        if fields.len() > MAX_COLUMNS {
+        if fields.len() > MAX_PATCHED_COLUMNS {
             return Err(bad_query(format!(
-                "a live query gives at most {MAX_COLUMNS} columns"
+                "a live query gives at most {MAX_PATCHED_COLUMNS} columns"
             )));
         }
         let key = match select.is_grouped() {

@@ -88,12 +88,7 @@ impl Outbox {
         {
             let mut values = std::mem::take(&mut self.patch_values);
             values.clear();
-            let mask = delta::diff(&mut values, &table.columns, before, after);
-            let patch = Operation::Patch {
-                key: step.key,
-                mask,
-                values: &values,
-            };
+            let patch = delta::change(&mut values, &table.columns, step.key, before, after);
             self.send(
                 patch,
                 have.iter()

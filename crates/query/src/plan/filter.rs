@@ -286,16 +286,23 @@ impl Filter {
 
     /// The columns of one table that it reads.
     pub(crate) fn columns(&self, side: usize) -> ColumnSet {
-        let bit = |column: &Column| u64::from(column.side == side) << column.place;
-        ColumnSet(match self {
-            Self::In(column, _) | Self::Like(column, ..) => bit(column),
-            Self::Subquery(subquery) => subquery.subject.column().as_ref().map_or(0, bit),
-            Self::Compare(left, _, right) => bit(left) | bit(right),
-            Self::Rule(rule) => rule.columns(side).0,
-            Self::All(parts) | Self::Any(parts) => {
-                (parts.iter()).fold(0, |bits, part| bits | part.columns(side).0)
-            }
-        })
+        let own = |columns: &[Column]| {
+            columns
+                .iter()
+                .filter(|it| it.side == side)
+                .map(|it| it.place)
+                .collect()
+        };
+        match self {
+            Self::In(column, _) | Self::Like(column, ..) => own(&[*column]),
+            Self::Subquery(subquery) => own(subquery.subject.column().as_slice()),
+            Self::Compare(left, _, right) => own(&[*left, *right]),
+            Self::Rule(rule) => rule.columns(side),
+            Self::All(parts) | Self::Any(parts) => parts
+                .iter()
+                .map(|part| part.columns(side))
+                .fold(ColumnSet::default(), ColumnSet::union),
+        }
     }
 
     pub(crate) fn reads(&self, side: usize) -> bool {

@@ -132,7 +132,7 @@ fn memories(survey: &Survey<'_>) -> MemorySection {
         shared: false,
         page_size_log2: None,
     };
-    let cards = (MAX_MEMORY_PAGES as usize * PAGE_BYTES) >> CARD_SHIFT;
+    let cards = (survey.max_pages.max(MAX_MEMORY_PAGES) as usize * PAGE_BYTES) >> CARD_SHIFT;
     let panel_pages = (panel::CARDS + cards).div_ceil(PAGE_BYTES) as u64;
 
     let mut memories = MemorySection::new();

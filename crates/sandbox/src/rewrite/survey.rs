@@ -13,6 +13,7 @@ use super::validate::ALLOWED;
 use crate::LoadError;
 use crate::error::require;
 use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
+use crate::resources::Resources;
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
 const IMPORTS: [(&str, usize, &str); 18] = [
@@ -80,7 +81,7 @@ impl<'a> Survey<'a> {
             );
         }
         survey.count(types)?;
-        survey.measure_memory(types)?;
+        survey.measure_memory(types, Resources::of(wasm)?)?;
         Ok(survey)
     }
 
@@ -151,19 +152,30 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    fn measure_memory(&mut self, types: TypesRef<'_>) -> Result<(), LoadError> {
+    fn measure_memory(
+        &mut self,
+        types: TypesRef<'_>,
+        resources: Resources,
+    ) -> Result<(), LoadError> {
         require!(
             types.memory_count() == 1,
             "the module has no memory; give it one"
         );
         let memory = types.memory_at(0);
+        let limit = resources.memory_pages().unwrap_or(MAX_MEMORY_PAGES);
         require!(
-            memory.initial <= MAX_MEMORY_PAGES,
+            memory.initial <= limit,
             "the module starts with more than {} MiB of memory; shrink its stack and static data",
-            (MAX_MEMORY_PAGES as usize * PAGE_BYTES) >> 20
+            (limit as usize * PAGE_BYTES) >> 20
         );
         self.initial_pages = memory.initial;
-        self.max_pages = memory.maximum.unwrap_or(u64::MAX).min(MAX_MEMORY_PAGES);
+        self.max_pages = memory.maximum.unwrap_or(u64::MAX).min(limit);
+        require!(
+            resources
+                .memory_pages()
+                .is_none_or(|it| it == self.max_pages),
+            "the module declares more memory than the maximum that it was linked with"
+        );
         Ok(())
     }
 }

@@ -5,4 +5,5 @@ mod imports;
 mod interpreters;
 mod loading;
 mod reset;
+mod resources;
 mod runaways;

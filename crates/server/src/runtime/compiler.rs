@@ -3,6 +3,9 @@
 //! The compiler's time and memory cannot be told from a module's size, and it cannot be stopped from
 //! within. The child reads the WebAssembly from its standard input, and writes the machine code to its
 //! standard output. `journal/decisions/tenants.md` has the numbers.
+//!
+//! No module is refused for anything that depends on how busy the machine is. Running out of time is the
+//! machine's failure, and memory counts against a module only when one thread compiles it, in a fixed order.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -15,17 +18,22 @@ use std::{env, thread};
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
 use reprise_sandbox::{Compilation, Compiler, HostFault, Interrupt, LoadError, Runtime, Source};
+use reprise_types::limits::time_to_compile;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::limits::{
-    COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILER_NICENESS, COMPILER_THREADS, INTERRUPT_TICK,
-    LOGGED_COMPILATIONS, LOGGED_MODULE_LEEWAY, MAX_MACHINE_CODE_BYTES, STACK_BYTES,
+    COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILE_MEMORY_PER_BYTE, COMPILER_NICENESS,
+    COMPILER_THREADS, INTERRUPT_TICK, LOGGED_COMPILATIONS, LOGGED_MODULE_LEEWAY,
+    MAX_MACHINE_CODE_BYTES, STACK_BYTES,
 };
 
 /// A program that runs a node must call [`compile_for_parent`] when this is its first argument.
 pub const COMPILER_ARGUMENT: &str = "compile-for-parent";
 /// The child's exit code when it has written what is wrong with the module, and no code.
 const INVALID: i32 = 65;
+/// Further arguments of the child: the module is from a log, and only one thread is to compile it.
+const LOGGED: &str = "logged";
+const SERIAL: &str = "serial";
 
 #[derive(Default)]
 struct ChildCompiler {
@@ -70,9 +78,15 @@ pub(crate) fn runtime() -> Result<Arc<Runtime>, HostFault> {
 unsafe impl Compiler for ChildCompiler {
     fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError> {
         let fault = |why: String| HostFault(format!("the compiler's process failed: {why}"));
+        let run = || match run_child(wasm, source, Compilation::Parallel)? {
+            output if output.status.signal() == Some(libc::SIGABRT) => {
+                run_child(wasm, source, Compilation::Serial)
+            }
+            output => Ok(output),
+        };
         let output = match source {
-            Source::Request => run_child(wasm, source),
-            Source::Log => (self.wait_for_turn()).and_then(|_place| run_child(wasm, source)),
+            Source::Request => run(),
+            Source::Log => self.wait_for_turn().and_then(|_place| run()),
         };
         let output = output.map_err(|error| fault(error.to_string()))?;
         let (status, stderr) = (output.status, String::from_utf8_lossy(&output.stderr));
@@ -85,12 +99,9 @@ unsafe impl Compiler for ChildCompiler {
             (Some(INVALID), ..) => {
                 return Err(String::from_utf8_lossy(&output.stdout).into_owned().into());
             }
-            (_, Some(libc::SIGXCPU), Source::Request) => {
-                format!("takes over {} s of processor time", COMPILE_CPU.as_secs())
-            }
             // That is how a program in Rust ends when it is refused memory.
             (_, Some(libc::SIGABRT), Source::Request) => {
-                format!("takes over {} MiB of memory", COMPILE_MEMORY_BYTES >> 20)
+                format!("takes over {} MiB of memory", memory_bytes(wasm) >> 20)
             }
             _ => return Err(fault(format!("{status}: {:.200}", stderr.trim())).into()),
         };
@@ -101,10 +112,15 @@ unsafe impl Compiler for ChildCompiler {
     }
 }
 
-fn run_child(wasm: &[u8], source: Source) -> io::Result<Output> {
+fn memory_bytes(wasm: &[u8]) -> u64 {
+    COMPILE_MEMORY_BYTES + COMPILE_MEMORY_PER_BYTE * wasm.len() as u64
+}
+
+fn run_child(wasm: &[u8], source: Source, compilation: Compilation) -> io::Result<Output> {
     let mut command = Command::new(own_program()?);
     command.arg0("reprise").arg(COMPILER_ARGUMENT);
-    command.args((source == Source::Log).then_some("logged"));
+    command.args((source == Source::Log).then_some(LOGGED));
+    command.args((compilation == Compilation::Serial).then_some(SERIAL));
     // What the allocator reserves counts against the bound, and by default that is a gigabyte.
     command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB");
     command.stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -162,14 +178,18 @@ pub(crate) fn die_with_parent() -> io::Result<()> {
 /// The whole life of the child.
 pub fn compile_for_parent() -> Result<()> {
     die_with_parent()?;
-    confine(match env::args().nth(2) {
-        None => Source::Request,
-        Some(_) => Source::Log,
-    })?;
     let mut wasm = Vec::new();
     io::stdin().read_to_end(&mut wasm)?;
+    let is_told = |word| env::args().any(|it| it == word);
+    let source = if is_told(LOGGED) {
+        Source::Log
+    } else {
+        Source::Request
+    };
+    confine(source, &wasm)?;
 
-    let threads = rayon::ThreadPoolBuilder::new().num_threads(COMPILER_THREADS);
+    let count = if is_told(SERIAL) { 1 } else { COMPILER_THREADS };
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(count);
     threads.build_global()?;
     let compile = move || Runtime::new(Compilation::Parallel)?.compile(&wasm);
     let compiling = thread::Builder::new()
@@ -187,7 +207,7 @@ pub fn compile_for_parent() -> Result<()> {
 
 /// The time is the processor's, so that a busy machine refuses no more than an idle one. A module that
 /// one node has accepted must load on every other, and a world may be waiting for it.
-fn confine(source: Source) -> io::Result<()> {
+fn confine(source: Source, wasm: &[u8]) -> io::Result<()> {
     let leeway = match source {
         Source::Request => {
             rustix::process::nice(COMPILER_NICENESS)?;
@@ -196,8 +216,11 @@ fn confine(source: Source) -> io::Result<()> {
         Source::Log => LOGGED_MODULE_LEEWAY,
     };
     lower(Resource::Core, 0)?;
-    lower(Resource::Cpu, COMPILE_CPU.as_secs() * leeway)?;
-    lower(Resource::Data, COMPILE_MEMORY_BYTES * leeway)
+    lower(
+        Resource::Cpu,
+        (COMPILE_CPU + time_to_compile(wasm.len())).as_secs() * leeway,
+    )?;
+    lower(Resource::Data, memory_bytes(wasm) * leeway)
 }
 
 pub(crate) fn lower(resource: Resource, to: u64) -> io::Result<()> {

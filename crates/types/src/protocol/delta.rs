@@ -6,6 +6,7 @@
 //! whole delta is applied do the queries that share a row agree on it.
 
 use crate::data::pack_bytes;
+use crate::limits::MAX_PATCHED_COLUMNS;
 use crate::{Field, Malformed, QueryId, Reader, row, write_length};
 
 /// One change to the rows of a live query. Keys are primary keys, in the form that sorts.
@@ -95,6 +96,22 @@ fn read_all<'a, T>(
     })
 }
 
+/// The operation that turns one checked row into another. `values` is an empty buffer for it.
+#[inline]
+pub fn change<'a>(
+    values: &'a mut Vec<u8>,
+    fields: &[Field],
+    key: &'a [u8],
+    before: &[u8],
+    after: &'a [u8],
+) -> Operation<'a> {
+    if fields.len() > MAX_PATCHED_COLUMNS {
+        return Operation::Put(after);
+    }
+    let mask = diff(values, fields, before, after);
+    Operation::Patch { key, mask, values }
+}
+
 /// Appends the values that differ between two checked rows, and returns their mask.
 pub fn diff(values: &mut Vec<u8>, fields: &[Field], before: &[u8], after: &[u8]) -> u64 {
     let pairs = row::columns(fields, before).zip(row::columns(fields, after));
@@ -116,6 +133,9 @@ pub fn patch(
     mask: u64,
     values: &[u8],
 ) -> Result<(), Malformed> {
+    if fields.len() > MAX_PATCHED_COLUMNS {
+        return Err(Malformed("a row of so many columns has no patches"));
+    }
     let mut values = Reader::new(values);
     for (place, (field, old)) in fields.iter().zip(row::columns(fields, before)).enumerate() {
         let is_changed = mask >> place & 1 == 1;

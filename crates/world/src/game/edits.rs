@@ -155,7 +155,7 @@ impl<'a> CheckedEdit<'a> {
     }
 
     fn gives(&self, place: usize) -> bool {
-        self.edit.columns >> place & 1 == 1
+        self.edit.columns.contains(place as u16)
     }
 
     fn key_places(&self) -> impl Iterator<Item = usize> + use<'a> {

@@ -18,7 +18,7 @@ fn stage() -> Stage {
 }
 
 fn whole(row: Row, expected: Expected) -> Edit {
-    let (columns, values) = (0b1111, row.to_packed().into());
+    let (columns, values) = ((0..4).collect(), row.to_packed().into());
     Edit {
         columns,
         values,
@@ -27,7 +27,7 @@ fn whole(row: Row, expected: Expected) -> Edit {
 }
 
 fn second_column(id: u64, value: u8, expected: Expected) -> Edit {
-    let (columns, values) = (0b11, (id, value).to_packed().into());
+    let (columns, values) = ((0..2).collect(), (id, value).to_packed().into());
     Edit {
         columns,
         values,
@@ -144,15 +144,15 @@ fn an_edit_that_does_not_fit_is_refused() {
     for edit in [
         second_column(9, 1, Expected::Anything),
         Edit {
-            columns: 0b111,
+            columns: (0..3).collect(),
             ..sound.clone()
         },
         Edit {
-            columns: 0b1,
+            columns: (0..1).collect(),
             ..sound.clone()
         },
         Edit {
-            columns: 0b10,
+            columns: (1..2).collect(),
             values: vec![1].into(),
             ..sound.clone()
         },

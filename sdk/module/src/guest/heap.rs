@@ -19,6 +19,7 @@ const SMALLEST_BLOCK_BYTES: usize = 16;
 static HEAP: Heap = Heap {
     top: Cell::new(0),
     end: Cell::new(0),
+    is_prepared: Cell::new(false),
     free: [const { Cell::new(ptr::null_mut()) }; usize::BITS as usize],
 };
 
@@ -26,6 +27,7 @@ struct Heap {
     /// From here to `end` has never been handed out.
     top: Cell<usize>,
     end: Cell<usize>,
+    is_prepared: Cell<bool>,
     /// For each power of two, the last block freed. It starts with a pointer to the one before.
     free: [Cell<*mut u8>; usize::BITS as usize],
 }
@@ -35,6 +37,7 @@ unsafe impl Sync for Heap {}
 
 pub(super) fn reserve() {
     HEAP.grow(RESERVE_BYTES);
+    HEAP.is_prepared.set(true);
 }
 
 fn block_bytes(size: usize) -> usize {
@@ -60,6 +63,11 @@ impl Heap {
     /// The host ends the call if it will not give this much.
     #[cold]
     fn grow(&self, bytes: usize) {
+        // Declared memory is added by the host, after the module has been prepared.
+        let present = wasm32::memory_size(0) * PAGE_BYTES;
+        if self.is_prepared.get() && present - self.top.get() >= bytes {
+            return self.end.set(present);
+        }
         let pages = bytes.div_ceil(PAGE_BYTES);
         let start = wasm32::memory_grow(0, pages) * PAGE_BYTES;
         if start != self.end.get() {

@@ -25,6 +25,7 @@ impl Registry {
             match *declaration {
                 Declaration::Table(table) => tables.push(table),
                 Declaration::Reducer(reducer) => reducers.push(reducer),
+                Declaration::Precomputed(compute) => compute(),
                 Declaration::Errors(..) => {}
             }
         }
@@ -51,7 +52,7 @@ impl Registry {
                 Declaration::Errors(name, variants) => {
                     Some((name.into(), variants.iter().map(|&it| it.into()).collect()))
                 }
-                Declaration::Table(_) | Declaration::Reducer(_) => None,
+                _ => None,
             });
         declared.collect()
     }

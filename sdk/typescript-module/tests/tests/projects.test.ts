@@ -153,3 +153,32 @@ test("libraries from npm run", async () => {
     '{"ore":5}false',
   );
 });
+
+test("static data may fill the memory that `package.json` declares", async () => {
+  const game = { height: reducer({ returns: t.u8, run: () => 0 }) };
+  const folder = project(`const heights = new Uint8Array(60e6).fill(7);
+    export const height = reducer({ returns: t.u8, run: () => heights[59e6]++ });`);
+  const declare = (reprise: object) =>
+    writeFileSync(join(folder, "package.json"), `\ufeff${JSON.stringify({ reprise })}`);
+
+  await assert.rejects(TestWorld.start(game, project("new Uint8Array(60e6);")), /`memory_mib`/);
+  declare({ memory_mib: 80, prepare_ms: 400 });
+  const world = await TestWorld.start(game, folder);
+
+  assert.equal(await world.call(OWNER, game.height), 7);
+  assert.equal(await world.call(OWNER, game.height), 7);
+});
+
+test("a table may have 256 columns", async () => {
+  const game = { last: reducer({ returns: t.u32, run: () => 0 }) };
+  const folder = project(`const all = (value) => Object.fromEntries(
+      Array.from({ length: 256 }, (_, place) => ["c" + place, value(place)]));
+    const wide = table("wide", { columns: all(() => t.u32), key: "c254", indexes: { last: "c255" } });
+    export const init = onInit(() => { wide.insert(all((it) => it)); });
+    export const last = reducer({ returns: t.u32, run() {
+      wide.update({ ...wide.get(254), c255: 9 });
+      return wide.get(254).c255 + wide.get(254).c100;
+    } });`);
+
+  assert.equal(await (await TestWorld.start(game, folder)).call(OWNER, game.last), 109);
+});

@@ -11,6 +11,7 @@ mod guests;
 mod hidden;
 mod holding;
 mod importing;
+mod large_modules;
 mod modules;
 mod reads;
 mod receipts;

@@ -36,7 +36,7 @@ fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow(
 
     for (module, excess) in [
         (hungry_module(), "of memory"),
-        (slow_module(24, 40_000), "of processor time"),
+        (slow_module(24, 40_000), "too many branches"),
     ] {
         let response = ask(
             &stage,

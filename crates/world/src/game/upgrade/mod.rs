@@ -76,6 +76,11 @@ impl Candidate {
         }
     }
 
+    /// How long a busy copy may need to compile it.
+    pub fn time_to_compile(&self) -> std::time::Duration {
+        reprise_types::limits::time_to_compile(self.wasm.len())
+    }
+
     /// Compiles it ahead of need. What comes back keeps it compiled; if it is unfit, the world will
     /// find that out for itself.
     pub fn compile(&self, runtime: &Runtime) -> impl Send + use<> {

@@ -1,0 +1,105 @@
+//! A module with static data, declared memory and a table of 256 columns.
+
+use reprise_builder::bundled_module;
+use reprise_types::{Data, Field, Malformed, Reader, Schema, Table, TableKind, Type, Visibility};
+use serde_json::json;
+
+use super::{ask, module_with, tenant};
+use crate::rig::{Player, Stage, assert_says, output};
+
+#[test]
+fn static_data_costs_a_call_nothing_and_declared_memory_is_within_a_tokens_quota() {
+    let stage = Stage::with("almanac");
+
+    assert_eq!(stage.run("prime", json!({"place": 999_999})), 15_485_863);
+    stage.run("borrow", json!({"mebibytes": 8}));
+    assert_says(
+        stage.attempt("borrow", json!({"mebibytes": 64})).body,
+        "96 MiB",
+    );
+
+    let token = tenant(&stage, "studio", &["--worlds=t-*", "--quota-mb=50"]);
+    let refusal = ask(
+        &stage,
+        &token,
+        "POST worlds/t-1/publish",
+        &bundled_module("almanac").unwrap(),
+    );
+    assert_says(refusal.body, "lower `memory_mib`");
+}
+
+#[test]
+fn the_last_of_256_columns_is_written_queried_and_watched_like_the_first() {
+    let stage = Stage::with("almanac");
+    let write = |sql: &str| stage.sql(0, "almanac", sql).unwrap().success().unwrap();
+    for id in 1..=3 {
+        stage.run("begin_season", json!({"id": id, "tide": 5}));
+    }
+    let player = Player::starting_at(&stage, 1);
+    player.watch(&["SELECT * FROM season WHERE d200 = 5"]);
+
+    write("UPDATE season SET d200 = 6 WHERE id = 1");
+    write("UPDATE season SET d65 = 7 WHERE id = 2");
+    let import = stage.post(
+        0,
+        "import/season?columns=d255",
+        &stage.token,
+        br#"{"id": 3, "d255": 8}"#,
+    );
+    import.success().unwrap();
+    player.catch_up();
+
+    let seen = player.sees::<Season>("season");
+    let seen = seen
+        .iter()
+        .map(|it| [0, 1, 65, 255].map(|place| it.0[place]));
+    assert_eq!(Vec::from_iter(seen), [[2, 5, 7, 5], [3, 5, 5, 8]]);
+    assert_eq!(
+        stage.rows("SELECT id, d191 FROM season WHERE d255 = 8"),
+        json!([[3, 5]])
+    );
+}
+
+struct Season(Vec<u32>);
+
+impl Data for Season {
+    fn ty() -> Type {
+        unreachable!("it is only unpacked")
+    }
+
+    fn pack(&self, _: &mut Vec<u8>) {
+        unreachable!("it is only unpacked")
+    }
+
+    fn unpack(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let columns = (0..256).map(|_| u32::unpack(reader));
+        Ok(Self(columns.collect::<Result<_, _>>()?))
+    }
+}
+
+#[test]
+fn build_refuses_a_table_of_257_columns() {
+    let wide = Table {
+        name: "wide".into(),
+        kind: TableKind::Events,
+        visibility: Visibility::Public,
+        columns: (0..257)
+            .map(|it| Field::new(&format!("c{it}"), Type::U8))
+            .collect(),
+        indexes: Vec::new(),
+        auto_increment: None,
+    };
+    let (tables, reducers) = (vec![wide], Vec::new());
+    let folder = tempfile::TempDir::new().unwrap();
+    let [given, out] = ["in.wasm", "out.wasm"].map(|it| folder.path().join(it));
+    std::fs::write(&given, module_with(&Schema { tables, reducers }, "")).unwrap();
+
+    let mut build = std::process::Command::new(env!("CARGO_BIN_EXE_reprise"));
+    let said = output(build.arg("build").arg(given).arg("--out").arg(&out));
+
+    assert_says(
+        said.unwrap_err(),
+        "`wide`: it needs between 1 and 256 columns",
+    );
+    assert!(!out.exists());
+}

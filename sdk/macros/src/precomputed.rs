@@ -1,0 +1,31 @@
+//! Expands `#[precomputed]`: makes a static lazy, and has it computed while the module is prepared.
+
+use proc_macro2::TokenStream;
+use quote::quote;
+use syn::{Error, ItemStatic, StaticMutability};
+
+use crate::internal;
+
+pub(crate) fn expand(options: &TokenStream, item: &ItemStatic) -> TokenStream {
+    let ItemStatic {
+        attrs,
+        vis,
+        ident,
+        ty,
+        expr,
+        mutability,
+        ..
+    } = item;
+    if !options.is_empty() || !matches!(mutability, StaticMutability::None) {
+        let message = "`#[precomputed]` has no options, and takes a `static` that is not `mut`";
+        return Error::new(ident.span(), message).into_compile_error();
+    }
+    let internal = internal();
+    quote! {
+        #(#attrs)*
+        #vis static #ident: ::std::sync::LazyLock<#ty> = ::std::sync::LazyLock::new(|| #expr);
+        #internal::inventory::submit!(#internal::Declaration::Precomputed(|| {
+            ::std::sync::LazyLock::force(&#ident);
+        }));
+    }
+}
