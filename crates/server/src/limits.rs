@@ -199,7 +199,7 @@ pub(crate) const PINNED_THREADS_DIVISOR: usize = 2;
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// One address or token reads on at most one in this many of them.
 pub(crate) const READER_THREADS_DIVISOR: usize = 2;
-/// The threads of the process that compiles a module.
+/// The threads of the process that compiles a module. A large one has one for each MiB, on up to half the cores.
 pub(crate) const COMPILER_THREADS: usize = 4;
 /// Their processor time in all, for a module that is offered, beside what its size allows. No honest module
 /// comes near it, and passing it is no verdict on the module.

@@ -40,6 +40,7 @@ pub struct SnapshotOptions {
     /// About how much a step compresses, writes and syncs.
     pub step_bytes: usize,
     /// The size of a shard before compression: the unit of rewriting, and of parallel loading.
+    /// Each job that reads one holds it whole.
     pub shard_bytes: usize,
 }
 
@@ -47,7 +48,7 @@ impl Default for SnapshotOptions {
     fn default() -> Self {
         Self {
             step_bytes: 4 << 20,
-            shard_bytes: 32 << 20,
+            shard_bytes: 8 << 20,
         }
     }
 }

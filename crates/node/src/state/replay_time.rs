@@ -57,12 +57,19 @@ impl ReplayTime {
         snapshot: LogIndex,
         snapshot_bytes: u64,
     ) -> Duration {
-        let mut between = self
-            .0
-            .iter()
-            .filter(|it| (held..=snapshot).contains(&it.index));
-        let ends = between.next().zip(between.next_back());
-        let replay = ends.map_or(Duration::ZERO, |(first, last)| first.time_to_reach(*last));
+        let pairs = self.0.iter().zip(self.0.iter().skip(1));
+        let parts = pairs.map(|(first, last)| {
+            let missed = last
+                .index
+                .min(snapshot)
+                .0
+                .saturating_sub(first.index.max(held).0);
+            let entries = last.index.0.saturating_sub(first.index.0).max(1);
+            first
+                .time_to_reach(*last)
+                .mul_f64(missed as f64 / entries as f64)
+        });
+        let replay: Duration = parts.sum();
         replay.saturating_sub(Duration::from_secs(
             snapshot_bytes / SNAPSHOT_FETCH_BYTES_PER_S,
         ))
@@ -108,7 +115,7 @@ mod tests {
 
         assert_eq!(
             [saved(5, 4), saved(5, 100), saved(55, 4), saved(70, 4)],
-            [46, 0, 0, 0]
+            [51, 0, 1, 0]
         );
     }
 }

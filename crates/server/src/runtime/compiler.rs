@@ -188,7 +188,12 @@ pub fn compile_for_parent() -> Result<()> {
     };
     confine(source, &wasm)?;
 
-    let count = if is_told(SERIAL) { 1 } else { COMPILER_THREADS };
+    let count = match is_told(SERIAL) {
+        true => 1,
+        false => (thread::available_parallelism().map_or(0, usize::from) / 2)
+            .min(wasm.len() >> 20)
+            .max(COMPILER_THREADS),
+    };
     let threads = rayon::ThreadPoolBuilder::new().num_threads(count);
     threads.build_global()?;
     let compile = move || Runtime::new(Compilation::Parallel)?.compile(&wasm);

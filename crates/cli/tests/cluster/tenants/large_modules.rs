@@ -5,7 +5,7 @@ use reprise_types::{Data, Field, Malformed, Reader, Schema, Table, TableKind, Ty
 use serde_json::json;
 
 use super::{ask, module_with, tenant};
-use crate::rig::{Player, Stage, assert_says, output};
+use crate::rig::{Player, Stage, assert_says, output, wait_until};
 
 #[test]
 fn static_data_costs_a_call_nothing_and_declared_memory_is_within_a_tokens_quota() {
@@ -31,7 +31,12 @@ fn static_data_costs_a_call_nothing_and_declared_memory_is_within_a_tokens_quota
 #[test]
 fn the_last_of_256_columns_is_written_queried_and_watched_like_the_first() {
     let stage = Stage::with("almanac");
-    let write = |sql: &str| stage.sql(0, "almanac", sql).unwrap().success().unwrap();
+    let write = |sql: &str| {
+        stage
+            .insist([0], |node| stage.sql(node, "almanac", sql))
+            .success()
+            .unwrap()
+    };
     for id in 1..=3 {
         stage.run("begin_season", json!({"id": id, "tide": 5}));
     }
@@ -47,13 +52,14 @@ fn the_last_of_256_columns_is_written_queried_and_watched_like_the_first() {
         br#"{"id": 3, "d255": 8}"#,
     );
     import.success().unwrap();
-    player.catch_up();
 
-    let seen = player.sees::<Season>("season");
-    let seen = seen
-        .iter()
-        .map(|it| [0, 1, 65, 255].map(|place| it.0[place]));
-    assert_eq!(Vec::from_iter(seen), [[2, 5, 7, 5], [3, 5, 5, 8]]);
+    wait_until("the player to see all three", || {
+        let seen = player.sees::<Season>("season");
+        let seen = seen
+            .iter()
+            .map(|it| [0, 1, 65, 255].map(|place| it.0[place]));
+        seen.eq([[2, 5, 7, 5], [3, 5, 5, 8]])
+    });
     assert_eq!(
         stage.rows("SELECT id, d191 FROM season WHERE d255 = 8"),
         json!([[3, 5]])
