@@ -2,7 +2,8 @@
 //!
 //! The sign of overload is how long entries wait for the executor, a view actor and this gateway,
 //! after they are committed. That leaves out elections, the network and the disks, whose delays refusing
-//! calls would not cure. Only a wait that stays long counts, since a burst drains by itself.
+//! calls would not cure. Only a wait that stays long counts, since a burst drains by itself. The calls that a
+//! stall of the log has saved up may take longer to drain, so they are given longer.
 //!
 //! The gateway then keeps as many calls in flight as it has lately seen answered in the time that
 //! one should take (Little's law). The world stays busy, and its queue stays short.
@@ -13,7 +14,7 @@ use reprise_actor::Tuning;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{PROMPT_DIVISOR, QUEUE_TIMEOUT_DELAYS};
+use crate::limits::{MAX_STALL_DRAIN, PROMPT_DIVISOR, QUEUE_TIMEOUT_DELAYS, STALL_DRAIN_FACTOR};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -21,6 +22,10 @@ pub(super) struct Admission {
     wait: Duration,
     /// Since when every wait has been too long.
     slow_since: Option<Moment>,
+    /// When the latest entries were committed, and how long that was after those before.
+    committed: (Moment, Duration),
+    /// Until when a long wait is put down to a stall of the log.
+    excused_until: Moment,
     /// While calls are being limited, when that ends unless there is more cause for it.
     limited_until: Option<Moment>,
     period: Period,
@@ -49,12 +54,15 @@ impl Admission {
     /// Entries that were committed at `since` have reached this gateway.
     pub(super) fn on_advance(&mut self, since: Moment, tuning: &Tuning, now: Moment) {
         self.wait = now.since(since);
+        if since > self.committed.0 {
+            self.committed = (since, since.since(self.committed.0));
+        }
         let is_slow = self.wait > tuning.queue_delay;
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
 
         if self
             .slow_since
-            .is_some_and(|since| now >= since + timeout(tuning))
+            .is_some_and(|since| now >= since.max(self.excused_until) + timeout(tuning))
         {
             self.limited_until = Some(now + timeout(tuning));
         }
@@ -65,7 +73,15 @@ impl Admission {
     /// A call that the latest entries answer was admitted this long ago.
     pub(super) fn on_answer(&mut self, age: Duration) {
         self.period.answers += 1;
-        self.period.transit += age.saturating_sub(self.wait);
+        let transit = age.saturating_sub(self.wait);
+        self.period.transit += transit;
+
+        // Nothing was committed while this call was on its way, which no caller can bring about in a busy world.
+        let (committed_at, gap) = self.committed;
+        let excuse = (gap.min(transit) * STALL_DRAIN_FACTOR).min(MAX_STALL_DRAIN);
+        if self.slow_since.is_none_or(|it| it >= committed_at) {
+            self.excused_until = self.excused_until.max(committed_at + excuse);
+        }
     }
 
     /// Whether to admit a call whose sender has `own` of those that are in flight.
@@ -252,9 +268,8 @@ mod tests {
         assert_eq!(model.refusals(), 0);
     }
 
-    /// N95. 30,000 calls a second are 30 of these 100 at 10 µs each, and 37 at 12.3 µs.
+    /// 30,000 calls a second are 30 of these 100 at 10 µs each, and 37 at 12.3 µs.
     #[test]
-    #[should_panic = "calls were refused after the stall"]
     fn the_queue_that_a_stall_of_the_disks_leaves_causes_no_refusal() {
         let mut model = Model::new(5);
         model.play(1000, 37, 0);
@@ -267,7 +282,7 @@ mod tests {
         assert!(model.refusals() == 0, "calls were refused after the stall");
     }
 
-    /// Each burst drains just as what a stall leaves does, so a fix of N95 must tell them apart.
+    /// Each burst drains just as what a stall leaves does.
     #[test]
     fn a_flood_that_comes_in_bursts_does_not_keep_the_world_late() {
         let mut model = Model::new(5);

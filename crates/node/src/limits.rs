@@ -46,10 +46,6 @@ pub(crate) const LEAST_SWAMPING_ENTRIES: u64 = 256;
 /// Reads that wait for a primary. More are dropped, and time out.
 pub(crate) const MAX_WAITING_READS: usize = 1 << 16;
 
-/// A call that takes this long costs as much again for the waiting that it causes.
-pub(crate) const LONG_CALL: Duration = Duration::from_micros(400);
-/// A call that uses up its budget achieves nothing, and costs this many times as much.
-pub(crate) const EXHAUSTED_COST_FACTOR: u32 = 4;
 /// A call is never charged for more than this many times its metered work.
 pub(crate) const MAX_TIME_OVER_METERED: u32 = 100;
 /// What each byte of arguments costs, beyond the first few. It comes to 5 MB a second.
@@ -57,25 +53,27 @@ pub(crate) const BYTE_COST: Duration = Duration::from_nanos(200);
 pub(crate) const FREE_BYTES: usize = 128;
 /// What an encoded call is taken to have beside its arguments. [`WAITING_CALL_BYTES`] covers it.
 pub(crate) const CALL_ENVELOPE_BYTES: usize = 96;
-/// It takes this many accounts in a row to show that a reducer is usually as costly as this...
-pub(crate) const LEAST_COST_SAMPLES: usize = 3;
-pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
-/// ...and each further one, up to this many, can show four times as much.
-pub(crate) const COST_SAMPLES: usize = 9;
-/// The most that a reducer's usual cost is taken to be, in `Tuning::max_queue_wait`.
-pub(crate) const MAX_USUAL_QUEUE_WAITS: u32 = 2;
-/// The most that a call which uses up its budget costs an account that has not lately done so, in the same unit.
-pub(crate) const MAX_FIRST_LOOP_QUEUE_WAITS: u32 = 4;
-/// One who has looped before pays this many times the cost for each other reducer that loops. It is more
-/// than one so as to make up for everyone's first time, which has no surcharge.
-pub(crate) const LOOPING_SURCHARGE: u32 = 2;
-/// A debt also shrinks by one part in this many of the time that passes.
-pub(crate) const DEBT_RELIEF_DIVISOR: u32 = 50;
-/// The credit that a reducer's queue can spend at once.
-pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
-/// In a queue that is refusing calls, the longest that one may save up while its caller's next waits.
-/// An account whose price rises by more than this must take a new place.
-pub(crate) const MAX_HOLD_UP: Duration = Duration::from_millis(5);
+/// A call's bytes decide its turn if they cost this many times what its time does.
+pub(crate) const BULKY_CALL_FACTOR: u32 = 4;
+/// A reducer is expected to take the least that it took for this many of its latest callers.
+pub(crate) const COST_SAMPLES: usize = 3;
+/// A light user's call that is expected to take no longer than this never waits for a turn.
+pub(crate) const CHEAP_CALL: Duration = Duration::from_micros(100);
+/// Any other is logged only once it would find no more than this much work ahead of it.
+pub(crate) const MAX_COSTLY_BACKLOG: Duration = Duration::from_millis(1);
+/// A call that takes this much longer than twice its estimate halves its account's window.
+pub(crate) const SURPRISING_TIME: Duration = Duration::from_micros(500);
+/// A call that takes over this many times its budget counts as a loop, even if it ends.
+pub(crate) const MAX_TIME_OVER_BUDGET: u32 = 10;
+/// A reducer is taken to loop for an account once it has so many times in a row.
+pub(crate) const LOOPS_IN_A_ROW: u32 = 3;
+/// A reducer is taken to loop for everyone once it has for this many accounts in a row.
+pub(crate) const LOOPING_ACCOUNTS: usize = 9;
+/// After a suspect's call has looped, its quarantine is paused for this many times as long.
+pub(crate) const SHORT_LOOP_PAUSE_FACTOR: u32 = 20;
+pub(crate) const LONG_LOOP_PAUSE_FACTOR: u32 = 200;
+/// The longest pause of a reducer that loops for everyone, in `Tuning::max_queue_wait`.
+pub(crate) const MAX_SHARED_PAUSE_QUEUE_WAITS: u32 = 2;
 /// While the executor is further behind than this, accounts whose use is not light are held back...
 pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);
 pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);
@@ -85,14 +83,10 @@ pub(crate) const BACK_OFF_DIVISOR: u32 = 8;
 pub(crate) const MAX_WINDOW_US: u32 = 128_000;
 pub(crate) const MAX_ISSUED_TOKEN_WINDOW_US: u32 = 1_024_000;
 pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
-/// After a call that costs this much, its account has one in flight at a time, and earns more anew.
-pub(crate) const COSTLY_CALL: Duration = Duration::from_millis(2);
-/// Use and debts halve in this many of `Tuning::max_queue_wait`, which is also the largest debt.
+/// Use halves in this many of `Tuning::max_queue_wait`, which is also the longest pause and suspicion.
 pub(crate) const HALF_LIFE_QUEUE_WAITS: u32 = 10;
 /// An account that has made no call for so many half-lives is dropped.
 pub(crate) const IDLE_HALF_LIVES: u32 = 10;
-/// A call is refused for a long wait only if work accounts for one part in this many of that time.
-pub(crate) const LATE_WORK_DIVISOR: u32 = 2;
 /// How often in one `Tuning::max_queue_wait` calls that have waited too long are looked for.
 pub(crate) const SWEEPS_PER_QUEUE_WAIT: u32 = 4;
 /// Timers may fill the thread up to this share, with what calls leave over...

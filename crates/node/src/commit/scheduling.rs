@@ -50,7 +50,7 @@ impl Scheduling {
             _ => self.scheduler.recognise(payer, now),
         };
         if matches!(proposal.input, Input::Attach(_)) {
-            self.scheduler.note_arrival(&payer, now);
+            return self.scheduler.add_arrival(proposal, payer, bytes, now);
         }
         self.scheduler.add(proposal, payer, bytes, now)
     }
@@ -62,7 +62,8 @@ impl Scheduling {
         context: &mut Context<'_>,
     ) {
         let now = context.now();
-        if let Some(alarm) = self.scheduler.poll(is_thread_behind(delivery, now), now) {
+        let lag = now.since(delivery.behind_since().unwrap_or(now));
+        if let Some(alarm) = self.scheduler.poll(lag, now) {
             context.wake_after(alarm.since(now));
         }
         ready.extend(self.scheduler.decisions().map(|decision| match decision {
@@ -114,19 +115,19 @@ impl Scheduling {
         let mut timings = progress.timings.iter().peekable();
         while let Some((at, grant)) = self.logged.pop_front_if(|(at, _)| at.0 <= progress.index) {
             while let Some(other) = timings.next_if(|it| it.0 < at) {
-                self.scheduler.note_work(other.1);
+                self.scheduler.note_work(other.1, now);
             }
             let timing = timings.next_if(|it| it.0 == at).map(|it| it.1);
             self.scheduler.settle(grant, timing, now);
         }
-        timings.for_each(|other| self.scheduler.note_work(other.1));
+        timings.for_each(|other| self.scheduler.note_work(other.1, now));
         for &(player, timing) in &progress.departures {
             self.scheduler.charge_departure(player, timing, now);
         }
         if std::mem::replace(&mut self.catalog_version, progress.catalog_version)
             != progress.catalog_version
         {
-            self.scheduler.forgive();
+            self.scheduler.forgive(now);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One payer: its waiting calls, what it has lately used, and what it still owes.
+//! One payer: its waiting calls, what it has lately used, and where its calls have looped.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,39 +8,53 @@ use reprise_actor::limits::SMALL_CALL_BYTES;
 use reprise_types::{Identity, Moment};
 
 use super::Reducer;
-use super::cost::{self, Cost};
-use super::queue::Place;
+use super::cost::{self, Estimate, Waste};
+use super::queue::{Lane, Place};
+use super::reducers::Reducers;
 use crate::limits::{
-    COSTLY_CALL, DEBT_RELIEF_DIVISOR, IDLE_HALF_LIVES, LATE_WORK_DIVISOR, MAX_ACCOUNT_BYTES,
-    MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US, MAX_WINDOW_US, WAITING_CALL_BYTES,
+    BULKY_CALL_FACTOR, CHEAP_CALL, IDLE_HALF_LIVES, LIGHT_USE, LOOPS_IN_A_ROW, MAX_ACCOUNT_BYTES,
+    MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US, MAX_WINDOW_US, SURPRISING_TIME,
+    WAITING_CALL_BYTES,
 };
 
 pub(super) struct Account<T> {
     waiting: VecDeque<Waiting<T>>,
     waiting_bytes: usize,
     /// Where the first of those stands, unless the window holds it back.
-    place: Option<(Reducer, Place)>,
+    place: Option<(Lane, Place)>,
     /// The work that queues have done while it had a place in them, in all...
     waited_for: Duration,
     /// ...as of when its present queue had done this much.
     queue_work: Duration,
-    /// Time and bytes. This and the debts halve as they age.
+    /// Time and bytes. It halves as it ages.
     used: Duration,
-    /// What its calls to each reducer cost beyond their prices.
-    debts: Vec<(Reducer, Duration)>,
-    /// What its departures that looped have cost since its last arrival.
-    departures: Duration,
-    /// Until when it counts among those whose calls use up their budgets.
-    looping_until: Moment,
-    /// What that adds to the price of its first call.
-    surcharge: Duration,
+    /// The reducer of its last call that was not cheap, and what its last call to that one took.
+    costly: Option<(Reducer, Duration)>,
+    suspicions: Vec<Suspicion>,
+    /// When the pauses for its departures that looped will be over.
+    pub(super) departures_paid_at: Moment,
     aged_at: Moment,
-    relieved_at: Moment,
     in_flight: usize,
     in_flight_us: u32,
-    /// A call cannot be stopped once it is logged. So the budgets in flight are bounded by this,
-    /// which grows with each cheap call and starts again after a costly one.
+    /// A call cannot be stopped once it is logged. So the budgets in flight are bounded by this, which grows
+    /// with each call that takes about as long as was expected.
     window_us: u32,
+}
+
+/// A reducer in which an account's calls have lately been wasted.
+struct Suspicion {
+    reducer: Reducer,
+    until: Moment,
+    /// The worst of those calls. Any call that ends within its budget makes up for those that did not.
+    waste: Waste,
+    count: u32,
+}
+
+impl Suspicion {
+    /// Using up a budget once or twice may be an accident.
+    fn is_confirmed(&self) -> bool {
+        self.count >= LOOPS_IN_A_ROW || self.waste == Waste::Ungranted
+    }
 }
 
 pub(super) struct Waiting<T> {
@@ -67,12 +81,10 @@ impl<T: PartialEq> Account<T> {
             waited_for: Duration::ZERO,
             queue_work: Duration::ZERO,
             used: Duration::ZERO,
-            debts: Vec::new(),
-            departures: Duration::ZERO,
-            looping_until: now,
-            surcharge: Duration::ZERO,
+            costly: None,
+            suspicions: Vec::new(),
+            departures_paid_at: now,
             aged_at: now,
-            relieved_at: now,
             in_flight: 0,
             in_flight_us: 0,
             window_us: 0,
@@ -80,14 +92,9 @@ impl<T: PartialEq> Account<T> {
     }
 
     pub(super) fn age(&mut self, half_life: Duration, now: Moment) {
-        let relief = now.since(std::mem::replace(&mut self.relieved_at, now)) / DEBT_RELIEF_DIVISOR;
-        (self.debts.iter_mut()).for_each(|(_, debt)| *debt = debt.saturating_sub(relief));
-        self.departures = self.departures.saturating_sub(relief);
         while now >= self.aged_at + half_life {
             self.aged_at = self.aged_at + half_life;
             self.used /= 2;
-            self.departures /= 2;
-            self.debts.iter_mut().for_each(|(_, debt)| *debt /= 2);
         }
     }
 
@@ -97,35 +104,45 @@ impl<T: PartialEq> Account<T> {
     }
 
     pub(super) fn forgive(&mut self) {
-        self.debts.clear();
-        (self.departures, self.looping_until, self.surcharge) = Default::default();
+        self.suspicions.clear();
+        (self.departures_paid_at, self.costly) = Default::default();
     }
 
-    pub(super) fn note_looping(&mut self, until: Moment) {
-        self.looping_until = until;
+    /// Whether its next call to this reducer is likely to be wasted.
+    pub(super) fn is_suspect(&self, reducer: Reducer, now: Moment) -> bool {
+        let mut suspicions = self.suspicions.iter();
+        suspicions.any(|it| it.reducer == reducer && now < it.until && it.is_confirmed())
     }
 
-    pub(super) fn has_looped(&self, now: Moment) -> bool {
-        now < self.looping_until
+    pub(super) fn note_waste(&mut self, reducer: Reducer, waste: Waste, until: Moment) {
+        self.window_us = 0;
+        let earlier = self
+            .suspicions
+            .extract_if(.., |it| it.reducer == reducer)
+            .next();
+        self.suspicions.push(Suspicion {
+            reducer,
+            until,
+            count: earlier.as_ref().map_or(1, |it| it.count.saturating_add(1)),
+            waste: earlier
+                .filter(|_| waste == Waste::Exhausted)
+                .map_or(waste, |it| it.waste),
+        });
     }
 
-    pub(super) fn set_surcharge(&mut self, surcharge: Duration) {
-        self.surcharge = surcharge;
+    /// A call has run, and was not wasted.
+    pub(super) fn note_run(&mut self, reducer: Reducer, time: Duration, now: Moment) {
+        let is_cleared = |it: &Suspicion| it.waste == Waste::Exhausted || now >= it.until;
+        self.suspicions
+            .retain(|it| it.reducer != reducer || !is_cleared(it));
+        if time > CHEAP_CALL || self.costly.is_some_and(|it| it.0 == reducer) {
+            self.costly = Some((reducer, time));
+        }
     }
 
     /// Whether any of this player's calls is waiting.
     pub(super) fn holds(&self, player: Identity) -> bool {
         (self.waiting.iter().rev()).any(|it| it.payer.caller == player)
-    }
-
-    pub(super) fn owe_for_departure(&mut self, cost: Duration, most_debt: Duration) {
-        self.departures = most_debt.min(self.departures + cost);
-    }
-
-    /// Makes that a debt to the reducer that arrivals run, if they run any.
-    pub(super) fn bill_departures(&mut self, reducer: Reducer, most_debt: Duration) {
-        let owed = std::mem::take(&mut self.departures);
-        self.owe(reducer, owed, most_debt);
     }
 
     /// When the scheduler is full, there is still room for one small call from each account.
@@ -151,20 +168,10 @@ impl<T: PartialEq> Account<T> {
     pub(super) fn pop(&mut self) -> Waiting<T> {
         let waiting = self.waiting.pop_front().expect("it had a place");
         self.waiting_bytes -= waiting.size();
-        self.surcharge = Duration::ZERO;
         waiting
     }
 
-    /// What its first call costs beyond the usual for that reducer.
-    pub(super) fn extra_price(&self) -> Duration {
-        self.first().map_or(Duration::ZERO, |first| {
-            let debt = self.debts.iter().find(|it| it.0 == first.payer.reducer);
-            let owed = debt.map_or(Duration::ZERO, |it| it.1) + self.surcharge;
-            owed + cost::of_bytes(first.bytes, &first.payer)
-        })
-    }
-
-    pub(super) fn place(&self) -> Option<(Reducer, Place)> {
+    pub(super) fn place(&self) -> Option<(Lane, Place)> {
         self.place
     }
 
@@ -177,17 +184,15 @@ impl<T: PartialEq> Account<T> {
         self.waited_for
     }
 
-    /// Whether its first call has waited too long, and for work. A wait for the log or for a stalled
+    /// Whether its first call has waited for too much work. A wait for the log or for a stalled
     /// machine is no one's fault, and refusing calls would not shorten it.
-    pub(super) fn is_late(&self, max_wait: Duration, now: Moment) -> bool {
-        self.first().is_some_and(|first| {
-            now > first.since + max_wait
-                && self.waited_for > first.waited_before + max_wait / LATE_WORK_DIVISOR
-        })
+    pub(super) fn is_late(&self, max_wait: Duration) -> bool {
+        self.first()
+            .is_some_and(|it| self.waited_for > it.waited_before + max_wait)
     }
 
     /// Its first call stands in a queue that has so far done `queue_work`.
-    pub(super) fn take_place(&mut self, place: (Reducer, Place), queue_work: Duration) {
+    pub(super) fn take_place(&mut self, place: (Lane, Place), queue_work: Duration) {
         (self.place, self.queue_work) = (Some(place), queue_work);
     }
 
@@ -196,59 +201,80 @@ impl<T: PartialEq> Account<T> {
         self.place = None;
     }
 
-    /// Where its first call would stand, if the window allows.
-    pub(super) fn next_place(&self) -> Option<(Reducer, Place)> {
+    /// Nothing is known of a reducer that no one has tried, so no window has been earned for it.
+    pub(super) fn has_window(&self, payer: &Payer, reducers: &Reducers) -> bool {
+        let is_tried = || reducers.usual_time(payer.reducer).is_some();
+        self.in_flight_us == 0 || (self.in_flight_us <= self.window_us && is_tried())
+    }
+
+    pub(super) fn estimate(
+        &self,
+        payer: &Payer,
+        bytes: usize,
+        reducers: &Reducers,
+        now: Moment,
+    ) -> Estimate {
+        let (reducer, is_owner) = (payer.reducer, payer.caller == Identity::OWNER);
+        let budget = || Duration::from_micros(payer.budget_us.into());
+        let own = self
+            .costly
+            .filter(|it| it.0 == reducer)
+            .unwrap_or_default()
+            .1;
+        let time = reducers.usual_time(reducer).unwrap_or_else(budget).max(own);
+        let of_bytes = cost::of_bytes(bytes, payer);
+        let is_heavy = self.used + of_bytes > LIGHT_USE && !is_owner;
+        let lane = if self.is_suspect(reducer, now) || reducers.is_suspect(reducer, now) {
+            Lane::Quarantine(reducer)
+        } else if is_heavy && of_bytes > CHEAP_CALL.max(time * BULKY_CALL_FACTOR) {
+            Lane::Bytes
+        } else {
+            Lane::Thread
+        };
+        let is_free = lane == Lane::Thread && (is_owner || (time <= CHEAP_CALL && !is_heavy));
+        Estimate {
+            time,
+            lane,
+            is_heavy,
+            is_free,
+        }
+    }
+
+    /// What its first call would cost and where it would stand, if the window allows.
+    pub(super) fn next(&self, reducers: &Reducers, now: Moment) -> Option<(Estimate, Place)> {
         let first = self
             .first()
-            .filter(|_| self.in_flight_us <= self.window_us)?;
-        let extra = self.extra_price();
+            .filter(|it| self.has_window(&it.payer, reducers))?;
+        let estimate = self.estimate(&first.payer, first.bytes, reducers, now);
         let place = Place {
-            rank: self.used + extra,
+            rank: self.used + estimate.time + cost::of_bytes(first.bytes, &first.payer),
             since: first.since,
             account: first.payer.share(),
-            extra,
         };
-        Some((first.payer.reducer, place))
+        Some((estimate, place))
     }
 
-    /// Takes the first call, whose price has been paid.
-    pub(super) fn admit(&mut self) -> Waiting<T> {
-        let waiting = self.pop();
-        self.debts.retain(|it| it.0 != waiting.payer.reducer);
-        self.used += cost::of_bytes(waiting.bytes, &waiting.payer);
+    pub(super) fn on_admitted(&mut self, payer: &Payer, bytes: usize) {
+        self.used += cost::of_bytes(bytes, payer);
         self.in_flight += 1;
-        self.in_flight_us += waiting.payer.budget_us;
-        waiting
+        self.in_flight_us += payer.budget_us;
     }
 
-    pub(super) fn on_settled(
-        &mut self,
-        payer: &Payer,
-        cost: Cost,
-        prepaid: Duration,
-        most_debt: Duration,
-    ) {
+    pub(super) fn on_settled(&mut self, payer: &Payer, time: Duration, estimate: &Estimate) {
         self.in_flight -= 1;
         self.in_flight_us -= payer.budget_us;
-        self.used += cost.time;
+        self.used += time;
 
         let most_us = match payer.caller {
             Identity::OWNER => MAX_OWNER_WINDOW_US,
             caller if caller.is_owner() => MAX_ISSUED_TOKEN_WINDOW_US,
             _ => MAX_WINDOW_US,
         };
-        self.window_us = match cost.total < COSTLY_CALL {
-            true => most_us.min(self.window_us + payer.budget_us),
-            false => 0,
+        let is_surprise =
+            time > estimate.time * 2 + SURPRISING_TIME && payer.caller != Identity::OWNER;
+        self.window_us = match is_surprise {
+            true => self.window_us / 2,
+            false => most_us.min(self.window_us + payer.budget_us),
         };
-
-        self.owe(payer.reducer, cost.total.saturating_sub(prepaid), most_debt);
-    }
-
-    fn owe(&mut self, reducer: Reducer, owed: Duration, most_debt: Duration) {
-        match self.debts.iter_mut().find(|it| it.0 == reducer) {
-            Some((_, debt)) => *debt = most_debt.min(*debt + owed),
-            None => self.debts.push((reducer, most_debt.min(owed))),
-        }
     }
 }

@@ -1,20 +1,46 @@
-//! What a call costs: its time on the thread, the waiting that this causes, and its bytes.
+//! What a call is expected to cost, and what it has cost.
 
 use std::time::Duration;
 
 use reprise_actor::{Payer, Timing};
-use reprise_types::Identity;
 
+use super::queue::Lane;
 use crate::limits::{
-    BYTE_COST, EXHAUSTED_COST_FACTOR, FREE_BYTES, LONG_CALL, MAX_TIME_OVER_METERED,
+    BYTE_COST, FREE_BYTES, LONG_LOOP_PAUSE_FACTOR, MAX_SCHEDULED_LAG, MAX_TIME_OVER_BUDGET,
+    MAX_TIME_OVER_METERED, SHORT_LOOP_PAUSE_FACTOR,
 };
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Cost {
+/// What is known of a call before it runs.
+#[derive(Clone, Copy)]
+pub(super) struct Estimate {
     /// On the thread.
     pub time: Duration,
-    /// With the waiting that it caused.
-    pub total: Duration,
+    pub lane: Lane,
+    /// Whether its account has lately used much of the thread.
+    pub is_heavy: bool,
+    /// Whether it is logged without waiting for a turn, however full the thread is.
+    pub is_free: bool,
+}
+
+/// How a call has taken time that no game needs to take.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Waste {
+    /// It used up its budget, and so achieved nothing. An honest call may do that now and then.
+    Exhausted,
+    /// It took far more than its reducer was granted, as some arithmetic does on some processors.
+    Ungranted,
+}
+
+impl Waste {
+    pub(super) fn of(timing: Timing, payer: &Payer) -> Option<Self> {
+        let time = time_taken(timing);
+        let most = || Duration::from_micros(payer.budget_us.into()) * MAX_TIME_OVER_BUDGET;
+        // What an administrator loads on purpose is the administrator's business.
+        if time > MAX_SCHEDULED_LAG && time > most() && !payer.caller.is_owner() {
+            return Some(Self::Ungranted);
+        }
+        timing.is_exhausted.then_some(Self::Exhausted)
+    }
 }
 
 pub(crate) fn time_taken(timing: Timing) -> Duration {
@@ -23,28 +49,12 @@ pub(crate) fn time_taken(timing: Timing) -> Duration {
     timing.elapsed.min(most)
 }
 
-/// Twice as long a call holds up twice as many others, each for twice as long. So the cost grows
-/// with the square of the time, and long calls get so small a share that few players meet one.
-pub(super) fn of_time(timing: Timing, payer: &Payer) -> Cost {
-    // What the owner loads on purpose is the owner's business.
-    if payer.caller == Identity::OWNER && !timing.is_exhausted {
-        return Cost::default();
-    }
-    let time = time_taken(timing);
-    // A tenant may keep its own players waiting, but the thread is not its own.
-    if payer.caller.is_owner() && !timing.is_exhausted {
-        return Cost { time, total: time };
-    }
-    let waiting_ns = time.as_nanos().pow(2) / LONG_CALL.as_nanos();
-    let waiting = Duration::from_nanos(waiting_ns.try_into().unwrap_or(u64::MAX));
-    let factor = if timing.is_exhausted {
-        EXHAUSTED_COST_FACTOR
-    } else {
-        1
-    };
-    Cost {
-        time,
-        total: (time + waiting) * factor,
+/// How long to keep suspects off the thread after a wasted call. Players notice a long one, so
+/// those must be so rare that few players meet one.
+pub(super) fn pause_after(timing: Timing) -> Duration {
+    match time_taken(timing).max(timing.metered) {
+        time if time <= MAX_SCHEDULED_LAG => time * SHORT_LOOP_PAUSE_FACTOR,
+        time => time * LONG_LOOP_PAUSE_FACTOR,
     }
 }
 

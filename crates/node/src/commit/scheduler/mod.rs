@@ -1,26 +1,24 @@
 //! Shares a world's thread among its callers, by the real time that their calls take.
 //!
-//! It chooses the order of inputs before they are logged, so it can use measurements that no two
-//! copies would agree on. It knows nothing of the log: calls go in, [`Decision`]s come out, and
-//! each admitted call's [`Timing`] comes back.
+//! A call goes straight to the log while the thread has time for it. Otherwise it waits, and the
+//! [`Account`] that has lately used least goes first. The log is given only a few milliseconds of such
+//! work ahead of the thread, so the cheap calls of light users, which never wait here, stay prompt. A call
+//! is refused only once the thread has done a *longest wait* of other work while it waited. Calls that
+//! keep looping, and floods of bytes, wait in [`Lane`]s of their own, which are much slower.
 //!
-//! A call has a *price* in time (see [`cost`]). Each reducer has a [`Queue`] that earns a second
-//! of credit each second, and lets in the call whose [`Account`] has used least once it can pay
-//! for it. A call's true cost is known only afterwards, so what its price missed is added to that
-//! account's next. Paying first is what keeps one caller's debt from delaying another. Those who
-//! would wait longer than the scheduler's *longest wait* are refused, from the back of the queue.
-//! Only work that is ahead of a call can have it refused, and never the passing of time alone.
-//!
-//! Timers are not refused, and belong to no caller, so each kind has a [`TimerShare`] instead.
+//! This orders inputs before they are logged, so it can use measurements that no two copies would agree on.
+//! It knows nothing of the log: calls go in, [`Decision`]s come out, and each admitted call's [`Timing`]
+//! comes back. Timers are not refused, and belong to no caller, so each kind has a [`TimerShare`] instead.
 
 mod account;
 mod cost;
 mod guests;
+mod pacer;
 mod queue;
+mod reducers;
 #[cfg(test)]
 mod tests;
 mod timers;
-mod usual_cost;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,13 +31,15 @@ use rustc_hash::FxHashMap;
 
 use self::account::{Account, Waiting};
 pub(crate) use self::cost::time_taken;
+use self::cost::{Estimate, Waste};
 use self::guests::Guests;
-use self::queue::{Place, Queue};
+use self::pacer::Pacer;
+use self::queue::{Lane, Place, Queue};
+use self::reducers::Reducers;
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    BACK_OFF_DIVISOR, HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, LIGHT_USE,
-    LOOPING_SURCHARGE, MAX_FIRST_LOOP_QUEUE_WAITS, MAX_HOLD_UP, MAX_SCHEDULED_BYTES,
-    MAX_SCHEDULED_LAG, MAX_USUAL_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
+    HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, MAX_SCHEDULED_BYTES,
+    MAX_SHARED_PAUSE_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -47,17 +47,16 @@ type Reducer = Option<ReducerId>;
 
 pub(crate) struct Scheduler<T> {
     max_wait: Duration,
+    /// An account's use halves in this time. A caller or a reducer that loops is suspected for as long.
+    half_life: Duration,
     accounts: FxHashMap<ShareId, Account<T>>,
     guests: Guests,
-    queues: BTreeMap<Reducer, Queue>,
-    /// The queues in which someone may be waiting.
-    busy: BTreeSet<Reducer>,
+    reducers: Reducers,
+    pacer: Pacer,
+    queues: BTreeMap<Lane, Queue>,
+    /// The lanes in which someone may be waiting.
+    busy: BTreeSet<Lane>,
     waiting_bytes: usize,
-    /// How long the thread is known to have run for since the last poll.
-    settled_time: Duration,
-    /// What heavy users may put in the log while the thread is behind: a little less than they have
-    /// had out of it. To stop them altogether would leave the thread idle for a whole commit.
-    heavy_allowance: Duration,
     decisions: Vec<Decision<T>>,
     sweep_at: Moment,
     forget_at: Moment,
@@ -74,9 +73,7 @@ pub(crate) enum Decision<T> {
 /// A call that has been admitted, and not yet timed.
 pub(crate) struct Grant {
     payer: Payer,
-    /// The part of its price that was a guess at its cost.
-    prepaid: Duration,
-    is_heavy: bool,
+    estimate: Estimate,
 }
 
 impl Grant {
@@ -89,13 +86,14 @@ impl<T: PartialEq> Scheduler<T> {
     pub(crate) fn new(max_wait: Duration) -> Self {
         Self {
             max_wait,
+            half_life: max_wait * HALF_LIFE_QUEUE_WAITS,
             accounts: FxHashMap::default(),
             guests: Guests::default(),
+            reducers: Reducers::default(),
+            pacer: Pacer::default(),
             queues: BTreeMap::new(),
             busy: BTreeSet::new(),
             waiting_bytes: 0,
-            settled_time: Duration::ZERO,
-            heavy_allowance: Duration::ZERO,
             decisions: Vec::new(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
@@ -108,8 +106,8 @@ impl<T: PartialEq> Scheduler<T> {
         if !payer.caller.is_guest() {
             return payer;
         }
-        let (memory, accounts) = (self.memory(), &self.accounts);
-        let is_waiting_in = |id| (accounts.get(&id)).is_some_and(|it| it.holds(payer.caller));
+        let (memory, accounts) = (self.half_life * IDLE_HALF_LIVES, &self.accounts);
+        let is_waiting_in = |id| accounts.get(&id).is_some_and(|it| it.holds(payer.caller));
         let has_passed = self.guests.note(&payer, memory, is_waiting_in, now);
         Payer {
             address: payer.address.filter(|_| !has_passed),
@@ -117,35 +115,45 @@ impl<T: PartialEq> Scheduler<T> {
         }
     }
 
-    /// `disconnect` has run for this player. It cannot be refused, so if it used up its budget, its cost is
-    /// added to the price of their next arrival. A guest may come back as another, so their address owes it too.
+    /// `disconnect` has run for this player. It cannot be refused, so if it looped, it counts against their
+    /// arrivals. A guest may come back as another, so it counts against their address too.
     ///
     /// One that is merely long is not charged: an honest crowd leaves together, and must be able to come back.
     pub(crate) fn charge_departure(&mut self, player: Identity, timing: Timing, now: Moment) {
         if !timing.is_exhausted || player == Identity::OWNER {
             return;
         }
-        let cost = cost::of_time(timing, &Payer::new(player, None));
-        let half_life = self.max_wait * HALF_LIFE_QUEUE_WAITS;
         let address = self.guests.address_of(player).map(ShareId::Address);
         for id in address.into_iter().chain([ShareId::Identity(player)]) {
             let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
-            account.age(half_life, now);
-            account.owe_for_departure(cost.total, half_life);
+            let paid_at = account.departures_paid_at.max(now) + cost::pause_after(timing);
+            account.departures_paid_at = paid_at.min(now + self.half_life);
         }
     }
 
-    /// The payer's next input is an arrival, which pays for the departures before it.
-    pub(crate) fn note_arrival(&mut self, payer: &Payer, now: Moment) {
-        let half_life = self.max_wait * HALF_LIFE_QUEUE_WAITS;
-        let id = payer.share();
-        if let Some(account) = self.accounts.get_mut(&id) {
-            account.age(half_life, now);
-            account.bill_departures(payer.reducer, half_life);
-            if self.vacate_if_dearer(id) {
-                self.enqueue(id, now);
-            }
+    /// Takes an input that opens or resumes a session, like [`add`](Self::add). It is refused while the pauses for
+    /// its account's departures come to over half of the most that they can.
+    pub(crate) fn add_arrival(
+        &mut self,
+        arrival: T,
+        payer: Payer,
+        bytes: usize,
+        now: Moment,
+    ) -> Option<T> {
+        let paid_at = self
+            .accounts
+            .get(&payer.share())
+            .map_or(now, |it| it.departures_paid_at);
+        let excess = paid_at.since(now + self.half_life / 2);
+        if excess.is_zero() {
+            return self.add(arrival, payer, bytes, now);
         }
+        self.decisions.push(Decision::Refuse(
+            arrival,
+            payer,
+            excess.max(LEAST_RETRY_AFTER),
+        ));
+        None
     }
 
     /// Takes a call with so many bytes of arguments. One that there is no room for is given back,
@@ -153,9 +161,22 @@ impl<T: PartialEq> Scheduler<T> {
     pub(crate) fn add(&mut self, call: T, payer: Payer, bytes: usize, now: Moment) -> Option<T> {
         let id = payer.share();
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
-        account.age(self.max_wait * HALF_LIFE_QUEUE_WAITS, now);
-        if let Some((reducer, _)) = account.place() {
-            account.note_work(self.queues[&reducer].work());
+        account.age(self.half_life, now);
+        if account.first().is_none() && account.has_window(&payer, &self.reducers) {
+            let estimate = account.estimate(&payer, bytes, &self.reducers, now);
+            let has_time =
+                || !self.busy.contains(&Lane::Thread) && self.pacer.wait(&estimate, now).is_zero();
+            if estimate.is_free || (estimate.lane == Lane::Thread && has_time()) {
+                account.on_admitted(&payer, bytes);
+                self.pacer.on_admitted(&estimate, now);
+                self.decisions
+                    .push(Decision::Admit(call, Grant { payer, estimate }));
+                return None;
+            }
+        }
+
+        if let Some((lane, _)) = account.place() {
+            account.note_work(self.queues[&lane].work(now));
         }
         let waiting = Waiting {
             call,
@@ -170,11 +191,12 @@ impl<T: PartialEq> Scheduler<T> {
         self.waiting_bytes += waiting.size();
         account.push(waiting);
 
+        let is_held_up = account
+            .first()
+            .is_some_and(|it| it.payer.reducer != payer.reducer);
         match account.place() {
             None => self.enqueue(id, now),
-            Some((reducer, place)) if reducer != payer.reducer => {
-                self.give_way(reducer, place, now)
-            }
+            Some((lane, place)) if is_held_up => self.give_way(lane, place, now),
             Some(_) => {}
         }
         None
@@ -182,89 +204,64 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
     pub(crate) fn settle(&mut self, grant: Grant, timing: Option<Timing>, now: Moment) {
-        let Grant {
-            payer,
-            prepaid,
-            is_heavy,
-        } = grant;
-        let id = payer.share();
-        let mut cost = cost::of_time(timing.unwrap_or_default(), &payer);
-        let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
-        self.queue(payer.reducer, now).on_settled(id, sample);
-        if timing.is_some_and(|it| it.is_exhausted) {
-            let (lately, memory) = (self.max_wait * MAX_USUAL_QUEUE_WAITS, self.memory());
-            self.queue(payer.reducer, now).note_looping(now + lately);
-            // Once may be an accident, and those who share one pay in turn.
-            if !self.accounts[&id].has_looped(now) {
-                cost.total = cost.total.min(self.max_wait * MAX_FIRST_LOOP_QUEUE_WAITS);
-            }
-            cost.total += self.surcharge(id, cost.total, now);
-            self.account(id).note_looping(now + memory);
-        }
-        self.note_work(timing.unwrap_or_default());
-        if is_heavy {
-            let earned = cost.time - cost.time / BACK_OFF_DIVISOR;
-            self.heavy_allowance = MAX_SCHEDULED_LAG.min(self.heavy_allowance + earned);
+        let (Grant { payer, estimate }, timing) = (grant, timing.unwrap_or_default());
+        let (id, time) = (payer.share(), time_taken(timing));
+        self.pacer.on_settled(&estimate, time, now);
+        self.note_waited_for(time);
+        if let Lane::Quarantine(_) = estimate.lane {
+            self.queue(estimate.lane).is_on_trial = false;
         }
 
-        let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
-        account.on_settled(&payer, cost, prepaid, self.max_wait * HALF_LIFE_QUEUE_WAITS);
-        if account.place().is_none() || self.vacate_if_dearer(id) {
+        let account = self
+            .accounts
+            .get_mut(&id)
+            .expect("an account is kept while it is in use");
+        account.on_settled(&payer, time, &estimate);
+        let has_next = account.place().is_none() && account.first().is_some();
+        match Waste::of(timing, &payer) {
+            Some(waste) => self.on_waste(&payer, waste, timing, now),
+            None if timing.has_run => {
+                account.note_run(payer.reducer, time, now);
+                if self.reducers.note_run(payer.reducer, id, time) {
+                    self.release(Lane::Quarantine(payer.reducer), now);
+                }
+            }
+            None => self.reducers.note_tried(payer.reducer),
+        }
+        if has_next {
             self.enqueue(id, now);
         }
     }
 
-    /// Takes away a place that allowed for a much lower price, since those behind it would wait while
-    /// the account saves up. Returns whether it did.
-    fn vacate_if_dearer(&mut self, id: ShareId) -> bool {
-        let account = self.account(id);
-        let is_stale = |it: &(_, Place)| account.extra_price() > it.1.extra + MAX_HOLD_UP;
-        let Some((reducer, place)) = account.place().filter(is_stale) else {
-            return false;
-        };
-        let queue = (self.queues.get_mut(&reducer)).expect("it has a place there");
-        queue.remove(place);
-        let work = queue.work();
-        self.account(id).leave_place(work);
-        true
-    }
-
-    /// The thread has run an input. Those who stand aside have waited for it, whoever paid.
-    pub(crate) fn note_work(&mut self, timing: Timing) {
-        self.settled_time += time_taken(timing);
+    /// The thread has run an input that had no grant, such as a tick.
+    pub(crate) fn note_work(&mut self, timing: Timing, now: Moment) {
+        self.pacer.on_other_work(time_taken(timing), now);
+        self.note_waited_for(time_taken(timing));
     }
 
     /// The world has a new module, which numbers its reducers afresh and may be the cure.
-    pub(crate) fn forgive(&mut self) {
-        self.queues.values_mut().for_each(Queue::forget_costs);
+    pub(crate) fn forgive(&mut self, now: Moment) {
+        self.reducers = Reducers::default();
         self.accounts.values_mut().for_each(Account::forgive);
+        for lane in Vec::from_iter(self.queues.keys().copied()) {
+            self.release(lane, now);
+        }
     }
 
     /// Decides what can be decided now, and returns when to do so again if nothing happens before.
-    /// While the thread `is_behind`, heavy users are slowed down.
-    pub(crate) fn poll(&mut self, is_behind: bool, now: Moment) -> Option<Moment> {
-        if !is_behind {
-            self.heavy_allowance = Duration::ZERO;
-        }
-        let mut waits = BTreeMap::new();
-        while let Some(reducer) = self.busy.pop_first() {
-            let wait = self.serve(reducer, is_behind, now);
-            self.trim(reducer, now);
-            waits.extend(wait.map(|wait| (reducer, wait)));
-        }
-        self.busy.extend(waits.keys());
-        self.settled_time = Duration::ZERO;
+    /// `lag` is how long ago the thread was given the oldest work that it has not done.
+    pub(crate) fn poll(&mut self, lag: Duration, now: Moment) -> Option<Moment> {
+        self.pacer.set_lag(lag);
         if now >= self.sweep_at {
             self.sweep(now);
-            return self.poll(is_behind, now);
         }
+        let mut waits = BTreeMap::new();
+        while let Some(lane) = self.busy.pop_first() {
+            waits.extend(self.serve(lane, now).map(|wait| (lane, wait)));
+        }
+        self.busy.extend(waits.keys());
         let wait = waits.into_values().min()?;
-        Some(
-            now + wait.clamp(
-                Duration::from_micros(1),
-                self.max_wait / SWEEPS_PER_QUEUE_WAIT,
-            ),
-        )
+        Some(self.sweep_at.min(now + wait.max(Duration::from_micros(1))))
     }
 
     /// Whether there is no need to poll.
@@ -276,160 +273,179 @@ impl<T: PartialEq> Scheduler<T> {
         self.decisions.drain(..)
     }
 
-    /// How long an account, or a guest, is remembered.
-    fn memory(&self) -> Duration {
-        self.max_wait * HALF_LIFE_QUEUE_WAITS * IDLE_HALF_LIVES
-    }
-
-    /// Those whose calls have used up their budgets have less than one queue's credit between them. They pay
-    /// the cost of looping again for each other reducer that loops, up to the most that a usual cost can be.
-    ///
-    /// No one else does. A higher usual cost would shut those reducers for callers who have done nothing.
-    fn surcharge(&self, id: ShareId, cost: Duration, now: Moment) -> Duration {
-        if !self.accounts[&id].has_looped(now) {
-            return Duration::ZERO;
-        }
-        let looping = self.queues.values().filter(|it| it.is_looping(now));
-        let others = looping.count().saturating_sub(1) as u32;
-        let most = (self.max_wait * MAX_USUAL_QUEUE_WAITS).saturating_sub(cost);
-        most.min(cost.saturating_mul(others * LOOPING_SURCHARGE))
-    }
-
-    fn queue(&mut self, reducer: Reducer, now: Moment) -> &mut Queue {
-        let new = || Queue::new(reducer.is_some(), self.max_wait, now);
-        self.queues.entry(reducer).or_insert_with(new)
+    fn queue(&mut self, lane: Lane) -> &mut Queue {
+        self.queues.entry(lane).or_default()
     }
 
     fn account(&mut self, id: ShareId) -> &mut Account<T> {
-        (self.accounts.get_mut(&id)).expect("an account is kept while it is in use")
+        self.accounts
+            .get_mut(&id)
+            .expect("an account is kept while it is in use")
     }
 
-    /// Gives the account's next call a place, unless it must wait for those that are in flight.
-    fn enqueue(&mut self, id: ShareId, now: Moment) {
-        let max_wait = self.max_wait;
-        while self.account(id).is_late(max_wait, now) {
-            self.refuse_first(id, LEAST_RETRY_AFTER);
-        }
-        if self.account(id).has_looped(now) {
-            let reducer = self.account(id).first().map(|it| it.payer.reducer);
-            let queue = reducer.and_then(|it| self.queues.get(&it));
-            let usual = queue.filter(|it| it.is_looping(now)).map(Queue::usual_cost);
-            let surcharge = self.surcharge(id, usual.unwrap_or_default(), now);
-            self.account(id).set_surcharge(surcharge);
-        }
-        if let Some((reducer, place)) = self.account(id).next_place() {
-            let queue = self.queue(reducer, now);
-            queue.insert(place, now);
-            let work = queue.work();
-            self.account(id).take_place((reducer, place), work);
-            self.busy.insert(reducer);
+    fn note_waited_for(&mut self, time: Duration) {
+        if self.busy.contains(&Lane::Thread) {
+            self.queue(Lane::Thread).add_work(time);
         }
     }
 
-    /// Admits calls for as long as the first can be paid for. Returns how long that one must wait.
-    fn serve(&mut self, reducer: Reducer, is_behind: bool, now: Moment) -> Option<Duration> {
-        loop {
-            let queue = self.queues.get_mut(&reducer)?;
-            let place = queue.first()?;
-            let account = self.accounts.get_mut(&place.account)?;
-            let (prepaid, extra) = (queue.usual_cost(), account.extra_price());
-            let (price, is_heavy) = (prepaid + extra, place.rank + prepaid > LIGHT_USE);
-            if is_behind && is_heavy && price >= self.heavy_allowance {
-                queue.stand_aside(self.settled_time, now);
-                return Some(Duration::MAX);
-            }
-            if queue.is_full() {
-                return Some(Duration::MAX);
-            }
-            if let Err(shortfall) = queue.pay_for_first(price, now) {
-                reached("node: a call waits for its turn");
-                return Some(shortfall);
-            }
+    #[cold]
+    fn on_waste(&mut self, payer: &Payer, waste: Waste, timing: Timing, now: Moment) {
+        let (id, reducer, until) = (payer.share(), payer.reducer, now + self.half_life);
+        self.reducers
+            .note_waste(reducer, id, time_taken(timing), until);
+        self.account(id).note_waste(reducer, waste, until);
+        if self.account(id).is_suspect(reducer, now) || self.reducers.is_suspect(reducer, now) {
+            self.pause_quarantine(reducer, cost::pause_after(timing), now);
+        }
+    }
 
-            if is_heavy {
-                self.heavy_allowance = self.heavy_allowance.saturating_sub(price);
-            }
-            account.leave_place(queue.work());
-            let waiting = account.admit();
-            self.waiting_bytes -= waiting.size();
-            let Waiting { call, payer, .. } = waiting;
-            let grant = Grant {
-                payer,
-                prepaid,
-                is_heavy,
-            };
-            self.decisions.push(Decision::Admit(call, grant));
+    /// The more reducers loop, the longer each is paused, so that together they take no more than one would.
+    fn pause_quarantine(&mut self, reducer: Reducer, pause: Duration, now: Moment) {
+        reached("node: calls that loop are rationed");
+        let lane = Lane::Quarantine(reducer);
+        let others = self.queues.range(Lane::Quarantine(None)..);
+        let others = others.filter(|it| *it.0 != lane && !it.1.pause(now).is_zero());
+        let pause = pause.saturating_mul(1 + others.count() as u32);
+        // Callers who have done nothing wait for a suspected reducer too, and one of them may prove it cured.
+        let longest = match self.reducers.is_suspect(reducer, now) {
+            true => self.max_wait * MAX_SHARED_PAUSE_QUEUE_WAITS,
+            false => self.half_life,
+        };
+        let queue = self.queue(lane);
+        queue.set_pause(pause.max(queue.pause(now)).min(longest), now);
+    }
+
+    /// Ends a lane's pause, and has those who wait there choose their lanes again.
+    fn release(&mut self, lane: Lane, now: Moment) {
+        self.queue(lane).set_pause(Duration::ZERO, now);
+        for place in Vec::from_iter(self.queue(lane).places()) {
+            self.leave(lane, place, now);
             self.enqueue(place.account, now);
         }
     }
 
-    /// Refuses those at the back, who would not have their turn in time.
-    fn trim(&mut self, reducer: Reducer, now: Moment) {
-        while let Some(place) = self.queue(reducer, now).overflow(now) {
-            reached("node: a call is refused from the back of a queue");
-            self.refuse(reducer, place, now, |_| false);
+    /// Decides the account's calls until one must wait, either for its window or at a place in a queue.
+    fn enqueue(&mut self, id: ShareId, now: Moment) {
+        while let Some((estimate, place)) = self.accounts[&id].next(&self.reducers, now) {
+            let pause = self.queue(estimate.lane).pause(now);
+            if self.accounts[&id].is_late(self.max_wait) || pause > self.max_wait {
+                self.refuse_first(id, pause);
+            } else if estimate.is_free {
+                self.admit_first(id, estimate, now);
+            } else {
+                self.queue(estimate.lane).insert(place);
+                let work = self.queue(estimate.lane).work(now);
+                self.account(id).take_place((estimate.lane, place), work);
+                self.busy.insert(estimate.lane);
+                return;
+            }
         }
     }
 
+    /// Admits calls for as long as there is time for the first. Returns how long that one must wait.
+    fn serve(&mut self, lane: Lane, now: Moment) -> Option<Duration> {
+        loop {
+            let queue = self.queues.get(&lane)?;
+            let place = queue.first()?;
+            // Its earlier calls may have run since it took its place, and changed its lane or its window.
+            let next = self.accounts[&place.account].next(&self.reducers, now);
+            let estimate = next.map(|it| it.0).filter(|it| it.lane == lane);
+            let wait = match (&estimate, lane) {
+                (None, _) => Duration::ZERO,
+                (Some(estimate), Lane::Thread) => self.pacer.wait(estimate, now),
+                _ if queue.is_on_trial => Duration::MAX,
+                _ => queue.pause(now),
+            };
+            if !wait.is_zero() {
+                reached("node: a call waits for its turn");
+                return Some(wait);
+            }
+            self.leave(lane, place, now);
+            if let Some(estimate) = estimate {
+                self.admit_first(place.account, estimate, now);
+            }
+            self.enqueue(place.account, now);
+        }
+    }
+
+    fn leave(&mut self, lane: Lane, place: Place, now: Moment) {
+        self.queue(lane).remove(place);
+        let work = self.queue(lane).work(now);
+        self.account(place.account).leave_place(work);
+    }
+
+    fn admit_first(&mut self, id: ShareId, estimate: Estimate, now: Moment) {
+        let Waiting {
+            call, payer, bytes, ..
+        } = self.pop(id);
+        self.account(id).on_admitted(&payer, bytes);
+        self.pacer.on_admitted(&estimate, now);
+        match estimate.lane {
+            Lane::Thread => {}
+            Lane::Bytes => {
+                let cost = cost::of_bytes(bytes, &payer);
+                self.queue(Lane::Bytes).add_pause(cost, now);
+            }
+            Lane::Quarantine(_) => self.queue(estimate.lane).is_on_trial = true,
+        }
+        self.decisions
+            .push(Decision::Admit(call, Grant { payer, estimate }));
+    }
+
     /// A caller's calls run in order. So one that has little hope must not hold up the next.
-    fn give_way(&mut self, reducer: Reducer, place: Place, now: Moment) {
-        let queue = self.queue(reducer, now);
-        if queue.has_overflowed(now) && !queue.is_imminent(place, now) {
+    fn give_way(&mut self, lane: Lane, place: Place, now: Moment) {
+        let is_looping = matches!(lane, Lane::Quarantine(it) if self.reducers.is_suspect(it, now));
+        if is_looping || now < self.queue(lane).overloaded_until {
             reached("node: a waiting call gives way to its caller's next");
-            self.refuse(reducer, place, now, |next| next.payer.reducer == reducer);
+            let (id, pause) = (place.account, self.queue(lane).pause(now));
+            let first_reducer = |it: &mut Self| it.account(id).first().map(|it| it.payer.reducer);
+            let hopeless = first_reducer(self);
+            self.leave(lane, place, now);
+            while first_reducer(self) == hopeless {
+                self.refuse_first(id, pause);
+            }
+            self.enqueue(id, now);
         }
     }
 
     /// Refuses the calls that have been overtaken for too long, and forgets idle accounts.
     fn sweep(&mut self, now: Moment) {
-        let max_wait = self.max_wait;
+        let (max_wait, half_life) = (self.max_wait, self.half_life);
         self.sweep_at = now + max_wait / SWEEPS_PER_QUEUE_WAIT;
-        for reducer in self.busy.clone() {
-            let queue = self.queue(reducer, now);
-            let work = queue.work();
+        for lane in self.busy.clone() {
+            let queue = self.queue(lane);
+            let (work, pause) = (queue.work(now), queue.pause(now));
             for place in Vec::from_iter(queue.places()) {
                 let account = self.account(place.account);
                 account.note_work(work);
-                if account.is_late(max_wait, now) {
+                if account.is_late(max_wait) {
                     reached("node: a call has waited too long for its turn");
-                    self.refuse(reducer, place, now, |_| false);
+                    self.queue(lane).overloaded_until = now + max_wait;
+                    self.leave(lane, place, now);
+                    self.refuse_first(place.account, pause);
+                    self.enqueue(place.account, now);
                 }
             }
         }
 
         if now >= self.forget_at {
-            let half_life = max_wait * HALF_LIFE_QUEUE_WAITS;
             self.forget_at = now + half_life;
-            self.guests.forget_idle(self.memory(), now);
+            self.guests.forget_idle(half_life * IDLE_HALF_LIVES, now);
             self.accounts
                 .retain(|_, it| !it.is_forgotten(half_life, now));
         }
     }
 
-    /// Refuses the call at `place`, and those of its account's next that `goes_too`.
-    fn refuse(
-        &mut self,
-        reducer: Reducer,
-        place: Place,
-        now: Moment,
-        goes_too: impl Fn(&Waiting<T>) -> bool,
-    ) {
-        let queue = self.queue(reducer, now);
-        let (wait, work) = (queue.remove(place), queue.work());
-        self.account(place.account).leave_place(work);
-        let retry_after = wait
-            .max(LEAST_RETRY_AFTER)
-            .min(self.max_wait * HALF_LIFE_QUEUE_WAITS);
-        self.refuse_first(place.account, retry_after);
-        while self.account(place.account).first().is_some_and(&goes_too) {
-            self.refuse_first(place.account, retry_after);
-        }
-        self.enqueue(place.account, now);
+    fn refuse_first(&mut self, id: ShareId, pause: Duration) {
+        let Waiting { call, payer, .. } = self.pop(id);
+        self.decisions
+            .push(Decision::Refuse(call, payer, pause.max(LEAST_RETRY_AFTER)));
     }
 
-    fn refuse_first(&mut self, id: ShareId, retry_after: Duration) {
+    fn pop(&mut self, id: ShareId) -> Waiting<T> {
         let waiting = self.account(id).pop();
         self.waiting_bytes -= waiting.size();
-        (self.decisions).push(Decision::Refuse(waiting.call, waiting.payer, retry_after));
+        waiting
     }
 }

@@ -2,6 +2,7 @@
 
 mod debtors;
 mod floods;
+mod games;
 mod returns;
 mod turns;
 mod undefended;
@@ -111,13 +112,17 @@ impl Model {
         }
     }
 
-    fn send(&mut self, payer: Payer, call: Call) {
+    fn make(&mut self, call: Call) -> Call {
         self.calls += 1;
-        let call = Call {
+        Call {
             number: self.calls,
             made_at: self.now,
             ..call
-        };
+        }
+    }
+
+    fn send(&mut self, payer: Payer, call: Call) {
+        let call = self.make(call);
         self.scheduler.add(call, payer, call.bytes, self.now);
     }
 
@@ -144,7 +149,9 @@ impl Model {
         while let Some((call, grant, _, ended)) = self.log.pop_front_if(|it| it.3 <= now) {
             let timing = Timing {
                 elapsed: call.takes,
-                metered: call.takes.min(MILLISECOND),
+                metered: call
+                    .takes
+                    .min(Duration::from_micros(grant.budget_us().into())),
                 has_run: true,
                 is_exhausted: call.loops,
             };
@@ -154,8 +161,11 @@ impl Model {
             (tally.time, tally.bytes) = (tally.time + call.takes, tally.bytes + call.bytes);
         }
 
-        let is_behind = (self.log.front()).is_some_and(|it| now.since(it.2) > 5 * MILLISECOND);
-        self.scheduler.poll(is_behind, now);
+        let lag = self
+            .log
+            .front()
+            .map_or(Duration::ZERO, |it| now.since(it.2));
+        self.scheduler.poll(lag, now);
         for decision in self.scheduler.decisions().collect::<Vec<_>>() {
             match decision {
                 Decision::Admit(call, grant) => {

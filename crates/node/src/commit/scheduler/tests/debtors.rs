@@ -36,9 +36,7 @@ fn six_callers_who_each_used_up_one_budget_get_through_within_twenty_seconds() {
     assert_eq!(through_within(Model::new(), 20), DEBTORS);
 }
 
-/// What is left of N97, which is expected to fail.
 #[test]
-#[should_panic = "some are still throttled"]
 fn six_callers_who_each_used_up_two_budgets_get_through_within_twenty_seconds() {
     let through = through_within(with_a_record(), 20);
     assert_eq!(through, DEBTORS, "some are still throttled");

@@ -20,9 +20,12 @@ impl Model {
     }
 
     fn arrive(&mut self, number: u128, call: Call) {
-        let payer = (self.scheduler).recognise(newcomer(number, CONNECT), self.now);
-        self.scheduler.note_arrival(&payer, self.now);
-        self.send(payer, call);
+        self.arrive_as(newcomer(number, CONNECT), call);
+    }
+
+    fn arrive_as(&mut self, payer: Payer, call: Call) {
+        let (payer, call) = (self.scheduler.recognise(payer, self.now), self.make(call));
+        self.scheduler.add_arrival(call, payer, 0, self.now);
     }
 
     fn leave(&mut self, number: u128, takes: Duration, is_exhausted: bool) {
@@ -159,7 +162,7 @@ fn coming_back_now_and_then_does_not_keep_an_identity_in_good_standing() {
     }
     assert!(!model.is_spared_a_neighbours_flood(2));
 
-    (model.scheduler).poll(false, model.now + Duration::from_secs(200));
+    (model.scheduler).poll(Duration::ZERO, model.now + Duration::from_secs(200));
     assert!(model.scheduler.guests.is_empty());
 }
 
@@ -169,10 +172,7 @@ fn a_crowd_behind_a_proxy_can_all_come_back_at_once_however_long_disconnect_take
     (0..CROWD).for_each(|it| model.leave(2 + it, MILLISECOND, false));
 
     for it in 0..CROWD {
-        model
-            .scheduler
-            .note_arrival(&payer(2 + it, CONNECT), model.now);
-        model.send_in_session(payer(2 + it, CONNECT), Call::honest(CHEAP));
+        model.arrive_as(payer(2 + it, CONNECT), Call::honest(CHEAP));
     }
     model.wait(10);
     assert_eq!(model.honest.refused, 0);

@@ -60,7 +60,7 @@ fn a_heavy_user_is_throttled_by_a_busy_thread_and_not_by_a_stalled_one() {
     model.send(payer(2, 0), Call::honest(CHEAP));
     for _ in 0..30 {
         model.now = model.now + 100 * MILLISECOND;
-        model.scheduler.poll(true, model.now);
+        model.scheduler.poll(100 * MILLISECOND, model.now);
     }
     model.wait(1);
     assert_eq!((model.honest.waits.len(), model.honest.refused), (401, 0));
@@ -81,6 +81,7 @@ fn a_heavy_user_does_not_wait_for_ever_on_a_thread_that_timers_keep_behind() {
     (0..400).for_each(|_| model.send(payer(2, 0), Call::honest(STEP)));
     model.wait(1);
 
+    model.scheduler.poll(100 * MILLISECOND, model.now);
     model.send(payer(2, 0), Call::honest(CHEAP));
     let tick = Timing {
         elapsed: 100 * MILLISECOND,
@@ -89,8 +90,8 @@ fn a_heavy_user_does_not_wait_for_ever_on_a_thread_that_timers_keep_behind() {
     };
     for _ in 0..30 {
         model.now = model.now + tick.elapsed;
-        model.scheduler.note_work(tick);
-        model.scheduler.poll(true, model.now);
+        model.scheduler.note_work(tick, model.now);
+        model.scheduler.poll(100 * MILLISECOND, model.now);
     }
     model.wait(1);
     assert_eq!((model.honest.waits.len(), model.honest.refused), (400, 1));
@@ -144,7 +145,7 @@ fn a_publish_forgives_a_debt() {
     model.wait(1);
     assert_eq!((model.honest.waits.len(), model.honest.refused), (0, 1));
 
-    model.scheduler.forgive();
+    model.scheduler.forgive(model.now);
     model.send(payer(2, 0), Call::honest(CHEAP));
     model.wait(1);
     assert_eq!((model.honest.waits.len(), model.honest.refused), (1, 1));
@@ -157,7 +158,7 @@ fn idle_accounts_are_forgotten() {
     model.wait(1);
     model
         .scheduler
-        .poll(false, model.now + Duration::from_secs(200));
+        .poll(Duration::ZERO, model.now + Duration::from_secs(200));
     assert!(model.scheduler.accounts.is_empty() && model.scheduler.is_idle());
     assert_eq!(model.scheduler.waiting_bytes, 0);
 }
@@ -175,9 +176,9 @@ fn an_issued_tokens_slow_calls_do_not_fill_the_log_though_none_uses_up_its_budge
     (0..4000).for_each(|_| model.send(issued_token(0), Call::hostile(10 * MILLISECOND)));
     for _ in 0..3 * STEPS_PER_SECOND {
         model.step();
-        assert!(model.log.len() <= 1);
+        assert!(model.log.len() <= 2, "one runs while the next is committed");
     }
-    assert!(model.hostile.waits.len() > 50, "but they have their turns");
+    assert!(model.hostile.waits.len() > 280, "but they have their turns");
 }
 
 #[test]

@@ -1,0 +1,118 @@
+//! Honest games of several shapes, none of which may be refused anything while the thread has time.
+
+use super::*;
+
+fn granted(budget: Duration, payer: Payer) -> Payer {
+    Payer {
+        budget_us: budget.as_micros() as u32,
+        ..payer
+    }
+}
+
+/// Some players' calls take `load` of the thread, at random moments, beside the usual crowd. They are
+/// tallied as hostile only to tell them from that crowd's.
+fn play_costly(
+    players: u128,
+    load: f64,
+    mean: Duration,
+    mut takes: impl FnMut(&mut Model) -> Duration,
+) -> Model {
+    let (mut model, per_step) = (Model::new(), load * STEP.div_duration_f64(mean));
+    model.play(20, |model, _| {
+        for _ in 0..16 {
+            if model.random.random_bool(per_step / 16.0) {
+                let player = payer(2 + model.random.random_range(0..players), 1);
+                let call = Call::hostile(takes(model));
+                model.send(granted(mean.max(10 * MILLISECOND), player), call);
+            }
+        }
+    });
+    model
+}
+
+#[test]
+fn calls_of_several_milliseconds_are_never_refused_while_the_thread_has_time() {
+    for takes in [760, 2700, 5000, 20_000].map(Duration::from_micros) {
+        for (players, load) in [(1, 0.7), (60, 0.15), (60, 0.7), (5000, 0.8)] {
+            let mut model = play_costly(players, load, takes, |_| takes);
+
+            let (case, p99) = (
+                format!("{players} players, {takes:?}, {load}"),
+                model.honest.p99(),
+            );
+            assert_eq!(model.hostile.refused + model.honest.refused, 0, "{case}");
+            assert!(model.hostile.time.as_secs_f64() > 17.0 * load, "{case}");
+            assert!(
+                p99 <= model.commit_time + takes + 2 * MILLISECOND,
+                "{case}: {p99:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn nor_are_those_of_a_reducer_whose_cost_varies_a_thousandfold() {
+    for (players, one_in) in [(20, 10), (20, 100), (5000, 10), (5000, 100)] {
+        let mean = CHEAP + CHEAP * 1000 / one_in;
+        let mut model = play_costly(players, 0.6, mean, |it| {
+            match it.random.random_ratio(1, one_in) {
+                true => CHEAP * 1000,
+                false => CHEAP,
+            }
+        });
+
+        let p99 = model.hostile.p99();
+        assert_eq!(model.hostile.refused + model.honest.refused, 0);
+        assert!(
+            p99 < 100 * MILLISECOND,
+            "{players} players, one in {one_in}: {p99:?}"
+        );
+    }
+}
+
+#[test]
+fn costly_calls_that_overfill_the_thread_keep_it_full_and_the_others_prompt() {
+    for load in [1.2, 4.0] {
+        let mut model = play_costly(500, load, 2 * MILLISECOND, |_| 2 * MILLISECOND);
+
+        model.assert_unharmed();
+        assert!(model.hostile.refused > 0);
+        assert!(
+            model.hostile.time > Duration::from_secs(19),
+            "{:?}",
+            model.hostile.time
+        );
+        assert!(model.hostile.p99() < Duration::from_millis(1300));
+    }
+}
+
+#[test]
+fn a_new_primary_refuses_none_of_the_calls_that_waited_for_it() {
+    let mut model = Model::new();
+    for call in 0..40_000 {
+        model.send(
+            payer(HONEST + call / 2, (call % 7) as u16),
+            Call::honest(CHEAP),
+        );
+    }
+    model.wait(1);
+
+    assert_eq!(model.honest.waits.len(), 40_000);
+    assert!(model.honest.p99() < 230 * MILLISECOND);
+}
+
+#[test]
+fn a_game_whose_calls_use_up_their_budget_now_and_then_has_none_refused() {
+    let mut model = Model::new();
+    model.play(30, |model, step| {
+        if step % 83 == 0 {
+            let call = match model.random.random_ratio(1, 20) {
+                true => Call::looping(20 * MILLISECOND),
+                false => Call::hostile(3 * MILLISECOND),
+            };
+            let player = payer((2 + step / 83 % 60).into(), 1);
+            model.send(granted(10 * MILLISECOND, player), call);
+        }
+    });
+    assert_eq!(model.hostile.refused + model.honest.refused, 0);
+}
