@@ -55,6 +55,10 @@ enum Scenario {
     LargeWorld,
     /// The busy world, while one reducer after another loops
     Runaway,
+    /// 2,000 of the busy world's players, and 200 more who each make a call of 2 ms once a second
+    Thinkers,
+    /// The busy world with a tick of 30 Hz, a background job, and 300,000 timers that are due together
+    Timers,
     /// The busy world, with five times the load for 300 ms every 10 s, and one stall of 2 s
     Rush(scenarios::rush::Plan),
     /// The busy world and a quiet neighbour, while players and tenants make one attack after another
@@ -170,6 +174,8 @@ fn main() -> ExitCode {
         ),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
+        Scenario::Thinkers => measure(scenarios::thinkers::run, &options, seed),
+        Scenario::Timers => measure(scenarios::timers::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
         Scenario::Rush(plan) => measure(
             |options, seed| scenarios::rush::run(&plan, options, seed),

@@ -2,6 +2,7 @@
 //! them.
 
 pub(crate) mod busy_world;
+mod caller;
 pub(crate) mod capacity;
 pub(crate) mod crowd;
 pub(crate) mod failover;
@@ -11,4 +12,6 @@ pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
 pub(crate) mod rush;
+pub(crate) mod thinkers;
+pub(crate) mod timers;
 pub(crate) mod transfer;

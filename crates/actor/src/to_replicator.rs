@@ -62,6 +62,8 @@ pub enum ToReplicator {
     Sync(Ticket),
     /// The world's changes keep reaching a gateway late.
     Slow,
+    /// They have lately waited at least this long between their commit and a gateway.
+    StandingWait(std::time::Duration),
     /// Makes another copy the primary, if this one is.
     Failover,
     /// The executor has caught up with some of what it was given.

@@ -35,8 +35,12 @@ impl Gateway {
         let timeout = self.process.config.tuning.peer_timeout;
         let is_slow = route.admission.wait() > timeout / SLOW_WAITS_PER_TIMEOUT;
         route.slow_since = is_slow.then(|| route.slow_since.unwrap_or(now));
+        let standing_wait = route.standing_wait.add(route.admission.wait(), now);
         if (route.slow_since.take_if(|since| now >= *since + timeout)).is_some() {
             self.tell_replicator(world, ToReplicator::Slow);
+        }
+        if let Some(wait) = standing_wait {
+            self.tell_replicator(world, ToReplicator::StandingWait(wait));
         }
     }
 

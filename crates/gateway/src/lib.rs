@@ -24,6 +24,7 @@ mod retry;
 mod schedule;
 mod shedding;
 mod signatures;
+mod standing_wait;
 mod switch;
 mod unsent;
 mod unversioned;

@@ -11,6 +11,9 @@ pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 pub(crate) const QUEUE_TIMEOUT_DELAYS: u32 = 10;
 /// A refusal does not prolong that while entries wait less than one part in this many of the delay.
 pub(crate) const PROMPT_DIVISOR: u32 = 4;
+/// A world's primary is told when all of its changes have waited longer than this, for a whole period.
+pub(crate) const LEAST_STANDING_WAIT: Duration = Duration::from_millis(5);
+pub(crate) const STANDING_WAIT_PERIOD: Duration = Duration::from_millis(20);
 /// The queue that a stall of the log leaves may take this many times as long to drain, up to a limit.
 pub(crate) const STALL_DRAIN_FACTOR: u32 = 3;
 pub(crate) const MAX_STALL_DRAIN: Duration = Duration::from_secs(5);

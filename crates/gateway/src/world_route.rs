@@ -15,6 +15,7 @@ use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signa
 use super::admission::Admission;
 use super::shedding::Backlog;
 use super::signatures::ChangedReducers;
+use super::standing_wait::StandingWait;
 use crate::limits::{FEW_CALLS, MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
 
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub(super) struct WorldRoute {
     /// The key that it gave the last HTTP call that came with none.
     pub last_key: Option<u128>,
     pub admission: Admission,
+    pub standing_wait: StandingWait,
     /// Whether the operator was last told that calls are being refused.
     pub is_reported_overloaded: bool,
     /// How far the changes that this gateway has been given go.

@@ -96,6 +96,14 @@ pub(crate) const TIMER_SHARE_PERIOD: Duration = Duration::from_millis(50);
 /// ...and always have this much, or this much if they are background work.
 pub(crate) const LEAST_TIMER_SHARE: f64 = 0.5;
 pub(crate) const LEAST_BACKGROUND_SHARE: f64 = 0.1;
+/// While changes queue on their way to players, a backlog of timers may be cut to as little as this.
+pub(crate) const LEAST_TIMER_HEADROOM: f64 = 0.25;
+pub(crate) const LEAST_BACKGROUND_HEADROOM: f64 = 0.01;
+/// Otherwise its share grows by this factor in each period. It starts again after a rest of this long.
+pub(crate) const HEADROOM_GROWTH: f64 = 1.06;
+pub(crate) const HEADROOM_MEMORY: Duration = Duration::from_secs(5);
+/// Timers that keep up are fired together, at most this often, since each tick is an entry of the log.
+pub(crate) const TICK_GAP: Duration = Duration::from_millis(1);
 /// The time that one kind of timer may save up, and that it may owe.
 pub(crate) const MAX_TICK_CREDIT: Duration = Duration::from_millis(2);
 pub(crate) const MAX_TICK_DEBT: Duration = Duration::from_millis(200);

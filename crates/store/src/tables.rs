@@ -257,4 +257,10 @@ impl<'a> Iterator for Scan<'a> {
             None => value,
         })
     }
+
+    /// The rows that it skips are not looked up.
+    fn nth(&mut self, skipped: usize) -> Option<&'a [u8]> {
+        (0..skipped).try_for_each(|_| self.next_value().map(drop))?;
+        self.next()
+    }
 }

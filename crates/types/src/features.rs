@@ -106,6 +106,8 @@ features! {
     tracks_firing_timer: 5,
     /// The row of a timer whose reducer fails is kept, with the error, unless the timer repeats.
     keeps_failed_timers: 6,
+    /// Other tables' timers pass those of a table that has a great many due at the start of a tick.
+    timers_pass_a_burst: 6,
 
     // Upgrades.
 

@@ -1,6 +1,8 @@
 //! What a copy has logged on the world's own behalf: its revision, quota, timers, the loss of a node,
 //! upgrades and hash checks.
 
+use std::time::Duration;
+
 use reprise_actor::Progress;
 use reprise_limits::Retry;
 use reprise_replication::Group;
@@ -17,6 +19,7 @@ use super::time::{LogState, Ticker};
 use super::upgrades::Upgrade;
 use crate::commit::cap::Capper;
 use crate::host::context::Context;
+use crate::peers::message::Message;
 
 #[derive(Default)]
 pub(crate) struct SystemInputs {
@@ -75,6 +78,22 @@ impl SystemInputs {
     pub(crate) fn set_behind(&mut self, is_behind: bool, now: Moment) {
         if let Some(ticks) = &mut self.ticks {
             ticks.set_behind(is_behind, now);
+        }
+    }
+
+    /// A gateway's changes have been queueing. A replica passes that on, if the gateway is its own.
+    pub(crate) fn on_standing_wait(
+        &mut self,
+        wait: Duration,
+        primary: Option<NodeId>,
+        context: &mut Context<'_>,
+    ) {
+        if let Some(ticks) = &mut self.ticks {
+            ticks.on_standing_wait(wait, context.now());
+        } else if let Some(primary) =
+            primary.filter(|&it| it != context.config().node && context.votes())
+        {
+            context.send(primary, Message::StandingWait(wait));
         }
     }
 

@@ -12,9 +12,12 @@ use reprise_types::{LogIndex, Moment, Timestamp};
 
 use super::intake::stamp;
 use super::time::{Ticker, has_come};
-use crate::commit::scheduler::{TimerShare, time_taken};
+use crate::commit::scheduler::{Headroom, TimerShare, time_taken};
 use crate::host::context::Context;
-use crate::limits::{LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE};
+use crate::limits::{
+    LEAST_BACKGROUND_HEADROOM, LEAST_BACKGROUND_SHARE, LEAST_TIMER_HEADROOM, LEAST_TIMER_SHARE,
+    TICK_GAP,
+};
 
 /// One primary's ticks. The next starts afresh.
 pub(crate) struct Ticks {
@@ -24,19 +27,23 @@ pub(crate) struct Ticks {
 
 struct Kind {
     share: TimerShare,
+    headroom: Headroom,
+    logged_at: Moment,
     /// Each tick that has not yet run is alone in its entry, which has about this time.
     logged: VecDeque<(LogIndex, Timestamp)>,
 }
 
 impl Ticks {
     pub(crate) fn new(now: Moment) -> Self {
-        let kind = |least_share| Kind {
+        let kind = |least_share, least_headroom| Kind {
             share: TimerShare::new(least_share, now),
+            headroom: Headroom::new(least_share, least_headroom, now),
+            logged_at: Moment::default(),
             logged: VecDeque::new(),
         };
         Self {
-            ordinary: kind(LEAST_TIMER_SHARE),
-            background: kind(LEAST_BACKGROUND_SHARE),
+            ordinary: kind(LEAST_TIMER_SHARE, LEAST_TIMER_HEADROOM),
+            background: kind(LEAST_BACKGROUND_SHARE, LEAST_BACKGROUND_HEADROOM),
         }
     }
 
@@ -47,6 +54,12 @@ impl Ticks {
         progress: &Progress,
         context: &mut Context<'_>,
     ) {
+        // Ordinary timers that keep up are part of the game, and are never put off for the watchers' sake.
+        self.ordinary.share.ceiling = match self.ordinary.share.has_backlog() {
+            true => self.ordinary.headroom.share(context.now()),
+            false => 1.0,
+        };
+        self.background.share.ceiling = self.background.headroom.share(context.now());
         if let Some(tick) = ticker.due(progress, context) {
             self.ordinary.propose(&tick, group, context);
         }
@@ -60,11 +73,21 @@ impl Ticks {
         self.background.share.hold_to_least(is_behind, now);
     }
 
+    /// Changes have lately waited at least this long between their commit and a gateway.
+    pub(crate) fn on_standing_wait(&mut self, wait: Duration, now: Moment) {
+        for kind in [&mut self.ordinary, &mut self.background] {
+            kind.headroom
+                .on_standing_wait(wait.saturating_sub(kind.share.price()), now);
+        }
+    }
+
     /// Calls come before ordinary timers, and both come before background work.
     pub(crate) fn on_executed(&mut self, progress: &Progress, now: Moment) {
         let all: Duration = progress.timings.iter().map(|it| time_taken(it.1)).sum();
-        let background = self.background.settle(progress, progress.next_background);
-        let ordinary = self.ordinary.settle(progress, progress.next_timer);
+        let background = self
+            .background
+            .settle(progress, progress.next_background, now);
+        let ordinary = self.ordinary.settle(progress, progress.next_timer, now);
         (self.background.share).yield_to(all - background, now);
         (self.ordinary.share).yield_to(all - background - ordinary, now);
     }
@@ -82,22 +105,32 @@ impl Kind {
                 }
                 None => return,
             }
+            if !self.share.has_backlog() && !context.has_come(self.logged_at + TICK_GAP) {
+                return;
+            }
             let time = context.world_time();
             if !group.propose(stamp(vec![tick.clone()], Vec::new(), context)) {
                 return;
             }
             self.share.admit();
+            self.logged_at = context.now();
             self.logged.push_back((group.last_index(), time));
         }
     }
 
     /// Charges the ticks that have run, and returns what they took.
-    fn settle(&mut self, progress: &Progress, next_due: Option<Timestamp>) -> Duration {
+    fn settle(
+        &mut self,
+        progress: &Progress,
+        next_due: Option<Timestamp>,
+        now: Moment,
+    ) -> Duration {
         let mut total = Duration::ZERO;
         while let Some((entry, time)) = self.logged.pop_front_if(|it| it.0 <= progress.index) {
             let place = (progress.timings).binary_search_by_key(&(entry, 0), |it| it.0);
             let taken = place.map_or(Duration::ZERO, |it| time_taken(progress.timings[it].1));
             (self.share).settle(taken, next_due.is_some_and(|due| due <= time));
+            self.headroom.on_ran(taken, now);
             total += taken;
         }
         total

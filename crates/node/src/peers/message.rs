@@ -154,6 +154,8 @@ pub(crate) enum Message {
     },
     /// The sender's players are kept waiting.
     Slow,
+    /// For the primary: changes have lately waited at least this long on their way to a gateway of the sender.
+    StandingWait(std::time::Duration),
     /// The sender has room for some of the receiver's players.
     Invite(reprise_actor::Invitation),
     /// The sender, which may have no copy, would delete the world. Only the primary heeds it.

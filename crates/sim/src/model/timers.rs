@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_types::{Features, Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
-use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
+use reprise_world::limits::{MAX_ORDERED_TIMERS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
 use super::failed_timers::FailedTimer;
 use super::{Model, Row, Source};
@@ -20,8 +20,25 @@ struct Timer {
 impl Model {
     /// Fires up to `most` timers that are due, of `only` one kind or of both. Each is consumed whatever its reducer then does.
     pub(super) fn fire_timers(&mut self, only: Option<Trigger>, most: u32) {
+        let (at_start, passes) = (
+            self.due_timers(only),
+            Features::at(self.revision).timers_pass_a_burst,
+        );
+        let bursts = at_start
+            .chunk_by(|a, b| a.table == b.table)
+            .filter(|it| passes && it.len() > MAX_ORDERED_TIMERS);
+        let bursts = Vec::from_iter(bursts.map(|it| it[0].table));
         for _ in 0..most {
-            let Some(timer) = self.first_timer(only).filter(|it| it.due <= self.time) else {
+            let mut timers = self.due_timers(only);
+            timers.retain(|it| {
+                self.paused_until
+                    .get(&it.reducer)
+                    .is_none_or(|&at| at <= self.time)
+            });
+            let Some(timer) = timers
+                .into_iter()
+                .min_by_key(|it| (bursts.contains(&it.table), it.due))
+            else {
                 return;
             };
             let bytes_before = self.state.bytes();
@@ -63,8 +80,8 @@ impl Model {
         })
     }
 
-    /// The earliest that is not paused, and of those the first by table and then by key.
-    fn first_timer(&self, only: Option<Trigger>) -> Option<Timer> {
+    /// In order of table, and then of key.
+    fn due_timers(&self, only: Option<Trigger>) -> Vec<Timer> {
         let mut timers = Vec::new();
         for (table, declared) in (0..).map(TableId).zip(&self.state.schema().tables) {
             let TableKind::Timers {
@@ -88,10 +105,10 @@ impl Model {
                 reducer,
             }));
         }
-        timers.retain(|it| (self.paused_until.get(&it.reducer)).is_none_or(|&at| at <= self.time));
+        timers.retain(|it| it.due <= self.time);
         let schema = self.state.schema();
         timers.retain(|it| only.is_none_or(|kind| schema.reducer(it.reducer).trigger == kind));
-        timers.into_iter().min_by_key(|timer| timer.due)
+        timers
     }
 
     /// One period on, unless the timer is so late that it skips to the first beat after now.

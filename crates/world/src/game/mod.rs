@@ -14,6 +14,7 @@ mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
 mod signatures;
+mod timer_bursts;
 pub(crate) mod timers;
 mod trace;
 mod upgrade;

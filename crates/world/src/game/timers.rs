@@ -89,12 +89,24 @@ impl Game {
             .min()
     }
 
-    /// Fires the first timer of these kinds, if it is due. Its reducer gets the row as it was, and finds it
+    /// Each comes with its index of due times.
+    pub(super) fn tables_with_timers_due(
+        &self,
+        kinds: &[Trigger],
+        now: Timestamp,
+    ) -> impl Iterator<Item = (TableId, IndexId)> {
+        let due = self.first_timers(kinds).filter(move |it| it.due <= now);
+        due.map(|it| (it.table.id, it.table.index))
+    }
+
+    /// Fires the first timer of these kinds, if it is due. Those of the tables in `bursts` come last.
+    /// Its reducer gets the row as it was, and finds it
     /// already deleted or advanced. That step stands even if the reducer fails, or a failing timer
     /// would fire for ever. A row that is deleted is then kept among the failed timers.
     pub(crate) fn fire_timer(
         &mut self,
         kinds: &[Trigger],
+        bursts: &[TableId],
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Option<Finished>, HostFault> {
@@ -102,7 +114,8 @@ impl Game {
             .first_timers(kinds)
             .filter(|&it| self.ready_at(it) <= clock.time);
         // Of those that tie, the first is taken, which has the lowest table id.
-        let Some(timer) = ready.min_by_key(|timer| timer.due) else {
+        let Some(timer) = ready.min_by_key(|timer| (bursts.contains(&timer.table.id), timer.due))
+        else {
             return Ok(None);
         };
         let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;

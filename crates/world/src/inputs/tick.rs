@@ -4,7 +4,7 @@
 //! together they cannot starve calls. What is left over keeps [`World::next_due`] in the past.
 
 use reprise_sandbox::HostFault;
-use reprise_types::{Features, SessionId, Timestamp, Trigger, probe};
+use reprise_types::{Features, SessionId, TableId, Timestamp, Trigger, probe};
 
 use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US, TIMER_BYTES_PER_US};
 use crate::sessions::Presence;
@@ -18,6 +18,8 @@ type Stepped = Result<Option<u32>, HostFault>;
 pub(crate) struct Spent {
     steps: u32,
     work_us: u32,
+    /// The tables whose timers get only what the others leave of it.
+    bursts: Vec<TableId>,
 }
 
 impl Spent {
@@ -57,13 +59,16 @@ impl World {
         kinds: &[Trigger],
         out: &mut Output,
     ) -> Result<(), HostFault> {
-        let mut spent = self.clock.unfinished_tick.take().unwrap_or_default();
+        let mut spent = self.clock.unfinished_tick.take().unwrap_or_else(|| Spent {
+            bursts: self.game.timer_bursts(kinds, &self.clock),
+            ..Spent::default()
+        });
         while spent.is_within_allowance() {
             if out.is_full() {
                 self.clock.unfinished_tick = Some(spent);
                 break;
             }
-            match self.fire_timer(kinds, out)? {
+            match self.fire_timer(kinds, &spent.bursts, out)? {
                 Some(work_us) => spent.add(work_us),
                 None => break,
             }
@@ -81,12 +86,12 @@ impl World {
         Ok(())
     }
 
-    fn fire_timer(&mut self, kinds: &[Trigger], out: &mut Output) -> Stepped {
+    fn fire_timer(&mut self, kinds: &[Trigger], bursts: &[TableId], out: &mut Output) -> Stepped {
         if self.clock.has_halted() {
             return Ok(None);
         }
         let bytes_before = out.part_bytes;
-        let ran = self.game.fire_timer(kinds, &mut self.clock, out)?;
+        let ran = self.game.fire_timer(kinds, bursts, &mut self.clock, out)?;
         out.timers_fired += u32::from(ran.is_some());
 
         // No budget pays for deleting or advancing the timer's own row.

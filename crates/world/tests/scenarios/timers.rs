@@ -5,7 +5,7 @@ use std::time::Duration;
 use reprise_types::input::Input;
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{TableId, Trigger};
-use reprise_world::limits::{MAX_TICK_STEPS, MIN_TIMER_PERIOD};
+use reprise_world::limits::{MAX_ORDERED_TIMERS, MAX_TICK_STEPS, MIN_TIMER_PERIOD};
 
 use crate::recorder::{self, ENDLESS, TimerRow, UNLUCKY};
 use crate::stage::*;
@@ -36,6 +36,43 @@ fn timers_fire_in_order_of_time_then_table_then_key_each_at_its_own_position() {
     assert!(stage.trail().iter().map(|mark| mark.3).eq(1..=10));
     assert_eq!(stage.world.position().0, 10);
     assert_eq!(stage.world.next_due(), Some(START + SECOND * 3));
+}
+
+#[test]
+fn another_tables_timer_passes_a_burst_but_no_lesser_backlog_and_not_in_an_old_log() {
+    let first_to_fire = |mut stage: Stage, alarms: usize| {
+        let mut schema = recorder::schema();
+        // With the tag in its key, the table has room for more than 256.
+        schema.tables[usize::from(ALARMS.0)].indexes[0]
+            .columns
+            .push(3);
+        value(stage.ask(publish(recorder::build(&schema, None), None)));
+        for id in 0..alarms {
+            set(
+                &mut stage,
+                "set_alarm",
+                (id as u8, START + SECOND, None, (id >> 8) as u8),
+            );
+        }
+        set(&mut stage, "set_chime", (1, START + SECOND * 2, None, 1));
+        stage.now = START + SECOND * 2;
+        stage.apply([Input::Tick]);
+        stage.ran()[..2].join(" ")
+    };
+    let newest = || Stage::over(Stage::unpublished().world.at_newest_revision());
+
+    assert_eq!(
+        first_to_fire(newest(), MAX_ORDERED_TIMERS + 1),
+        "chime(1) alarm(0)"
+    );
+    assert_eq!(
+        first_to_fire(newest(), MAX_ORDERED_TIMERS),
+        "alarm(0) alarm(1)"
+    );
+    assert_eq!(
+        first_to_fire(Stage::unpublished(), MAX_ORDERED_TIMERS + 1),
+        "alarm(0) alarm(1)"
+    );
 }
 
 #[test]

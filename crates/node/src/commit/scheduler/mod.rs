@@ -13,6 +13,7 @@
 mod account;
 mod cost;
 mod guests;
+mod headroom;
 mod pacer;
 mod queue;
 mod reducers;
@@ -33,6 +34,7 @@ use self::account::{Account, Waiting};
 pub(crate) use self::cost::time_taken;
 use self::cost::{Estimate, Waste};
 use self::guests::Guests;
+pub(crate) use self::headroom::Headroom;
 use self::pacer::Pacer;
 use self::queue::{Lane, Place, Queue};
 use self::reducers::Reducers;

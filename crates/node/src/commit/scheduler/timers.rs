@@ -20,6 +20,8 @@ pub(crate) struct TimerShare {
     share: f64,
     /// Whether it earns only its least share for now.
     is_held: bool,
+    /// The most that later stages have room for. It overrules the least share.
+    pub(crate) ceiling: f64,
     period_began_at: Moment,
     /// The time that the work which comes first has taken in this period.
     taken: Duration,
@@ -40,6 +42,7 @@ impl TimerShare {
             least_share,
             share: least_share,
             is_held: false,
+            ceiling: 1.0,
             period_began_at: now,
             credit: 0.0,
             credited_at: now,
@@ -75,6 +78,16 @@ impl TimerShare {
         };
     }
 
+    /// What the last tick took.
+    pub(crate) fn price(&self) -> Duration {
+        self.price
+    }
+
+    /// Whether the last tick left timers that were due.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.window > 1
+    }
+
     /// Work that comes before these timers has taken so long.
     pub(crate) fn yield_to(&mut self, time: Duration, now: Moment) {
         self.taken += time;
@@ -89,10 +102,10 @@ impl TimerShare {
     }
 
     fn rate(&self) -> f64 {
-        match self.is_held {
+        self.ceiling.min(match self.is_held {
             true => self.least_share,
             false => self.share,
-        }
+        })
     }
 
     fn earn(&mut self, now: Moment) {

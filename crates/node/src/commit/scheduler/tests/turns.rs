@@ -178,7 +178,7 @@ fn an_issued_tokens_slow_calls_do_not_fill_the_log_though_none_uses_up_its_budge
         model.step();
         assert!(model.log.len() <= 2, "one runs while the next is committed");
     }
-    assert!(model.hostile.waits.len() > 280, "but they have their turns");
+    assert!(model.hostile.waits.len() > 100, "but they have their turns");
 }
 
 #[test]

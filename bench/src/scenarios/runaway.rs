@@ -2,22 +2,20 @@
 //!
 //! The module is `tests/modules/blight`, which is Lanternfall with some reducers added.
 
-mod vandal;
-
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use reprise_types::input::Invocation;
 
 use super::busy_world;
+use super::caller::{self, Calls, Expected, start_callers};
 use crate::Options;
 use crate::clock::{self, Window};
 use crate::lanternfall::{Game, History, Replies};
 use crate::owner::Owner;
 use crate::report::Report;
-use crate::swarm::Swarm;
 use crate::venue::Venue;
-use vandal::{Damage, Vandal};
 
 /// For each stretch.
 const SECONDS: u64 = 15;
@@ -76,19 +74,19 @@ fn vandalise(
     count: u32,
     length: Duration,
     seed: u64,
-) -> Result<(Window, Damage)> {
+) -> Result<(Window, Calls)> {
     let start = clock::now();
-    let vandal = |number| {
-        let arrival = start + vandal::GAP * number / count;
-        Vandal::new(venue.guest(), reducer, arrival, seed + u64::from(number))
+    let invocation = Invocation {
+        reducer: reducer.to_owned(),
+        arguments: Default::default(),
     };
-    let swarm = Swarm::start(venue, (0..count).map(vandal))?;
+    let swarm = start_callers(venue, &invocation, Expected::OutOfBudget, count, seed)?;
 
     // Each spends its first second joining.
-    sleep(vandal::GAP + length);
+    sleep(caller::GAP + length);
     Ok((
-        start + vandal::GAP..clock::now(),
-        Damage::merge(swarm.finish()?),
+        start + caller::GAP..clock::now(),
+        Calls::merge(swarm.finish()?),
     ))
 }
 
@@ -105,7 +103,7 @@ fn report(
     title: String,
     history: &History,
     stretches: &Stretches,
-    [lone, long]: [Damage; 2],
+    [lone, long]: [Calls; 2],
 ) -> Report {
     let Stretches { calm, blight, .. } = stretches;
     let cured = blight.end + CONVALESCENCE;
@@ -125,7 +123,7 @@ fn report(
         .map(|it| history.longest_stall(it))
         .into_iter()
         .max();
-    let stop = lone.stops.percentile_ms(50.0) - replies[0].waits.percentile_ms(50.0);
+    let stop = lone.waits.percentile_ms(50.0) - replies[0].waits.percentile_ms(50.0);
 
     let mut report = history.blank_report(title, worst);
     report.add(
@@ -165,11 +163,11 @@ fn report(
     report.heading("The offenders");
     report.add(
         "loop_reply_p50_ms",
-        lone.stops.percentile_ms(50.0),
+        lone.waits.percentile_ms(50.0),
         "the lone looping call",
     );
     report.add("lone_refused", lone.refusals, "");
-    report.add("long_run", long.stops.count(), "");
+    report.add("long_run", long.waits.count(), "");
     report.add("long_refused", long.refusals, "");
     let after = cured..stretches.long.end;
     let gathers = Replies::of(history.deeds(&after).filter(|it| it.is_gather()));
