@@ -1,5 +1,7 @@
 # One scheduler, by measured time
 
+This scheduler has been replaced by [fair queueing](fair-queueing.md).
+
 ## The problem
 
 [Tabs](throttling.md) kept debts in the world's state, in metered work, for callers and for crowds of them. Three attacks on a
@@ -11,7 +13,7 @@ running cluster went round them:
 - One guest sent failing calls of 300 kB. Bytes were on no tab, and another world's p99 went from 10 to 54 ms.
 
 Real time cannot be in replicated state, since no two copies agree on it. But the order of inputs is chosen before they are
-logged, so the primary can use it there. [LIMITS.md](../../docs/reference/limits.md#taking-turns) has the rules that came of this.
+logged, so the primary can use it there. The last section has the rules that came of this.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # N97. Callers who owe one reducer pay in turn, so the last can be throttled for over 20 s
 
-**This is fixed for callers who use up a budget once, in a quiet reducer. It is open for those who do so again within 100 s, and in a reducer that others keep calling.**
+**Fixed: [the scheduler has no debts now](../../decisions/fair-queueing.md), and a suspicion lasts ten seconds. The rest of this page is of the scheduler before it.**
 
 **How it showed.** Seed 1100003098 broke `liveness`: 20 s after the storm, one player had yet to get a call through. All five players had used up a budget of one reducer, on a machine that the simulator had made slow.
 Each owed about 7 s. Four got through after 8, 12, 15 and 19 s, and the fifth had 0.6 s left to wait. Seeds 1236779 and 1300560 in [the list of the simulator's findings](../../runs/simulator-bugs.md) read the same.

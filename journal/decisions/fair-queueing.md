@@ -1,0 +1,51 @@
+# Fair queueing that uses all the time there is
+
+## The problem
+
+[The first scheduler](scheduler.md) charged a call *t* + *t*² / 0.4 ms, whether or not anyone was waiting. Sixty players who each asked for a path of 2.7 ms once a second had 62% of their calls refused, on a thread that was 12% busy.
+A game in which one reducer's cost varied a thousandfold had 15 million calls throttled. Its debts also kept callers out for over 20 s (N97). Every rule in it had been chosen against an attack, and none against a game.
+
+The roofline is simple: the thread has one second each second. A call cannot be interrupted, so on a full thread the best that a cheap call can hope for is to wait for one costly call.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Charge the square only while others wait | In a busy world someone always waits, so the sixty players are still refused |
+| First come, first served, with the gateways' limit | Nothing is refused early, but one flood puts every player 50 ms behind |
+| Fair queueing alone | It has no answer to `runaway`. 300 guests who each loop for 23 ms once a second are entitled to the idle time, and every reply then waits for one of them |
+| **Fair queueing, and a ration for calls that are wasted** | Chosen. A call that uses up its budget achieves nothing, so rationing those refuses no honest work |
+
+Only the last was built. It has three parts.
+
+- **The pacer** adds up the estimates of what it has let into the log, and lets a costly call in when under 1 ms would be ahead of it. Watching the thread would not do, since a call is logged a commit before it runs.
+- **One queue,** by recent use plus the call's estimate. A light user's cheap call never enters it: it takes one look-up of its account, where it took several and two operations on a tree.
+- **A quarantine for each reducer,** for callers who have looped there three times in a row, or for everyone once nine accounts have. It tries one call at a time, and pauses after each loop.
+
+There is one rule of refusal where there were two: a call has waited for a second of other work. Refusing by the sum of the estimates ahead is gone, because a new primary knows only budgets, and would have refused most of 40,000 calls of 5 µs.
+
+## In the model of the log and the thread
+
+Each case has 5,000 cheap calls a second beside it, and a commit of 4 ms (`scheduler/tests/games.rs`).
+
+| Game | Result |
+|---|---|
+| Calls of 0.76, 2.7, 5 and 20 ms, by 1, 60 or 5,000 players, up to 80% of the thread | None refused. The cheap calls' p99 is within the commit, one costly call and 2 ms |
+| One call in 10 or 100 costs a thousand times the rest, 60% of the thread | None refused, p99 under 100 ms |
+| Calls of 2 ms at 1.2 and 4 times the thread | Over 95% of the thread does their work, and the cheap calls' p99 is within 11 ms |
+
+## Wrong guesses
+
+- **"A pause counts as work when it is imposed."** The looper has no place in the queue just then, since its call is in flight. Of 4,000 looping calls only 126 had been decided after 3 s. A pause now counts as it passes.
+- **"Pauses add up."** After one honest call had cleared a reducer, many loops were in flight when it was suspected again, and each lengthened the pause. 129 of 495 newcomers were refused. The longer pause now stands.
+- **"A window that was earned in one reducer is good for any."** Two calls of 40 ms to an untried reducer went in together, and a newcomer waited for both.
+- **"Two loops in a row make a suspect."** By calculation, a game in which one path in twenty runs out of budget would meet that several times a minute. It takes three.
+
+## What it gave up
+
+A player can now fill an idle thread with calls that stay just within their budget, and everyone then waits for one of those. That follows from refusing nothing while there is time, and the module's own budgets bound it.
+So can one who puts a cheap call between loops. Only a call that takes over ten times its budget in real time, which no studio granted, is not forgiven by a success.
+
+An account's window is still counted in budgets. With a budget of 50 ms, one client has three calls in flight: in the model, 20 clients who each made 545 such calls a second waited 2.6 s at the p99, though none was refused.
+
+Two tests of the old scheduler changed. An issued token's slow calls may have two in the log and not one, or the thread would idle for each commit. And a test that told the scheduler of a lag only after its call now does so before, since a call can be admitted as it is added.

@@ -1,0 +1,34 @@
+# Background work is paced by the fullest stage
+
+## The problem
+
+[Timers' shares](timers-share.md) counted only the world's thread. A job that rewrote watched rows got 80% of that, and each of its microseconds cost the view actor several, so replies took seconds.
+The executor does stop for a view actor that is behind, but only after 160 ms, and the job still got its tenth. Separately, timers fired strictly in order, so 300,000 that were due together made a game's tick seconds late.
+
+## What to measure
+
+| Signal | Verdict |
+|---|---|
+| The view actor's share of its time | It misses the gateways, the replicas and a lack of cores |
+| The executor's ping of its view actor | It misses the gateways, and comes too seldom |
+| **How long changes take from their commit to a gateway** | Chosen. Gateways measure it already, and it covers every stage on every voter |
+
+A gateway reports only when the *least* wait of 20 ms is over 5 ms, as CoDel does. A burst that drains is no sign of a full stage, and a calm world sends nothing.
+The primary takes off the length of one tick, or a job in pieces of 10 ms would slow itself in an empty world.
+
+The share starts at a tenth and grows by 6% every 50 ms in which it is used, so it takes under 2 s to fill an idle thread. A report cuts it by a quarter to three quarters, by the length of the wait.
+In a model where players take half of the later stage, and the job costs that stage 1, 5 or 20 times its own time, the job gets over 30% of the stage and the p99 of the wait is under 15 ms.
+
+Ordinary timers are slowed in this way only while ticks leave some undone. A game's own tick is never put off for its watchers.
+
+## Passing a burst
+
+| Option | Verdict |
+|---|---|
+| Take turns among the tables | Every outage would then reorder the timers of an ordinary game, which may rely on their order |
+| Treat a table with a backlog as background work | A game with 100,000 timers a second that fell 10 ms behind would get a tenth of the thread, and never catch up |
+| **A table with over 1,024 due comes last within the tick** | Chosen, from revision 6. It needs no state, and costs one walk of at most 1,025 index entries for each tick |
+
+The simulator's model has the rule, but no simulated game has that many timers due, so only the world's scenario and the benchmark reach it.
+
+Ticks that keep up are now at least 1 ms apart, since each is an entry of the log.
