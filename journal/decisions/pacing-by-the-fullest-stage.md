@@ -21,6 +21,11 @@ In a model where players take half of the later stage, and the job costs that st
 
 Ordinary timers are slowed in this way only while ticks leave some undone. A game's own tick is never put off for its watchers.
 
+## Deep pipelines and a slower replica
+
+With 10,240 transfers in flight the primary's thread is full, so a replica that is a little slower falls behind until its gateways refuse calls. Taking its standing wait for the primary's own lag would mend that,
+but one replica that is slow for its own reasons would then stop every heavy caller, and get them refused. Instead, a wait of over 15 ms shrinks each account's window by an eighth in each round trip, down to 16 calls. A call that waits for its window is never refused.
+
 ## Passing a burst
 
 | Option | Verdict |

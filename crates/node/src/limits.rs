@@ -83,6 +83,11 @@ pub(crate) const BACK_OFF_DIVISOR: u32 = 8;
 pub(crate) const MAX_WINDOW_US: u32 = 128_000;
 pub(crate) const MAX_ISSUED_TOKEN_WINDOW_US: u32 = 1_024_000;
 pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
+/// For a while after changes have stood in a voter's queue for this long, windows shrink by that part too, down to
+/// this many calls.
+pub(crate) const CONGESTED_WAIT: Duration = Duration::from_millis(15);
+pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_millis(60);
+pub(crate) const LEAST_CONGESTED_WINDOW: u32 = 16;
 /// Use halves in this many of `Tuning::max_queue_wait`, which is also the longest pause and suspicion.
 pub(crate) const HALF_LIFE_QUEUE_WAITS: u32 = 10;
 /// An account that has made no call for so many half-lives is dropped.

@@ -66,6 +66,12 @@ impl Intake {
         }
     }
 
+    pub(crate) fn on_standing_wait(&mut self, wait: Duration, now: Moment) {
+        if let Some(scheduling) = &mut self.scheduling {
+            scheduling.scheduler.on_standing_wait(wait, now);
+        }
+    }
+
     pub(crate) fn submit(
         &mut self,
         group: &mut Group,

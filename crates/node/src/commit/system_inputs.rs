@@ -86,10 +86,12 @@ impl SystemInputs {
         &mut self,
         wait: Duration,
         primary: Option<NodeId>,
+        intake: &mut Intake,
         context: &mut Context<'_>,
     ) {
         if let Some(ticks) = &mut self.ticks {
             ticks.on_standing_wait(wait, context.now());
+            intake.on_standing_wait(wait, context.now());
         } else if let Some(primary) =
             primary.filter(|&it| it != context.config().node && context.votes())
         {

@@ -51,7 +51,10 @@ impl WorldCopy {
             Message::Ending(..) | Message::Abandoning(_) => {}
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
-            Message::StandingWait(wait) => self.system_inputs.on_standing_wait(wait, None, context),
+            Message::StandingWait(wait) => {
+                self.system_inputs
+                    .on_standing_wait(wait, None, &mut self.intake, context)
+            }
             Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
                 let left = Arc::new(AtomicUsize::new(invitation.players));

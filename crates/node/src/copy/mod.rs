@@ -140,10 +140,12 @@ impl WorldCopy {
             ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
-            ToReplicator::StandingWait(wait) => {
-                self.system_inputs
-                    .on_standing_wait(wait, self.group.primary(), context)
-            }
+            ToReplicator::StandingWait(wait) => self.system_inputs.on_standing_wait(
+                wait,
+                self.group.primary(),
+                &mut self.intake,
+                context,
+            ),
             ToReplicator::Failover => self.group.transfer(None, context),
             ToReplicator::Executed(progress) => {
                 if self.is_serving() && progress.position != self.delivery.progress().position {

@@ -12,9 +12,9 @@ use super::cost::{self, Estimate, Waste};
 use super::queue::{Lane, Place};
 use super::reducers::Reducers;
 use crate::limits::{
-    BULKY_CALL_FACTOR, CHEAP_CALL, IDLE_HALF_LIVES, LIGHT_USE, LOOPS_IN_A_ROW, MAX_ACCOUNT_BYTES,
-    MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US, MAX_WINDOW_US, SURPRISING_TIME,
-    WAITING_CALL_BYTES,
+    BACK_OFF_DIVISOR, BULKY_CALL_FACTOR, CHEAP_CALL, IDLE_HALF_LIVES, LEAST_CONGESTED_WINDOW,
+    LIGHT_USE, LOOPS_IN_A_ROW, MAX_ACCOUNT_BYTES, MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US,
+    MAX_WINDOW_US, SURPRISING_TIME, WAITING_CALL_BYTES,
 };
 
 pub(super) struct Account<T> {
@@ -260,7 +260,13 @@ impl<T: PartialEq> Account<T> {
         self.in_flight_us += payer.budget_us;
     }
 
-    pub(super) fn on_settled(&mut self, payer: &Payer, time: Duration, estimate: &Estimate) {
+    pub(super) fn on_settled(
+        &mut self,
+        payer: &Payer,
+        time: Duration,
+        estimate: &Estimate,
+        is_congested: bool,
+    ) {
         self.in_flight -= 1;
         self.in_flight_us -= payer.budget_us;
         self.used += time;
@@ -274,6 +280,9 @@ impl<T: PartialEq> Account<T> {
             time > estimate.time * 2 + SURPRISING_TIME && payer.caller != Identity::OWNER;
         self.window_us = match is_surprise {
             true => self.window_us / 2,
+            false if is_congested && self.window_us / LEAST_CONGESTED_WINDOW > payer.budget_us => {
+                self.window_us - payer.budget_us / BACK_OFF_DIVISOR
+            }
             false => most_us.min(self.window_us + payer.budget_us),
         };
     }

@@ -40,8 +40,8 @@ use self::queue::{Lane, Place, Queue};
 use self::reducers::Reducers;
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES, LEAST_RETRY_AFTER, MAX_SCHEDULED_BYTES,
-    MAX_SHARED_PAUSE_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
+    CONGESTED_WAIT, CONGESTION_MEMORY, HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES, LEAST_RETRY_AFTER,
+    MAX_SCHEDULED_BYTES, MAX_SHARED_PAUSE_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -60,6 +60,8 @@ pub(crate) struct Scheduler<T> {
     busy: BTreeSet<Lane>,
     waiting_bytes: usize,
     decisions: Vec<Decision<T>>,
+    /// Until when deep pipelines are shortened, for the sake of a voter that is slower than this one.
+    congested_until: Moment,
     sweep_at: Moment,
     forget_at: Moment,
 }
@@ -97,6 +99,7 @@ impl<T: PartialEq> Scheduler<T> {
             busy: BTreeSet::new(),
             waiting_bytes: 0,
             decisions: Vec::new(),
+            congested_until: Moment::default(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
         }
@@ -218,7 +221,7 @@ impl<T: PartialEq> Scheduler<T> {
             .accounts
             .get_mut(&id)
             .expect("an account is kept while it is in use");
-        account.on_settled(&payer, time, &estimate);
+        account.on_settled(&payer, time, &estimate, now < self.congested_until);
         let has_next = account.place().is_none() && account.first().is_some();
         match Waste::of(timing, &payer) {
             Some(waste) => self.on_waste(&payer, waste, timing, now),
@@ -239,6 +242,14 @@ impl<T: PartialEq> Scheduler<T> {
     pub(crate) fn note_work(&mut self, timing: Timing, now: Moment) {
         self.pacer.on_other_work(time_taken(timing), now);
         self.note_waited_for(time_taken(timing));
+    }
+
+    /// Changes have been waiting at least this long on some voter. That voter may be slow for reasons of its own,
+    /// so no call is stopped for it.
+    pub(crate) fn on_standing_wait(&mut self, wait: Duration, now: Moment) {
+        if wait > CONGESTED_WAIT {
+            self.congested_until = now + CONGESTION_MEMORY;
+        }
     }
 
     /// The world has a new module, which numbers its reducers afresh and may be the cure.

@@ -116,3 +116,25 @@ fn a_game_whose_calls_use_up_their_budget_now_and_then_has_none_refused() {
     });
     assert_eq!(model.hostile.refused + model.honest.refused, 0);
 }
+
+#[test]
+fn a_slow_voter_shortens_deep_pipelines_and_stops_none() {
+    let (mut model, mut sent) = (Model::new(), 0);
+    let mut in_flight_after = |standing_wait| {
+        for _ in 0..2 * STEPS_PER_SECOND {
+            while sent < model.honest.waits.len() + 160 {
+                model.send(payer(2, 0), Call::honest(CHEAP));
+                sent += 1;
+            }
+            model.scheduler.on_standing_wait(standing_wait, model.now);
+            model.step();
+        }
+        model.log.len()
+    };
+
+    assert_eq!(
+        [0, 50, 0].map(|it| in_flight_after(it * MILLISECOND) / 8),
+        [16, 2, 16]
+    );
+    assert_eq!(model.honest.refused, 0);
+}
