@@ -66,7 +66,8 @@ A fourth reader broke the vote three ways. Two nodes that booted wrong *together
 And with an even number of nodes, clocks that fell behind one by one left half of them unable to return, since the other half is no majority.
 
 The vote was the wrong mechanism: it asked when to forget a lead, and each answer missed a case. The rule now says when a lead may be *remembered*. **A calendar may return only to a lead that
-every settled calendar in reach had come to.** That is what a world needs in order to step, so a return gives it nothing new. It is one number, with no threshold and no count.
+every calendar in reach had come to.** That is what a world needs in order to step, so a return gives it nothing new. It is one number, with no threshold and no count.
+At first only settled calendars counted. A fifth reader saw that an unsettled one holds a world back too, so two wrong nodes kept their lead if the right one had started a little after them.
 The price is that a node which has only ever seen a slow peer has no place to return to, so its own return from a fall waits for its peers or an operator.
 A node that has never heard a settled peer still keeps its old bar for up to two hours.
 

@@ -57,7 +57,7 @@ pub(crate) struct VettedCalendar {
     greatest: Timestamp,
     window_ends_at: Moment,
     is_settled: bool,
-    /// The greatest lead that this calendar and every settled peer's in reach had come to at one time.
+    /// The greatest lead that this calendar and every peer's in reach had come to at one time.
     /// It is `None` until a settled peer has been heard, since a node that is alone has only its own word.
     undisputed: Option<Timestamp>,
 }
@@ -119,8 +119,11 @@ impl VettedCalendar {
     /// A calendar may return only to a lead that every calendar in reach had come to. That is also what a
     /// world needs in order to step, so a return takes no world further than it could already have gone.
     fn forget_disputed_leads(&mut self, now: Now, peers: impl Iterator<Item = Reading>) {
-        let settled = peers.filter(|it| it.is_settled);
-        if let Some(wall) = settled.map(|it| it.time.min(now.wall)).min() {
+        // A calendar that has not settled vouches for nothing, but it does hold a world back.
+        let (wall, has_witness) = peers.fold((now.wall, false), |(wall, has_witness), peer| {
+            (wall.min(peer.time), has_witness || peer.is_settled)
+        });
+        if has_witness {
             let undisputed = self.undisputed.get_or_insert(Timestamp(0));
             if self.is_settled {
                 *undisputed = lead(Now { wall, ..now }).max(*undisputed);
@@ -288,6 +291,14 @@ mod tests {
     fn two_calendars_that_started_ahead_together_may_not_leap_there_again() {
         let mut node = Node::settled(DAY);
         node.peers = vec![(DAY, true), (0, true)];
+        assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
+        assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
+    }
+
+    #[test]
+    fn nor_may_they_if_the_calendar_that_held_them_back_had_not_settled() {
+        let mut node = Node::settled(DAY);
+        node.peers = vec![(DAY, true), (0, false)];
         assert_eq!((node.run(2, DAY), node.run(1, 0)), (DAY, 0));
         assert_eq!((node.run(1, DAY), node.withheld_s()), (0, DAY));
     }
