@@ -40,6 +40,7 @@ Each case has 5,000 cheap calls a second beside it, and a commit of 4 ms (`sched
 - **"Pauses add up."** After one honest call had cleared a reducer, many loops were in flight when it was suspected again, and each lengthened the pause. 129 of 495 newcomers were refused. The longer pause now stands.
 - **"A window that was earned in one reducer is good for any."** Two calls of 40 ms to an untried reducer went in together, and a newcomer waited for both.
 - **"Two loops in a row make a suspect."** By calculation, a game in which one path in twenty runs out of budget would meet that several times a minute. It takes three.
+- **"No honest call takes ten times its budget."** Any does if the machine stalls in it. A second reader gave one call of 2 ms a stall of 80 ms, and its player's next nine were refused. It now takes two such calls, or one that also uses up its budget.
 
 ## What it gave up
 

@@ -15,6 +15,7 @@ The executor does stop for a view actor that is behind, but only after 160 ms, a
 
 A gateway reports only when the *least* wait of 20 ms is over 5 ms, as CoDel does. A burst that drains is no sign of a full stage, and a calm world sends nothing.
 The primary takes off the length of one tick, or a job in pieces of 10 ms would slow itself in an empty world.
+A second reader found that a game's tick of 10 ms, with nothing in between, was reported too, which would keep a job at a hundredth of an idle thread. A run of waits now ends when changes were committed after the last ones came.
 
 The share starts at a tenth and grows by 6% every 50 ms in which it is used, so it takes under 2 s to fill an idle thread. A report cuts it by a quarter to three quarters, by the length of the wait.
 In a model where players take half of the later stage, and the job costs that stage 1, 5 or 20 times its own time, the job gets over 30% of the stage and the p99 of the wait is under 15 ms.
@@ -34,6 +35,8 @@ but one replica that is slow for its own reasons would then stop every heavy cal
 | Treat a table with a backlog as background work | A game with 100,000 timers a second that fell 10 ms behind would get a tenth of the thread, and never catch up |
 | **A table with over 1,024 due comes last within the tick** | Chosen, from revision 6. It needs no state, and costs one walk of at most 1,025 index entries for each tick |
 
-The simulator's model has the rule, but no simulated game has that many timers due, so only the world's scenario and the benchmark reach it.
+As first built, timers that filled every tick starved the burst: a second reader's 256 repeating timers left it none of a tick. So the others pass only for the first half of a tick's allowance, and the second half goes in order.
+
+The simulator's model has the rule, by steps alone, but no simulated game has that many timers due, so only the world's scenario and the benchmark reach it.
 
 Ticks that keep up are now at least 1 ms apart, since each is an entry of the log.

@@ -9,17 +9,23 @@ use reprise_types::Moment;
 
 use crate::limits::{LEAST_STANDING_WAIT, STANDING_WAIT_PERIOD};
 
-/// When a run of long waits began, and the least of them.
 #[derive(Default)]
-pub(super) struct StandingWait(Option<(Moment, Duration)>);
+pub(super) struct StandingWait {
+    /// When a run of long waits began, and the least of them.
+    run: Option<(Moment, Duration)>,
+    last_came_at: Moment,
+}
 
 impl StandingWait {
     /// Changes have come after this wait. Returns the least wait of a period, if one has ended with none short.
     pub(super) fn add(&mut self, wait: Duration, now: Moment) -> Option<Duration> {
-        let (since, least) = self.0.take().unwrap_or((now, wait));
+        // If these were committed after the last ones came, then the queue was empty in between.
+        let has_queued = now - wait <= std::mem::replace(&mut self.last_came_at, now);
+        let run = self.run.take().filter(|_| has_queued);
+        let (since, least) = run.unwrap_or((now, wait));
         let least = Some(least.min(wait)).filter(|&it| it > LEAST_STANDING_WAIT)?;
         let has_ended = now >= since + STANDING_WAIT_PERIOD;
-        self.0 = Some(if has_ended {
+        self.run = Some(if has_ended {
             (now, wait)
         } else {
             (since, least)
@@ -47,5 +53,13 @@ mod tests {
 
         assert_eq!(reports(|ms| ms % 15 * 4), []);
         assert_eq!(reports(|ms| 10 + ms), [10, 30, 50, 70, 90]);
+    }
+
+    #[test]
+    fn a_long_tick_on_a_thread_that_rests_in_between_is_no_queue() {
+        let (mut standing, tick) = (StandingWait::default(), Duration::from_millis(10));
+        for beat in 1..100 {
+            assert_eq!(standing.add(tick, Moment(0) + tick * 5 * beat), None);
+        }
     }
 }

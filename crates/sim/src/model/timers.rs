@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use reprise_types::{Features, Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
-use reprise_world::limits::{MAX_ORDERED_TIMERS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
+use reprise_world::limits::{
+    MAX_ORDERED_TIMERS, MAX_TICK_STEPS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD,
+};
 
 use super::failed_timers::FailedTimer;
 use super::{Model, Row, Source};
@@ -28,7 +30,9 @@ impl Model {
             .chunk_by(|a, b| a.table == b.table)
             .filter(|it| passes && it.len() > MAX_ORDERED_TIMERS);
         let bursts = Vec::from_iter(bursts.map(|it| it[0].table));
-        for _ in 0..most {
+        for step in 0..most {
+            // The model meters nothing, so it knows only of the half of a tick that is counted in steps.
+            let comes_last = |table| step < MAX_TICK_STEPS / 2 && bursts.contains(&table);
             let mut timers = self.due_timers(only);
             timers.retain(|it| {
                 self.paused_until
@@ -37,7 +41,7 @@ impl Model {
             });
             let Some(timer) = timers
                 .into_iter()
-                .min_by_key(|it| (bursts.contains(&it.table), it.due))
+                .min_by_key(|it| (comes_last(it.table), it.due))
             else {
                 return;
             };

@@ -18,13 +18,17 @@ type Stepped = Result<Option<u32>, HostFault>;
 pub(crate) struct Spent {
     steps: u32,
     work_us: u32,
-    /// The tables whose timers get only what the others leave of it.
+    /// The tables whose timers come last, until half of it is used. The other half is theirs if they are older.
     bursts: Vec<TableId>,
 }
 
 impl Spent {
     fn add(&mut self, work_us: u32) {
         (self.steps, self.work_us) = (self.steps + 1, self.work_us + work_us);
+        let is_half_used = self.steps >= MAX_TICK_STEPS / 2 || self.work_us >= MAX_TICK_WORK_US / 2;
+        if is_half_used && !std::mem::take(&mut self.bursts).is_empty() {
+            self.work_us = self.work_us.min(MAX_TICK_WORK_US / 2);
+        }
         if !self.is_within_allowance() {
             probe::reached("world: a tick used its whole allowance");
         }

@@ -38,22 +38,43 @@ fn timers_fire_in_order_of_time_then_table_then_key_each_at_its_own_position() {
     assert_eq!(stage.world.next_due(), Some(START + SECOND * 3));
 }
 
+/// Sets so many alarms, which are due together after one second.
+fn set_alarms(stage: &mut Stage, alarms: usize) {
+    let mut schema = recorder::schema();
+    // With the tag in its key, the table has room for more than 256.
+    schema.tables[usize::from(ALARMS.0)].indexes[0]
+        .columns
+        .push(3);
+    value(stage.ask(publish(recorder::build(&schema, None), None)));
+    for id in 0..alarms {
+        set(
+            stage,
+            "set_alarm",
+            (id as u8, START + SECOND, None, (id >> 8) as u8),
+        );
+    }
+}
+
+#[test]
+fn a_burst_is_not_starved_by_timers_that_fill_every_tick() {
+    let mut stage = Stage::over(Stage::unpublished().world.at_newest_revision());
+    set_alarms(&mut stage, 2 * MAX_ORDERED_TIMERS);
+    stage.now = START + SECOND * 2;
+    for id in 0..=255 {
+        let chime = (id, stage.now, Some(MIN_TIMER_PERIOD), 1);
+        set(&mut stage, "set_chime", chime);
+    }
+    stage.apply([Input::Tick]);
+
+    let ran = stage.ran();
+    let fired = ["chime", "alarm"].map(|name| ran.iter().filter(|it| it.starts_with(name)).count());
+    assert!(fired.iter().all(|&it| it > ran.len() / 4), "{fired:?}");
+}
+
 #[test]
 fn another_tables_timer_passes_a_burst_but_no_lesser_backlog_and_not_in_an_old_log() {
     let first_to_fire = |mut stage: Stage, alarms: usize| {
-        let mut schema = recorder::schema();
-        // With the tag in its key, the table has room for more than 256.
-        schema.tables[usize::from(ALARMS.0)].indexes[0]
-            .columns
-            .push(3);
-        value(stage.ask(publish(recorder::build(&schema, None), None)));
-        for id in 0..alarms {
-            set(
-                &mut stage,
-                "set_alarm",
-                (id as u8, START + SECOND, None, (id >> 8) as u8),
-            );
-        }
+        set_alarms(&mut stage, alarms);
         set(&mut stage, "set_chime", (1, START + SECOND * 2, None, 1));
         stage.now = START + SECOND * 2;
         stage.apply([Input::Tick]);

@@ -51,9 +51,13 @@ struct Suspicion {
 }
 
 impl Suspicion {
-    /// Using up a budget once or twice may be an accident.
+    /// Using up a budget once or twice may be an accident, and so may one slow call.
     fn is_confirmed(&self) -> bool {
-        self.count >= LOOPS_IN_A_ROW || self.waste == Waste::Ungranted
+        match self.waste {
+            Waste::Exhausted => self.count >= LOOPS_IN_A_ROW,
+            Waste::Ungranted => self.count > 1,
+            Waste::Both => true,
+        }
     }
 }
 
@@ -124,9 +128,7 @@ impl<T: PartialEq> Account<T> {
             reducer,
             until,
             count: earlier.as_ref().map_or(1, |it| it.count.saturating_add(1)),
-            waste: earlier
-                .filter(|_| waste == Waste::Exhausted)
-                .map_or(waste, |it| it.waste),
+            waste: earlier.map_or(waste, |it| it.waste.max(waste)),
         });
     }
 

@@ -22,13 +22,16 @@ pub(super) struct Estimate {
     pub is_free: bool,
 }
 
-/// How a call has taken time that no game needs to take.
-#[derive(Clone, Copy, PartialEq)]
+/// How a call has taken time that no game needs to take. The worst is last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Waste {
     /// It used up its budget, and so achieved nothing. An honest call may do that now and then.
     Exhausted,
     /// It took far more than its reducer was granted, as some arithmetic does on some processors.
+    /// So does any call during which the machine stalls.
     Ungranted,
+    /// It did both.
+    Both,
 }
 
 impl Waste {
@@ -37,7 +40,10 @@ impl Waste {
         let most = || Duration::from_micros(payer.budget_us.into()) * MAX_TIME_OVER_BUDGET;
         // What an administrator loads on purpose is the administrator's business.
         if time > MAX_SCHEDULED_LAG && time > most() && !payer.caller.is_owner() {
-            return Some(Self::Ungranted);
+            return Some(match timing.is_exhausted {
+                true => Self::Both,
+                false => Self::Ungranted,
+            });
         }
         timing.is_exhausted.then_some(Self::Exhausted)
     }

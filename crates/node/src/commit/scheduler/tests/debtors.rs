@@ -1,10 +1,10 @@
-//! Several callers who owe the same reducer, whose one queue pays for them in turn.
+//! Several callers in the quarantine of one reducer, which tries them in turn.
 
 use super::*;
 
 const DEBTORS: u128 = 6;
 
-/// Each uses up a budget of 1 ms once, on a machine where that takes 28 ms and so costs 8 s. Then each repeats
+/// Each uses up a budget of 1 ms once, on a machine where that takes 28 ms. Then each repeats
 /// a cheap call until it has run. Returns how many of those run in time.
 fn through_within(mut model: Model, seconds: u32) -> u128 {
     let mut waiting = Vec::from_iter((0..DEBTORS).map(|it| payer(2 + it, 0)));

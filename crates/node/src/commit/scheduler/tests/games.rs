@@ -138,3 +138,19 @@ fn a_slow_voter_shortens_deep_pipelines_and_stops_none() {
     );
     assert_eq!(model.honest.refused, 0);
 }
+
+#[test]
+fn a_machine_that_stalls_during_one_call_does_not_get_its_caller_refused() {
+    let refused_after = |stalls: &[u32]| {
+        let mut model = Model::new();
+        for second in 0..12 {
+            let takes = MILLISECOND * if stalls.contains(&second) { 80 } else { 2 };
+            model.send(granted(5 * MILLISECOND, payer(2, 1)), Call::honest(takes));
+            model.wait(1);
+        }
+        model.honest.refused
+    };
+
+    assert_eq!(refused_after(&[1]), 0);
+    assert!(refused_after(&[1, 3]) > 0, "twice is no accident");
+}

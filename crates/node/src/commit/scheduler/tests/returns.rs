@@ -76,7 +76,7 @@ pub(super) fn visits_in_twenty_seconds(takes: Duration, is_exhausted: bool) -> u
 #[test]
 fn guests_whose_disconnect_loops_are_let_in_no_faster_than_it_could_be_called() {
     let left = visits_in_twenty_seconds(MILLISECOND, true);
-    // Each costs 14 ms, and 21 s of credit have been earned.
+    // Each costs a pause of 20 ms, and 5 s of pauses may be outstanding.
     assert!((1000..1600).contains(&left), "{left}");
 }
 

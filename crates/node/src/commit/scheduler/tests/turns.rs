@@ -32,7 +32,7 @@ fn a_log_that_stalls_on_a_costly_call_throttles_none_of_those_who_wait_for_it() 
     model.commit_time = Duration::from_secs(3);
     model.send(payer(3, 0), Call::hostile(10 * MILLISECOND));
     model.step();
-    // A debtor at the back makes the queue overflow, after which calls may have to give way.
+    // A heavy user at the back makes the queue overflow, after which calls may have to give way.
     (0..100).for_each(|_| model.send(payer(2, 0), Call::hostile(10 * MILLISECOND)));
     for newcomer in 10..20 {
         model.send(payer(newcomer, 0), Call::honest(CHEAP));
