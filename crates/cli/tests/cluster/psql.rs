@@ -20,7 +20,7 @@ fn port(stage: &Stage, node: usize) -> &str {
     stage.urls[node].rsplit(':').next().unwrap()
 }
 
-fn settings(stage: &Stage, world: &str, token: &str) -> String {
+pub(crate) fn settings(stage: &Stage, world: &str, token: &str) -> String {
     format!(
         "host=127.0.0.1 port={} user=anyone dbname={world} password={token}",
         port(stage, 1)
@@ -28,7 +28,7 @@ fn settings(stage: &Stage, world: &str, token: &str) -> String {
 }
 
 /// What `psql` prints, or its complaint, once that is not to try again.
-fn psql(settings: &str, sql: &str) -> Result<String, String> {
+pub(crate) fn psql(settings: &str, sql: &str) -> Result<String, String> {
     find("an answer", || {
         let mut psql = Command::new("psql");
         psql.args([
@@ -53,7 +53,7 @@ fn insist<T>(
     })
 }
 
-fn connect(stage: &Stage, token: &str) -> Client {
+pub(crate) fn connect(stage: &Stage, token: &str) -> Client {
     insist(|| Client::connect(&settings(stage, stage.world(), token), NoTls)).unwrap()
 }
 
@@ -122,8 +122,8 @@ fn psql_reads_every_type_over_tls_and_changes_nothing() {
 
     assert_says(psql(&secure, "show tables;").unwrap(), "sample,a_u8,u8");
     assert_says(
-        psql(&secure, "DELETE FROM sample").unwrap_err(),
-        "SQL only reads",
+        psql(&secure, "DROP TABLE sample").unwrap_err(),
+        "publish a module",
     );
     assert_says(
         psql(&secure, "BEGIN; SELECT 1").unwrap_err(),
@@ -368,7 +368,7 @@ fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
             "SELECT 1",
             "READ COMMITTED",
         ),
-        ("", r"\dt", "SHOW TABLES"),
+        ("", r"\df", "SHOW TABLES"),
     ] {
         assert_says(
             psql(&format!("{settings} {option}"), sql).unwrap_err(),
@@ -399,4 +399,15 @@ fn whatever_would_change_the_meaning_of_answers_is_honoured_or_refused() {
             .arg(latin_1),
     );
     assert_says(refusal.unwrap_err(), "not UTF-8");
+}
+
+#[test]
+fn psql_lists_and_describes_tables() {
+    let stage = Stage::with("bank");
+    let ask = |command| psql(&settings(&stage, "bank", &stage.token), command);
+
+    assert_says(ask("select pg_catalog.version()").unwrap(), "PostgreSQL 15");
+    assert_says(ask("\\dt").unwrap(), "public,account,table");
+    assert_says(ask("\\d account").unwrap(), "balance,i64,,not null");
+    assert_says(ask("\\d acount").unwrap_err(), "Did not find");
 }

@@ -11,8 +11,7 @@ use serde_json::json;
 use tokio::sync::oneshot;
 
 use super::world::{
-    Label, Piece, Sample, SampleFigure, SampleFigurePath, SampleMood, SamplePair, Tally, Tick,
-    World,
+    Figure, Label, Mood, Piece, Point, Sample, SamplePair, ShopError, Tally, Tick, World,
 };
 
 const TOTALS: &str = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
@@ -46,6 +45,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     let (runtime, (_playing, ended)) = (worker.handle().clone(), oneshot::channel::<()>());
     std::thread::spawn(move || worker.block_on(ended));
     let (mut player, mut authority, mut discover) = (None, None, true);
+    let mut spare = None;
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
             match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
@@ -57,11 +57,18 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     discover = false;
                     Ok(Vec::new())
                 }
+                (&["spare", token], _) => {
+                    spare = Some(token.to_owned());
+                    Ok(Vec::new())
+                }
                 (&["seed"], _) => Ok(Vec::new()),
                 (&["connect", urls, name, token, patience], _) => {
                     let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
                     config.discover = discover;
+                    if let Some(token) = spare.clone() {
+                        config = config.refresh_token(move || token.clone());
+                    }
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
                 }
@@ -167,12 +174,11 @@ impl Player {
             "fetch" => (0..number(0)).for_each(|_| self.fetch()),
             "invent" => _ = world.reducers.store(1, invention()).await?,
             "copy" => {
-                let sample = world
-                    .reducers
-                    .store(number(1), self.sample(number(0)))
-                    .await?;
+                let cached = self.sample(number(0));
+                let sample = world.reducers.store(number(1), cached).await?;
                 world.reducers.store(number(1) + 1, sample).await?;
             }
+            "haggle" => return self.haggle(number(0)).await,
             "match" => return self.alike(self.sample(number(0))).await,
             "garble" => {
                 let mut sample = super::values::invention();
@@ -203,6 +209,11 @@ impl Player {
             _ => world.close().await,
         }
         Ok(Vec::new())
+    }
+
+    async fn haggle(&self, offer: u32) -> Answer {
+        let error = self.world.reducers.haggle(offer).await.unwrap_err();
+        Ok(vec![format!("{:?}", ShopError::of(&error).unwrap())])
     }
 
     fn sample(&self, id: u32) -> Sample {
@@ -353,11 +364,7 @@ fn by_tag<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<String> {
 }
 
 fn invention() -> Sample {
-    let figures = vec![
-        None,
-        Some(SampleFigure::Nothing),
-        Some(SampleFigure::Circle(3)),
-    ];
+    let figures = vec![None, Some(Figure::Nothing), Some(Figure::Circle(3))];
     Sample {
         id: 1,
         class: true,
@@ -377,11 +384,11 @@ fn invention() -> Sample {
         span: Duration::from_millis(1500),
         maybe: Some(0),
         note: None,
-        mood: SampleMood::Wild,
-        figure: SampleFigure::Path(vec![SampleFigurePath { x: 1.5, y: -2.0 }]),
+        mood: Mood::Wild,
+        figure: Figure::Path(vec![Point { x: 1.5, y: -2.0 }]),
         pair: SamplePair {
             item_0: 9,
-            item_1: Some(SampleMood::Calm),
+            item_1: Some(Mood::Calm),
         },
         grid: vec![Vec::new(), figures],
     }
