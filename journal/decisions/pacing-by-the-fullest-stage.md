@@ -27,6 +27,10 @@ Ordinary timers are slowed in this way only while ticks leave some undone. A gam
 With 10,240 transfers in flight the primary's thread is full, so a replica that is a little slower falls behind until its gateways refuse calls. Taking its standing wait for the primary's own lag would mend that,
 but one replica that is slow for its own reasons would then stop every heavy caller, and get them refused. Instead, a wait of over 15 ms shrinks each account's window by an eighth in each round trip, down to 16 calls. A call that waits for its window is never refused.
 
+That was not enough for costly calls, since 16 of them fill a thread. When a second reader ran `hostile` with 2,000 players on a crowded machine, one guest's `floats` had 10,163 honest calls refused as `overloaded`, and 3,251 players invited elsewhere.
+The squared prices had kept such a flood to a fraction of the thread. Now, during such a wait, calls of over 0.1 ms get half of the thread between them, and each halves its account's window.
+In the model, a voter that is 1.5 times slower stays within 40 ms. The price is that a voter which is slow for its own reasons holds costly calls to that half.
+
 ## Passing a burst
 
 | Option | Verdict |

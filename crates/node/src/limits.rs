@@ -88,6 +88,8 @@ pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
 pub(crate) const CONGESTED_WAIT: Duration = Duration::from_millis(15);
 pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_millis(60);
 pub(crate) const LEAST_CONGESTED_WINDOW: u32 = 16;
+/// Meanwhile, calls that are not cheap halve their windows, and get one part in this many of the thread.
+pub(crate) const CONGESTED_SPACING: u32 = 2;
 /// Use halves in this many of `Tuning::max_queue_wait`, which is also the longest pause and suspicion.
 pub(crate) const HALF_LIFE_QUEUE_WAITS: u32 = 10;
 /// An account that has made no call for so many half-lives is dropped.

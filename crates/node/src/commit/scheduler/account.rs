@@ -278,9 +278,9 @@ impl<T: PartialEq> Account<T> {
             caller if caller.is_owner() => MAX_ISSUED_TOKEN_WINDOW_US,
             _ => MAX_WINDOW_US,
         };
-        let is_surprise =
-            time > estimate.time * 2 + SURPRISING_TIME && payer.caller != Identity::OWNER;
-        self.window_us = match is_surprise {
+        let is_surprise = time > estimate.time * 2 + SURPRISING_TIME;
+        let is_burden = is_congested && time.min(estimate.time) > CHEAP_CALL;
+        self.window_us = match (is_surprise || is_burden) && payer.caller != Identity::OWNER {
             true => self.window_us / 2,
             false if is_congested && self.window_us / LEAST_CONGESTED_WINDOW > payer.budget_us => {
                 self.window_us - payer.budget_us / BACK_OFF_DIVISOR

@@ -60,8 +60,6 @@ pub(crate) struct Scheduler<T> {
     busy: BTreeSet<Lane>,
     waiting_bytes: usize,
     decisions: Vec<Decision<T>>,
-    /// Until when deep pipelines are shortened, for the sake of a voter that is slower than this one.
-    congested_until: Moment,
     sweep_at: Moment,
     forget_at: Moment,
 }
@@ -99,7 +97,6 @@ impl<T: PartialEq> Scheduler<T> {
             busy: BTreeSet::new(),
             waiting_bytes: 0,
             decisions: Vec::new(),
-            congested_until: Moment::default(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
         }
@@ -221,7 +218,7 @@ impl<T: PartialEq> Scheduler<T> {
             .accounts
             .get_mut(&id)
             .expect("an account is kept while it is in use");
-        account.on_settled(&payer, time, &estimate, now < self.congested_until);
+        account.on_settled(&payer, time, &estimate, now < self.pacer.congested_until);
         let has_next = account.place().is_none() && account.first().is_some();
         match Waste::of(timing, &payer) {
             Some(waste) => self.on_waste(&payer, waste, timing, now),
@@ -245,10 +242,10 @@ impl<T: PartialEq> Scheduler<T> {
     }
 
     /// Changes have been waiting at least this long on some voter. That voter may be slow for reasons of its own,
-    /// so no call is stopped for it.
+    /// so calls are slowed for it, and never stopped.
     pub(crate) fn on_standing_wait(&mut self, wait: Duration, now: Moment) {
         if wait > CONGESTED_WAIT {
-            self.congested_until = now + CONGESTION_MEMORY;
+            self.pacer.congested_until = now + CONGESTION_MEMORY;
         }
     }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 use reprise_types::Moment;
 
 use super::cost::Estimate;
-use crate::limits::{BACK_OFF_DIVISOR, CHEAP_CALL, MAX_COSTLY_BACKLOG, MAX_SCHEDULED_LAG};
+use crate::limits::{
+    BACK_OFF_DIVISOR, CHEAP_CALL, CONGESTED_SPACING, MAX_COSTLY_BACKLOG, MAX_SCHEDULED_LAG,
+};
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -23,6 +25,10 @@ pub(super) struct Pacer {
     /// What heavy users may then put in the log: a little less than they have had out of it. To stop
     /// them altogether would leave the thread idle for a whole commit.
     heavy_allowance: Duration,
+    /// Until when costly calls and deep pipelines are slowed, for the sake of a voter that is slower than this one.
+    pub(super) congested_until: Moment,
+    /// When the next costly call may be logged meanwhile.
+    next_costly_at: Moment,
 }
 
 impl Pacer {
@@ -39,15 +45,18 @@ impl Pacer {
         if call.is_heavy && self.excess_lag > call.time && call.time >= self.heavy_allowance {
             return Duration::MAX;
         }
-        self.backlog(now)
-            .saturating_sub(match call.time <= CHEAP_CALL {
-                true => MAX_SCHEDULED_LAG,
-                false => MAX_COSTLY_BACKLOG,
-            })
+        if call.time <= CHEAP_CALL {
+            return self.backlog(now).saturating_sub(MAX_SCHEDULED_LAG);
+        }
+        let rest = self.next_costly_at.min(self.congested_until).since(now);
+        rest.max(self.backlog(now).saturating_sub(MAX_COSTLY_BACKLOG))
     }
 
     pub(super) fn on_admitted(&mut self, call: &Estimate, now: Moment) {
         self.in_flight += call.time;
+        if call.time > CHEAP_CALL && !call.is_free {
+            self.next_costly_at = now + call.time * CONGESTED_SPACING;
+        }
         self.set_backlog(self.backlog(now) + call.time, now);
         if call.is_heavy {
             self.heavy_allowance = self.heavy_allowance.saturating_sub(call.time);

@@ -154,3 +154,27 @@ fn a_machine_that_stalls_during_one_call_does_not_get_its_caller_refused() {
     assert_eq!(refused_after(&[1]), 0);
     assert!(refused_after(&[1, 3]) > 0, "twice is no accident");
 }
+
+#[test]
+fn costly_calls_that_would_fill_the_thread_do_not_leave_a_slower_voter_behind() {
+    for players in [1, 8, 500] {
+        let mut model = Model::new();
+        let [mut ran, mut behind, mut furthest] = [Duration::ZERO; 3];
+        model.play(5, |model, step| {
+            if step % 10 == 0 {
+                let player = payer((2 + step / 10 % players).into(), 1);
+                model.send(player, Call::hostile(2 * MILLISECOND));
+            }
+            let new = model.hostile.time - std::mem::replace(&mut ran, model.hostile.time);
+            behind = (behind + new * 3 / 2).saturating_sub(STEP);
+            furthest = furthest.max(behind);
+            if step % 100 == 0 {
+                model.scheduler.on_standing_wait(behind, model.now);
+            }
+        });
+
+        model.assert_unharmed();
+        assert!(furthest < 40 * MILLISECOND, "{players}: {furthest:?}");
+        assert!(ran > Duration::from_millis(2500), "{players}: {ran:?}");
+    }
+}
