@@ -120,6 +120,9 @@ struct Options {
     /// Keeps every player on the node that is primary at the start
     #[arg(long, global = true)]
     primary_only: bool,
+    /// Holds each node to this many cores of its own, and the players to the rest
+    #[arg(long, global = true, value_name = "N", conflicts_with = "url", value_parser = clap::value_parser!(u32).range(1..))]
+    node_cores: Option<u32>,
     /// Has the nodes speak TLS, to the players and to each other
     #[arg(long, global = true, conflicts_with = "url")]
     tls: bool,

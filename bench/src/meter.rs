@@ -14,6 +14,9 @@ use crate::venue::Venue;
 /// A run counts neither way if the host stole more than this percentage of the processors' time.
 const MOST_STOLEN_PERCENT: f64 = 0.5;
 
+/// The stages of an action, by the names of their threads in a node. The gateways come first.
+const STAGES: [&str; 5] = ["gateway", "replicator", "log", "executor", "views"];
+
 /// The counters of one process of the load generator.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct GeneratorUsage {
@@ -29,7 +32,6 @@ pub(crate) struct Meter {
     at: Moment,
     generators: Vec<GeneratorUsage>,
     nodes: Option<Usage>,
-    gateways: Option<Duration>,
     /// For each node.
     copies: Vec<CopyUsage>,
     epoch: Option<u64>,
@@ -39,6 +41,8 @@ pub(crate) struct Meter {
 struct CopyUsage {
     busy_s: Option<f64>,
     rows: Option<RowCounts>,
+    /// The processor time of the node's threads for each of the [`STAGES`].
+    stages: [Option<Duration>; STAGES.len()],
 }
 
 /// The rows that reducers read and wrote.
@@ -52,7 +56,8 @@ pub(crate) struct RowCounts {
 pub(crate) struct Costs {
     pub(crate) window: Window,
     pub(crate) server_cores: Option<f64>,
-    pub(crate) gateway_cores: Option<f64>,
+    /// For each of the [`STAGES`], the cores that it took on each node that is on this machine.
+    stage_cores: [Vec<f64>; STAGES.len()],
     pub(crate) server_gb: Option<f64>,
     /// The share of the time for which the world's thread had work, on the node where it was most.
     pub(crate) thread_load: Option<f64>,
@@ -77,9 +82,6 @@ impl Meter {
                 Some(local) => Some(local.usage()?),
                 None => venue.cluster.reported_usage().ok(),
             },
-            gateways: (0..venue.cluster.urls.len())
-                .map(|node| thread_time(venue, node, "gateway"))
-                .sum(),
             epoch: venue.cluster.epoch(&venue.world),
         })
     }
@@ -102,7 +104,10 @@ impl Meter {
         Ok(Costs {
             window,
             server_cores: (self.nodes.zip(end.nodes)).map(|(start, end)| cores(start.cpu, end.cpu)),
-            gateway_cores: (self.gateways.zip(end.gateways)).map(|(start, end)| cores(start, end)),
+            stage_cores: std::array::from_fn(|stage| {
+                let times = copies().filter_map(|(start, end)| start.stages[stage].zip(end.stages[stage]));
+                times.map(|(start, end)| cores(start, end)).collect()
+            }),
             server_gb: end.nodes.map(|usage| usage.resident_bytes as f64 / 1e9),
             thread_load: loads.reduce(f64::max),
             rows: copies().find_map(|(start, end)| Some(end.rows?.since(start.rows?))),
@@ -134,6 +139,7 @@ impl CopyUsage {
         Self {
             busy_s: busy_s.or_else(|| Some(thread_time(venue, node, "executor")?.as_secs_f64())),
             rows: counts(),
+            stages: STAGES.map(|name| thread_time(venue, node, name)),
         }
     }
 }
@@ -170,7 +176,7 @@ impl Costs {
     pub(crate) fn report(&self, actions_per_s: f64, report: &mut Report) {
         report.heading("Costs");
         report.add("server_cores", self.server_cores, "all nodes together");
-        report.add("gateway_cores", self.gateway_cores, "of those");
+        report.add("gateway_cores", total(&self.stage_cores[0]), "of those");
         report.add("server_memory_gb", self.server_gb, "all nodes together");
         let percent = self.thread_load.map(|load| 100.0 * load);
         report.add(
@@ -188,7 +194,27 @@ impl Costs {
         report.add("generator_cores", self.generator_cores, "");
         report.add("generator_processes", self.generator_processes, "");
         report_stolen(self.stolen_percent, report);
+        self.report_stages(actions_per_s, report);
     }
+
+    fn report_stages(&self, actions_per_s: f64, report: &mut Report) {
+        report.heading("Processor time for an action, with any that a thread spends polling");
+        let micros = |cores: Option<f64>| cores.map(|it| 1e6 * it / actions_per_s).into();
+        let generator = ("generator", &vec![self.generator_cores]);
+        for (stage, cores) in STAGES.into_iter().zip(&self.stage_cores).chain([generator]) {
+            let busiest = cores.iter().copied().reduce(f64::max);
+            let row = vec![
+                ("stage", stage.into()),
+                ("all_nodes_us", micros(total(cores))),
+                ("busiest_node_us", micros(busiest)),
+            ];
+            report.add_row("stages", row);
+        }
+    }
+}
+
+fn total(cores: &[f64]) -> Option<f64> {
+    cores.iter().copied().reduce(|sum, more| sum + more)
 }
 
 /// Runs a scenario. If it has no one stretch whose stolen time it reports, the whole run's is added.

@@ -1,11 +1,12 @@
 //! Where a scenario runs: the standard set-up, or a cluster that is already running elsewhere.
 
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reprise_client::Config;
-use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage};
+use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage, allowed_cores, keep_to_cores};
 use serde::{Deserialize, Serialize};
 
 use crate::Options;
@@ -117,7 +118,10 @@ impl Venue {
         arguments.extend(["--readers", &readers, "--"]);
         arguments.extend(node_arguments.iter().map(String::as_str));
         arguments.extend(backup.iter().flat_map(Backup::node_arguments));
-        let local = LocalCluster::up(binary(options)?, nodes, STANDARD_FLUSH, &arguments)?;
+        let mut local = LocalCluster::up(binary(options)?, nodes, STANDARD_FLUSH, &arguments)?;
+        if let Some(each) = options.node_cores {
+            divide_cores(&mut local, each as usize)?;
+        }
         Ok(Self {
             cluster: Cluster::clone(&local),
             world,
@@ -229,8 +233,26 @@ impl Venue {
     }
 }
 
+/// How many this process had at first.
 pub(crate) fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    *CORES
+}
+
+/// Gives each node so many cores, and keeps this process and its children to the others.
+fn divide_cores(local: &mut LocalCluster, each: usize) -> Result<()> {
+    static ALL: LazyLock<Vec<usize>> = LazyLock::new(|| allowed_cores().unwrap_or_default());
+    let (nodes, all) = (local.urls.len(), cores().min(ALL.len()));
+    ensure!(
+        nodes * each < all,
+        "{nodes} nodes with {each} cores each leave none of the {all} for the players"
+    );
+    let (theirs, ours) = ALL.split_at(nodes * each);
+    for (node, cores) in theirs.chunks(each).enumerate() {
+        local.confine(node, cores)?;
+    }
+    keep_to_cores(ours)
 }
 
 fn threads(options: &Options) -> usize {

@@ -5,6 +5,7 @@
 //! blocks, and nodes are numbered from 0.
 
 mod cluster;
+mod cores;
 mod firewall;
 mod janitor;
 mod local;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 
 pub use cluster::{Cluster, Response};
+pub use cores::{allowed_cores, keep_to_cores};
 pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;

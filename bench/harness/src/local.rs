@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::cores::start_on;
 use crate::firewall::{Cut, Firewall, Ports};
 use crate::janitor::Janitor;
 use crate::slow_disk::SlowDisk;
@@ -58,6 +59,9 @@ struct Node {
     command: Vec<String>,
     #[serde(skip)]
     variables: BTreeMap<String, String>,
+    /// Those that it is held to, if it is.
+    #[serde(skip)]
+    cores: Vec<usize>,
 }
 
 impl LocalCluster {
@@ -175,6 +179,15 @@ impl LocalCluster {
         (self.nodes[node].variables).insert(name.to_owned(), value.to_owned());
     }
 
+    /// Holds a node to these cores from now on. That restarts it, since a node counts its cores as it starts.
+    pub fn confine(&mut self, node: usize, cores: &[usize]) -> Result<()> {
+        self.nodes[node].cores = cores.to_vec();
+        self.terminate(node)?;
+        self.restart(node)?;
+        let is_ready = || self.http(node, "GET", "ready", "", &[]).ok()?.success().ok();
+        wait_for("the node to be ready", PROCESS_TIMEOUT, is_ready).map(drop)
+    }
+
     /// Those that have been set.
     pub fn variables(&self, node: usize) -> &BTreeMap<String, String> {
         &self.nodes[node].variables
@@ -241,7 +254,7 @@ impl LocalCluster {
         let mut command = self.node_command(node);
         command.args(arguments).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone()?);
-        let mut process = command.stderr(log).spawn()?;
+        let mut process = start_on(&self.nodes[node].cores, || Ok(command.stderr(log).spawn()?))?;
         self.set_pid(node, Some(process.id()))?;
         std::thread::spawn(move || process.wait());
         Ok(())

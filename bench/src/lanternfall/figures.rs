@@ -29,6 +29,7 @@ pub(crate) struct History {
     pub(super) effects: Vec<Effect>,
     pub(super) findings: Findings,
     pub(crate) losses: Losses,
+    pub(super) entry: Duration,
     /// Between the clocks of the generator's processes.
     pub(super) clock_error: Duration,
 }
@@ -103,6 +104,8 @@ impl History {
             "refused, or unanswered or unseen after 5 s",
         );
         report.add("watcher_misses", audience.misses, "of those, the unseen");
+        let entry_s = self.entry.as_secs_f64();
+        report.add("entry_s", entry_s, "until every player had their view");
 
         report.heading("Promptness, from when an action was due");
         report.add("reply_p50_ms", reply_ms(50.0), "until its caller knew");

@@ -5,6 +5,7 @@
 mod action;
 mod audit;
 mod dials;
+mod entry;
 mod figures;
 mod generator;
 mod losses;
@@ -43,8 +44,6 @@ const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 const SLEEPERS_PER_CALL: u64 = 200;
 const SLEEPERS_PER_TYPESCRIPT_CALL: u64 = 20;
 
-/// How long after the last arrival everyone must be in.
-const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for the first offers to expire, so that every kind of timer is running.
 pub(crate) const WARM_UP: Duration = Duration::from_secs(10);
 /// Play goes on this long after the measuring, so that the last actions are seen under load.
@@ -61,6 +60,8 @@ pub(crate) struct Size {
 /// A world with players in it.
 pub(crate) struct Game {
     generator: Generator,
+    /// From the first arrival until every player had their view.
+    entry: Duration,
     size: Size,
     seed: u64,
 }
@@ -68,6 +69,7 @@ pub(crate) struct Game {
 /// A game that the players have left, and that has yet to be checked.
 pub(crate) struct Ending {
     notes: Notes,
+    entry: Duration,
     clock_error: Duration,
     size: Size,
     seed: u64,
@@ -89,24 +91,13 @@ impl Game {
     /// Fills the seats in a world that has been built.
     pub(crate) fn admit(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
         venue.announce(format_args!("Letting {} players in", size.players));
-        let game = Self {
-            generator: Generator::start(venue, size, seed)?,
+        let generator = Generator::start(venue, size, seed)?;
+        Ok(Self {
+            entry: entry::wait_for_all(&generator, size.players)?,
+            generator,
             size,
             seed,
-        };
-        let all_in = || match game.players_present() {
-            Ok(present) if present < size.players => None,
-            found => Some(found),
-        };
-        let limit = ARRIVAL_GAP * size.players + ARRIVAL_TIMEOUT;
-        reprise_harness::wait_for("every player to enter", limit, all_in).map_err(|error| {
-            let notes = game.take_notes().unwrap_or_default();
-            match notes.iter().find_map(|it| it.faults.first()) {
-                Some(fault) => error.context(fault.clone()),
-                None => error,
-            }
-        })??;
-        Ok(game)
+        })
     }
 
     /// Tells the players of an offer that none of them made.
@@ -128,7 +119,7 @@ impl Game {
     }
 
     pub(crate) fn players_present(&self) -> Result<u32> {
-        Ok(self.generator.progress()?.iter().map(|it| it.present).sum())
+        self.generator.present()
     }
 
     /// How many actions have been answered so far.
@@ -189,6 +180,7 @@ impl Game {
     pub(crate) fn end(self) -> Result<Ending> {
         std::thread::sleep(COOL_DOWN);
         Ok(Ending {
+            entry: self.entry,
             clock_error: self.generator.clock_error()?,
             notes: Notes::merge(self.generator.finish()?),
             size: self.size,
@@ -225,6 +217,7 @@ impl Ending {
             effects: replay.effects,
             findings: replay.findings,
             losses,
+            entry: self.entry,
             clock_error: self.clock_error,
         })
     }

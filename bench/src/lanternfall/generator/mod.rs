@@ -72,6 +72,8 @@ pub(super) enum Order {
 pub(super) struct Progress {
     /// Those who have entered and have their view.
     pub(super) present: u32,
+    /// The seats that have ever had such a player.
+    pub(super) entered: u32,
     pub(super) answers: u64,
     pub(super) usage: GeneratorUsage,
 }
@@ -138,6 +140,14 @@ impl Generator {
         let mut all = self.ask_others(&Request::Progress)?;
         all.push(self.own.progress()?);
         Ok(all)
+    }
+
+    pub(super) fn present(&self) -> Result<u32> {
+        Ok(self.progress()?.iter().map(|it| it.present).sum())
+    }
+
+    pub(super) fn entered(&self) -> Result<u32> {
+        Ok(self.progress()?.iter().map(|it| it.entered).sum())
     }
 
     /// What has been written since this was last called.

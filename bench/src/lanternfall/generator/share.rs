@@ -33,6 +33,8 @@ pub(in crate::lanternfall) struct Commons {
     pub(in crate::lanternfall) check_one_in: u32,
     /// Players who have entered and have their view.
     pub(in crate::lanternfall) present: AtomicU32,
+    /// The seats that have ever had such a player.
+    pub(in crate::lanternfall) entered: AtomicU32,
     next_visit: AtomicU32,
     shares: u32,
 }
@@ -54,6 +56,7 @@ impl Share {
             dials: Dials::default(),
             check_one_in: assignment.check_one_in,
             present: AtomicU32::new(0),
+            entered: AtomicU32::new(0),
             next_visit: AtomicU32::new(number),
             shares,
         });
@@ -97,6 +100,7 @@ impl Share {
     pub(super) fn progress(&self) -> Result<Progress> {
         Ok(Progress {
             present: self.commons.present.load(Relaxed),
+            entered: self.commons.entered.load(Relaxed),
             answers: self.commons.dials.answers(),
             usage: self.swarm.usage()?,
         })

@@ -46,6 +46,8 @@ pub(super) struct Player {
     stage: Stage,
     due: Option<Moment>,
     guest: Guest,
+    /// Whether any of its guests has had a view.
+    has_entered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,6 +145,7 @@ impl Player {
             home,
             stage: Stage::Arriving,
             due: Some(arrival),
+            has_entered: false,
         }
     }
 
@@ -239,6 +242,9 @@ impl Player {
             Ok(position) => {
                 if std::mem::replace(&mut guest.centre, centre).is_none() {
                     self.commons.present.fetch_add(1, Ordering::Relaxed);
+                    if !std::mem::replace(&mut self.has_entered, true) {
+                        self.commons.entered.fetch_add(1, Ordering::Relaxed);
+                    }
                 }
                 notes.turns.push(guest.turn(position, centre, now));
             }
