@@ -48,7 +48,7 @@ pub use idempotency_key::{date_of_key, dated_key};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Crowding, LostDisks, Process, empty_world};
-pub use proposal::{Checksum, Payer, Proposal};
+pub use proposal::{Payer, Proposal};
 pub use pulse::Pulse;
 pub use read_limiter::{Permit, ReadLimiter};
 pub use reader::{Reader, is_too_costly};

@@ -72,7 +72,7 @@ impl Api<'_> {
         };
         reached("node: a call is packed again after an upgrade");
         let was_repeated = *is_repeated;
-        if let Some(keyed) = input.input.keyed() {
+        if let Some(keyed) = input.decoded().and_then(|it| it.keyed()) {
             pending.earlier_key = Some(keyed.key);
         }
 

@@ -95,7 +95,7 @@ impl PendingRequest {
         match self.kind {
             RequestKind::SetQuota { .. } => *world == WorldId::DIRECTORY,
             _ => {
-                matches!(&input.input, Input::Keyed(it) if matches!(it.action, Action::SetQuota(_)))
+                matches!(input.decoded(), Some(Input::Keyed(it)) if matches!(it.action, Action::SetQuota(_)))
             }
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_actor::{Checksum, Payer, Proposal, Tuning};
+use reprise_actor::{Payer, Proposal, Tuning};
 use reprise_api::Route;
 use reprise_limits::Retry;
 use reprise_types::input::{Call, Input, Invocation};
@@ -36,10 +36,8 @@ pub(super) struct Calls {
 
 struct Unanswered {
     sequence: Sequence,
-    /// `None` for a withdrawal.
-    invocation: Option<Invocation>,
-    /// Of the invocation, as it was admitted.
-    checksum: Checksum,
+    /// As it was first made. `None` once the client has given the call up.
+    proposal: Option<Proposal>,
     /// The room that it took.
     bytes: usize,
     payer: Payer,
@@ -69,9 +67,15 @@ impl Calls {
     /// The client has given up on any of these calls that it has no answer to. They may still be
     /// on their way, so they become withdrawals, and keep their room until the world answers.
     pub(super) fn acknowledge(&mut self, through: Sequence) {
-        let known = (self.unanswered).partition_point(|it| it.sequence <= self.acknowledged);
-        let calls = self.unanswered.range_mut(known..);
-        (calls.take_while(|it| it.sequence <= through)).for_each(|it| it.invocation = None);
+        if self
+            .unanswered
+            .front()
+            .is_some_and(|it| it.sequence <= through)
+        {
+            let known = (self.unanswered).partition_point(|it| it.sequence <= self.acknowledged);
+            let calls = self.unanswered.range_mut(known..);
+            (calls.take_while(|it| it.sequence <= through)).for_each(|it| it.proposal = None);
+        }
         self.acknowledged = self.acknowledged.max(through);
     }
 
@@ -131,14 +135,15 @@ impl Calls {
         self.unanswered_bytes += bytes;
         let call = Unanswered {
             sequence,
-            checksum: Checksum::of(&invocation),
-            invocation,
+            proposal: None,
             bytes,
             payer,
             admitted_at: now,
         };
         self.unanswered.insert(place, call);
-        route.proposals.push(self.input(place));
+        let proposal = payer.propose(self.input(place, invocation));
+        route.proposals.push(proposal.clone());
+        self.unanswered[place].proposal = Some(proposal);
         Ok(())
     }
 
@@ -202,8 +207,8 @@ impl Calls {
 
     /// Whether each call is as it was admitted. If not, only the client can repeat it.
     pub(super) fn is_intact(&self) -> bool {
-        (self.unanswered.iter())
-            .all(|it| it.invocation.is_none() || Checksum::of(&it.invocation) == it.checksum)
+        let mut proposals = self.unanswered.iter().flat_map(|it| &it.proposal);
+        proposals.all(Proposal::is_intact)
     }
 
     pub(super) fn propose_again(&mut self, route: &mut WorldRoute, now: Moment) {
@@ -211,7 +216,7 @@ impl Calls {
             reached("node: a gateway proposes calls again");
             route
                 .proposals
-                .extend((0..self.unanswered.len()).map(|place| self.input(place)));
+                .extend((0..self.unanswered.len()).map(|place| self.repeat(place)));
             self.retry.on_attempt(now);
         }
     }
@@ -226,22 +231,33 @@ impl Calls {
         }
     }
 
-    fn input(&self, place: usize) -> Proposal {
+    /// The calls before it may have been answered since it was first made.
+    fn repeat(&self, place: usize) -> Proposal {
         let call = &self.unanswered[place];
-        let (sequence, invocation) = (call.sequence, call.invocation.clone());
+        match call.proposal.clone() {
+            Some(first) => first.map(|input| match input {
+                Input::Call(first) => self.input(place, first.invocation),
+                _ => unreachable!("an intact proposal is the call that was admitted"),
+            }),
+            None => call.payer.propose(self.input(place, None)),
+        }
+    }
+
+    fn input(&self, place: usize, invocation: Option<Invocation>) -> Input {
+        let sequence = self.unanswered[place].sequence;
         let after = place
             .checked_sub(1)
             .map_or(Sequence(0), |before| self.unanswered[before].sequence);
         // The world forgets what came of a call that has been acknowledged.
         let answered = Sequence(self.unanswered[0].sequence.0 - 1);
         let (session, acknowledged) = (self.session, self.acknowledged.min(answered));
-        call.payer.propose(Input::Call(Call {
+        Input::Call(Call {
             session,
             sequence,
             after,
             acknowledged,
             invocation,
-        }))
+        })
     }
 }
 
@@ -284,7 +300,9 @@ mod tests {
         calls.propose_again(&mut route, now);
         assert_eq!(route.proposals.len(), 2);
 
-        calls.unanswered[0].invocation = Some(pay(3));
+        let flipped = calls.input(0, Some(pay(3)));
+        let kept = calls.unanswered[0].proposal.as_mut().unwrap();
+        kept.corrupt(|input| *input = flipped);
         calls.propose_again(&mut route, now);
 
         assert_eq!(route.proposals.len(), 2);
@@ -307,7 +325,8 @@ mod tests {
         assert_eq!(refusal.code, ErrorCode::Overloaded);
 
         calls.propose_again(&mut route, now);
-        let Input::Call(repeat) = route.proposals.pop().unwrap().input else {
+        let Input::Call(repeat) = route.proposals.pop().unwrap().input().unwrap().into_owned()
+        else {
             panic!("it is not a call");
         };
         assert_eq!(

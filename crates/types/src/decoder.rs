@@ -50,6 +50,15 @@ impl BatchDecoder {
         })
     }
 
+    /// Whether these bytes are one [`Input::Call`], and nothing more.
+    #[inline]
+    pub fn is_call(encoded: &[u8]) -> bool {
+        let Some((&CALL, mut rest)) = encoded.split_first() else {
+            return false;
+        };
+        wire::take::<EncodedCall<'_>>(&mut rest).is_ok() && rest.is_empty()
+    }
+
     /// Takes back a batch's inputs, so that later ones can use their memory.
     pub fn recycle(&mut self, mut inputs: Vec<Input>) {
         for input in &mut inputs {

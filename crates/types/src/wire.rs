@@ -15,6 +15,12 @@ pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, message: &T) {
     postcard::to_io(message, out).expect("every message can be written to memory");
 }
 
+/// Writes a message at the start of `room` if it fits, and returns its length.
+#[inline]
+pub fn write_within<T: Serialize + ?Sized>(room: &mut [u8], message: &T) -> Option<usize> {
+    postcard::to_slice(message, room).ok().map(|it| it.len())
+}
+
 /// A message alone.
 pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
     let mut out = Vec::new();

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use reprise_actor::{Proposal, Tuning};
-use reprise_types::{Moment, wire};
+use reprise_types::Moment;
 
 use crate::limits::{HELD_INPUT_TIMEOUTS, MAX_HELD_INPUT_BYTES};
 
@@ -31,7 +31,7 @@ impl DeferredInputs {
 
     /// A repeat keeps the place that it has. One that would be too much is dropped.
     pub(crate) fn add(&mut self, input: Proposal, now: Moment) {
-        let bytes = wire::Size::of(&input.input).bytes;
+        let bytes = input.encoded_bytes();
         let total = bytes + self.0.iter().map(|it| it.bytes).sum::<usize>();
         let is_same = |it: &&mut Waiting| it.bytes == bytes && it.input == input;
         if let Some(earlier) = self.0.iter_mut().find(is_same) {

@@ -38,8 +38,8 @@ pub(crate) struct InFlightInputs {
 }
 
 impl Mark {
-    pub(crate) fn of(input: &Input) -> Option<Self> {
-        let (mark, bytes) = match input {
+    pub(crate) fn of(proposal: &Proposal) -> Option<Self> {
+        let (mark, bytes) = match proposal.decoded()? {
             Input::Call(it) => (
                 Self::Call(it.session, it.sequence),
                 it.invocation.as_ref()?.arguments.len(),
@@ -73,9 +73,10 @@ impl InFlightInputs {
             return;
         }
         let mut is_first_under_way = BTreeMap::new();
-        inputs.retain(|Proposal { input, .. }| {
-            let mut is_needless = Mark::of(input).is_some_and(|it| self.inputs.contains_key(&it));
-            if let Input::Call(call) = input {
+        inputs.retain(|proposal| {
+            let mut is_needless =
+                Mark::of(proposal).is_some_and(|it| self.inputs.contains_key(&it));
+            if let Some(Input::Call(call)) = proposal.input().as_deref() {
                 is_needless &= *is_first_under_way
                     .entry(call.session)
                     .or_insert(is_needless);

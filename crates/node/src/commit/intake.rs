@@ -110,10 +110,10 @@ impl Intake {
         if group.is_primary() {
             return self.log(group, delivery, context);
         }
-        let marks = self.inputs.iter().filter_map(|it| Mark::of(&it.input));
+        let marks = self.inputs.iter().filter_map(Mark::of);
         marks.for_each(|mark| self.in_flight.on_forwarded(mark));
         while !self.is_empty() {
-            let count = batch_length(self.inputs.iter().map(|it| &it.input), context.tuning());
+            let count = batch_length(self.inputs.iter(), context.tuning());
             let inputs = self.inputs.drain(..count).collect();
             let checks = std::mem::take(&mut self.checks);
             context.send(primary, Message::Forward { inputs, checks });
@@ -123,16 +123,16 @@ impl Intake {
     fn log(&mut self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) {
         let scheduling =
             (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), context));
-        let mut ready = VecDeque::<Ready>::new();
+        let mut ready = VecDeque::<Ready>::with_capacity(self.inputs.len());
         self.deferred.expire(context.tuning(), context.now());
         for input in self.inputs.drain(..) {
-            let bytes = payload_bytes(&input.input).saturating_sub(CALL_ENVELOPE_BYTES);
+            let bytes = input.encoded_bytes().saturating_sub(CALL_ENVELOPE_BYTES);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
             let is_parting =
-                |it: &Proposal| matches!(it.input, Input::Detach { .. } | Input::Abandon(_));
+                |it: &Proposal| matches!(it.decoded(), Some(Input::Detach { .. } | Input::Abandon(_)));
             let unscheduled = match input.payer {
                 Some(payer) => {
-                    let mark = Mark::of(&input.input);
+                    let mark = Mark::of(&input);
                     let dropped = scheduling.add(input, payer, bytes, context.now());
                     if let Some(mark) = mark.filter(|_| dropped.is_none()) {
                         self.in_flight.on_scheduled(mark, context);
@@ -160,7 +160,7 @@ impl Intake {
                 break;
             }
             let count = batch_length(within_budget(&ready), context.tuning());
-            let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0.input)));
+            let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0)));
             let (inputs, grants) = scheduling.encode(ready.drain(..count), context);
             let checks = std::mem::take(&mut self.checks);
             let entry = stamp_encoded((grants.len(), &inputs), checks, context);
@@ -196,23 +196,23 @@ impl Intake {
 /// How many of these fit in one entry or message. The first always does.
 ///
 /// An entry that there is no room for is dropped whole, so large inputs must not share one.
-fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, tuning: &Tuning) -> usize {
+fn batch_length<'a>(inputs: impl Iterator<Item = &'a Proposal>, tuning: &Tuning) -> usize {
     let (most, mut bytes) = (tuning.message_bytes.min(tuning.uncommitted_bytes / 2), 0);
     let fitting = inputs.take(tuning.entry_inputs).take_while(|input| {
         let is_first = bytes == 0;
-        bytes += payload_bytes(input);
+        bytes += input.encoded_bytes();
         is_first || bytes <= most
     });
     fitting.count()
 }
 
 /// The first of these, as far as their budgets may share an entry. That bounds an executor's turn.
-fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Input> {
+fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Proposal> {
     let mut budgets_us = 0;
     ready.iter().map_while(move |(proposal, grant)| {
         let has_room = budgets_us < MAX_ENTRY_BUDGETS_US;
         budgets_us += grant.as_ref().map_or(0, Grant::budget_us);
-        has_room.then_some(&proposal.input)
+        has_room.then_some(proposal)
     })
 }
 
@@ -253,20 +253,16 @@ fn stamp_encoded(
     entry
 }
 
-fn payload_bytes(input: &Input) -> usize {
-    wire::Size::of(input).bytes
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn inputs_share_an_entry_only_while_it_is_at_most_half_of_the_primarys_room() {
-        let input = Input::Served(u64::MAX);
+        let input = Proposal::from(Input::Served(u64::MAX));
         let sharing = |room_for: usize| {
             let tuning = Tuning {
-                uncommitted_bytes: room_for * payload_bytes(&input),
+                uncommitted_bytes: room_for * input.encoded_bytes(),
                 ..Tuning::default()
             };
             batch_length([&input; 10].into_iter(), &tuning)

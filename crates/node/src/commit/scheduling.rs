@@ -13,7 +13,7 @@ use reprise_world::attempt_of;
 use super::delivery::Delivery;
 use crate::commit::scheduler::{Decision, Grant, Scheduler};
 use crate::host::context::Context;
-use crate::limits::MAX_SCHEDULED_LAG;
+use crate::limits::{CALL_ENVELOPE_BYTES, MAX_SCHEDULED_LAG};
 
 /// An input that is ready for the log.
 pub(crate) type Ready = (Proposal, Option<Grant>);
@@ -45,11 +45,11 @@ impl Scheduling {
         bytes: usize,
         now: Moment,
     ) -> Option<Proposal> {
-        let payer = match proposal.input {
-            Input::Keyed(_) | Input::Dated(..) => payer,
+        let payer = match proposal.decoded() {
+            Some(Input::Keyed(_) | Input::Dated(..)) => payer,
             _ => self.scheduler.recognise(payer, now),
         };
-        if matches!(proposal.input, Input::Attach(_)) {
+        if matches!(proposal.decoded(), Some(Input::Attach(_))) {
             self.scheduler.note_arrival(&payer, now);
         }
         self.scheduler.add(proposal, payer, bytes, now)
@@ -76,10 +76,11 @@ impl Scheduling {
     /// Encodes the inputs, but for any that has been corrupted. Returns the grants of those that are left.
     pub(crate) fn encode(
         &mut self,
-        ready: impl Iterator<Item = Ready>,
+        ready: impl ExactSizeIterator<Item = Ready>,
         context: &mut Context<'_>,
     ) -> (Vec<u8>, Vec<Option<Grant>>) {
-        let (mut encoded, mut grants) = (Vec::new(), Vec::new());
+        let mut encoded = Vec::with_capacity(ready.len() * CALL_ENVELOPE_BYTES);
+        let mut grants = Vec::with_capacity(ready.len());
         for (proposal, grant) in ready {
             if proposal.write_intact(&mut encoded) {
                 grants.push(grant);

@@ -158,7 +158,7 @@ impl Reach {
     }
 
     fn marks_ready(&self, reader: NodeId, proposal: &Proposal) -> bool {
-        let Input::Keyed(keyed) = &proposal.input else {
+        let Some(Input::Keyed(keyed)) = proposal.decoded() else {
             return false;
         };
         let is_for = |&world| keyed.action == Action::Invoke(calls::mark_ready(world, reader));
@@ -287,8 +287,7 @@ mod tests {
         let Some(Body::World(_, Message::Forward { inputs, checks })) = heeded else {
             panic!("{heeded:?}");
         };
-        let inputs = Vec::from_iter(inputs.into_iter().map(|it| it.input));
-        assert_eq!(inputs, [order(calls::mark_ready(OWN, READER)).input]);
+        assert_eq!(inputs, [order(calls::mark_ready(OWN, READER))]);
         assert_eq!(checks, []);
     }
 }

@@ -61,7 +61,7 @@ impl Simulation {
         if let ReplicatorEvent::Local(_, ToReplicator::Propose(proposals)) = event
             && self.storm.spoils_publishes == Some(node)
         {
-            (proposals.iter_mut()).for_each(|it| spoil_publish(&mut it.input));
+            (proposals.iter_mut()).for_each(|it| _ = it.corrupt(spoil_publish));
         }
         let is_stormy = !self.is_calm();
         if let ReplicatorEvent::Local(_, ToReplicator::Propose(proposals)) = event
@@ -69,13 +69,13 @@ impl Simulation {
             && process.will_flip_input
             && is_stormy
             && let Some(place) =
-                (proposals.iter_mut()).position(|it| alter_input(&mut it.input).is_some())
+                (proposals.iter_mut()).position(|it| it.corrupt(alter_input).flatten().is_some())
         {
             probe::reached("sim: a bit flips in a call");
             process.will_flip_input = false;
             self.storm
                 .flipped_inputs
-                .push(proposals[place].input.clone());
+                .extend(proposals[place].input().as_deref().cloned());
         }
     }
 
