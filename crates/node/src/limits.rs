@@ -16,6 +16,12 @@ pub(crate) const SCHEDULED_INPUT_QUEUE_WAITS: u32 = 2;
 pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
 /// How many of `Tuning::entry_gap` its next batch may then be late by, if nothing else happens.
 pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
+/// A world is crowded while this many inputs come in each `Tuning::entry_gap`.
+pub(crate) const CROWDED_GAP_INPUTS: u32 = 5;
+/// How many of those gaps its batches are then apart...
+pub(crate) const CROWDED_GAPS: u32 = 2;
+/// ...unless one has this many inputs, beside which its own cost is slight.
+pub(crate) const FULL_BATCH_INPUTS: usize = 64;
 /// An entry takes no more inputs once their budgets come to this.
 pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
 /// A message of more than this is not sent again while it is still on its way.

@@ -13,17 +13,17 @@ use reprise_actor::{Progress, Proposal, Tuning};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, WorldId, wire};
+use reprise_types::{NodeId, WorldId, wire};
 
 use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
 use super::in_flight_inputs::InFlightInputs;
+use super::pace::Pace;
 use super::scheduling::{Ready, Scheduling};
 use crate::commit::scheduler::Grant;
 use crate::host::context::Context;
 use crate::limits::{
-    BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES,
-    MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
+    CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES, MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
 };
 use crate::peers::message::Message;
 use crate::peers::reports::Mark;
@@ -36,9 +36,7 @@ pub(crate) struct Intake {
     pub(crate) in_flight: InFlightInputs,
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
-    next_batch_at: Moment,
-    /// Whether inputs were coming faster than batches, at the last of those.
-    is_busy: bool,
+    pace: Pace,
 }
 
 impl Intake {
@@ -128,8 +126,9 @@ impl Intake {
         for input in self.inputs.drain(..) {
             let bytes = input.encoded_bytes().saturating_sub(CALL_ENVELOPE_BYTES);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
-            let is_parting =
-                |it: &Proposal| matches!(it.decoded(), Some(Input::Detach { .. } | Input::Abandon(_)));
+            let is_parting = |it: &Proposal| {
+                matches!(it.decoded(), Some(Input::Detach { .. } | Input::Abandon(_)))
+            };
             let unscheduled = match input.payer {
                 Some(payer) => {
                     let mark = Mark::of(&input);
@@ -177,19 +176,10 @@ impl Intake {
     }
 
     /// Whether the gap since the last batch has passed. If so, the next gap begins.
-    ///
-    /// A timer costs more than a message. A busy world is woken all the time in any case, so its
-    /// alarm is set late, and rings only when it has stopped being busy.
     fn is_due(&mut self, context: &mut Context<'_>) -> bool {
-        let (now, gap) = (context.now(), entry_gap(context));
-        if now < self.next_batch_at {
-            let slack = gap * if self.is_busy { BUSY_ALARM_GAPS } else { 0 };
-            context.wake_after(self.next_batch_at.since(now) + slack);
-            return false;
-        }
-        self.is_busy = self.inputs.len() >= BUSY_BATCH_INPUTS && now < self.next_batch_at + gap * 2;
-        self.next_batch_at = now + gap;
-        true
+        let (waiting, gap) = (self.inputs.len(), entry_gap(context));
+        let begun = self.pace.begin_batch(waiting, gap, context.now());
+        begun.map_err(|wait| context.wake_after(wait)).is_ok()
     }
 }
 
