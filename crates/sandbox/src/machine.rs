@@ -1,17 +1,18 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
 use reprise_types::{Bytes, Failure, Features, abi, probe};
-use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
+use wasmtime::{Global, InstancePre, TypedFunc};
 
 use crate::host::Host;
 use crate::image::Image;
+use crate::interrupt::Exposure;
 use crate::limits::{
     CARD_SHIFT, LOAD_BUDGET_US, MAX_INTERPRETER_STACK_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES,
     PAGE_BYTES,
 };
 use crate::panel::Panel;
 use crate::rewrite::export;
-use crate::{HostFault, interrupt, memories, price, script, verdict};
+use crate::{HostFault, memories, price, script, verdict};
 
 /// How a run ended, and the units of work that it had left, which may be fewer than none.
 pub(crate) type Ran = (Result<Bytes, Failure>, i64);
@@ -30,10 +31,6 @@ impl Machine {
     pub(crate) fn new(linked: &InstancePre<Host>) -> wasmtime::Result<Self> {
         const ADDED: &str = "the rewriting pass exports it";
         let mut runtime = wasmtime::Store::new(linked.module().engine(), Host::new());
-        runtime.epoch_deadline_callback(|_| {
-            interrupt::check()?;
-            Ok(UpdateDeadline::Continue(1))
-        });
         let instance = linked.instantiate(&mut runtime)?;
 
         let [memory, panel] = [export::MEMORY, export::PANEL]
@@ -96,11 +93,14 @@ impl Machine {
         fuel: i64,
         enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
     ) -> Result<Ran, HostFault> {
-        interrupt::check()?;
         let counts_joins = Features::at(self.host().revision).frames_weigh_joins;
         let stack_bytes = self.stack_bytes;
         self.panel().start(fuel, stack_bytes, counts_joins);
+        // SAFETY: this machine is borrowed until after the exposure is dropped.
+        let exposure = unsafe { Exposure::begin(self.host().memories.floor()) }?;
         let ended = enter(self);
+        drop(exposure);
+        self.host().memories.check_floor()?;
 
         let gauges = self.panel().gauges();
         let fuel = gauges.fuel;

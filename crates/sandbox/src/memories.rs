@@ -6,11 +6,14 @@
 //! host grows a memory only here.
 
 use std::ptr::NonNull;
+use std::sync::atomic::Ordering::Relaxed;
 
 use wasmtime::{AsContextMut, Memory, Store, StoreContextMut};
 
+use crate::HostFault;
 use crate::host::Host;
-use crate::panel::Panel;
+use crate::interrupt::{Floor, interrupted};
+use crate::panel::{self, Panel};
 
 /// Kept in the [`Host`] of the store that owns the memories, and never taken out of it.
 pub(crate) struct Memories {
@@ -18,6 +21,7 @@ pub(crate) struct Memories {
     /// Out of date only while the panel says that the module has tried to grow it.
     own: NonNull<[u8]>,
     panel: NonNull<[u8]>,
+    floor: Option<Floor>,
 }
 
 // SAFETY: the addresses are used only by whoever has the store, on whichever thread.
@@ -31,6 +35,22 @@ impl Memories {
             handle: None,
             own: empty,
             panel: empty,
+            floor: None,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn floor(&self) -> Floor {
+        self.floor.expect("a module has no start function")
+    }
+
+    /// Fails once a call has been interrupted. The floor is never lowered, so the machine must be dropped.
+    #[inline(always)]
+    pub(crate) fn check_floor(&self) -> Result<(), HostFault> {
+        // SAFETY: this is in the store that owns the panel.
+        match unsafe { self.floor().0.as_ref() }.load(Relaxed) {
+            0 => Ok(()),
+            _ => Err(interrupted()),
         }
     }
 }
@@ -39,10 +59,14 @@ impl Memories {
 pub(crate) fn attach(runtime: &mut Store<Host>, own: Memory, panel: Memory) {
     let ty = panel.ty(&*runtime);
     assert_eq!(ty.maximum(), Some(ty.minimum()), "the panel cannot grow");
+    let panel = address(runtime.as_context_mut(), panel);
+    // SAFETY: the panel has at least a page.
+    let counts = unsafe { panel.cast::<u8>().add(panel::OWN) };
     runtime.data_mut().memories = Memories {
         handle: Some(own),
         own: address(runtime.as_context_mut(), own),
-        panel: address(runtime.as_context_mut(), panel),
+        panel: NonNull::slice_from_raw_parts(counts, panel.len() - panel::OWN),
+        floor: Some(Floor(panel.cast())),
     };
 }
 

@@ -1,7 +1,7 @@
 //! What a rewritten module keeps count of, in a second memory that none of its own code can name.
 //!
 //! ```text
-//! fuel: i64 | stack: i32 | growth: i32 | joins: i32 | spare | a byte for each card of the module's own memory
+//! floor: i64 | fuel: i64 | stack: i32 | growth: i32 | joins: i32 | spare | a byte for each card of the module's own memory
 //! ```
 //!
 //! Globals would do as well for the module, but the host reads and writes the fuel around every
@@ -11,14 +11,18 @@ use std::ops::Range;
 
 use crate::limits::CARD_SHIFT;
 
+/// The module stops once its fuel is below this. It is zero until the call is [interrupted](crate::Interrupt).
+pub(crate) const FLOOR: usize = 0;
+/// Where a [`Panel`] begins. It leaves the floor out, since another thread may write that.
+pub(crate) const OWN: usize = 8;
 /// The units of work that are left. It is negative once the budget has run out.
-pub(crate) const FUEL: usize = 0;
+pub(crate) const FUEL: usize = 8;
 /// The bytes of stack that are left. It is negative once calls have nested too deeply.
-pub(crate) const STACK: usize = 8;
+pub(crate) const STACK: usize = 16;
 /// What came of the call's last `memory.grow`, or 0.
-pub(crate) const GROWTH: usize = 12;
+pub(crate) const GROWTH: usize = 20;
 /// All ones if a frame's weight includes its joins, as it does from revision 5, and otherwise 0.
-pub(crate) const JOINS: usize = 16;
+pub(crate) const JOINS: usize = 24;
 /// The card map, in which 1 says that a card was written.
 pub(crate) const CARDS: usize = 64;
 
@@ -74,7 +78,7 @@ impl<'a> Panel<'a> {
     }
 
     pub(crate) fn cards(self) -> &'a mut [u8] {
-        &mut self.0[CARDS..]
+        &mut self.0[CARDS - OWN..]
     }
 
     /// Marks the cards that the host wrote to.
@@ -89,7 +93,7 @@ impl<'a> Panel<'a> {
 
     #[inline]
     fn at<const BYTES: usize>(&mut self, offset: usize) -> &mut [u8; BYTES] {
-        let bytes = self.0[offset..].first_chunk_mut();
+        let bytes = self.0[offset - OWN..].first_chunk_mut();
         bytes.expect("the panel is larger than its counts")
     }
 }

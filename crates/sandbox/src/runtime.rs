@@ -47,7 +47,6 @@ pub unsafe trait Compiler: Send + Sync {
 
 /// Loads modules. One serves a whole process.
 pub struct Runtime {
-    /// Its code looks for a [tick](Self::tick) in every loop. No budget bounds a call's real time.
     linker: Linker<Host>,
     /// For [second attempts](crate::deep).
     deep_linker: Arc<Linker<Host>>,
@@ -124,12 +123,6 @@ impl Runtime {
         let mut code = compiled.code.serialize().map_err(HostFault::from)?;
         code.push(compiled.has_true_weights.into());
         Ok(code)
-    }
-
-    /// Has running calls look at their [`Interrupt`](crate::Interrupt).
-    pub fn tick(&self) {
-        self.linker.engine().increment_epoch();
-        self.deep_linker.engine().increment_epoch();
     }
 
     fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
@@ -215,7 +208,6 @@ fn linker(compilation: Compilation, stack_bytes: usize) -> wasmtime::Result<Link
     config
         .parallel_compilation(compilation == Compilation::Parallel)
         .cranelift_nan_canonicalization(true)
-        .epoch_interruption(true)
         .max_wasm_stack(stack_bytes)
         // Nothing is asynchronous, but the engine insists that this be no less.
         .async_stack_size(stack_bytes)

@@ -213,7 +213,7 @@ pub(crate) const LOGGED_MODULE_LEEWAY: u64 = 8;
 pub(crate) const COMPILATIONS: usize = 2;
 /// The modules from its worlds' logs and snapshots that it compiles at once, beside those.
 pub(crate) const LOGGED_COMPILATIONS: usize = 2;
-/// How often running calls look at whether they have been interrupted.
+/// How often a wait for the compiler looks at whether it has been interrupted.
 pub(crate) const INTERRUPT_TICK: Duration = Duration::from_millis(100);
 /// The threads that speak HTTP. They also make every TLS handshake, thousands at once when
 /// another node is lost.

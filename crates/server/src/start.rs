@@ -76,12 +76,6 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
-    tokio.spawn(async move {
-        loop {
-            tokio::time::sleep(limits::INTERRUPT_TICK).await;
-            runtime.tick();
-        }
-    });
     tokio.block_on(async {
         let sockets = files - files / limits::FILES_KEPT_DIVISOR;
         tracing::info!("the limit on open files allows {sockets} clients");

@@ -157,7 +157,10 @@ impl Host {
 
 /// A value is both sent and kept in a receipt. Plain `Bytes` would allocate again to be shared.
 fn share(value: &[u8]) -> Bytes {
-    Bytes::from_owner(Row::from(value))
+    match value {
+        [] => Bytes::new(),
+        _ => Bytes::from_owner(Row::from(value)),
+    }
 }
 
 fn read_text(guest: &mut Guest<'_>, (address, length): Span) -> Result<String, Failure> {

@@ -19,7 +19,7 @@ use wasmtime::{Caller, Engine, Linker};
 use self::guest::Guest;
 use crate::memories::{self, Memories};
 use crate::verdict::Stopped;
-use crate::{Ending, Event, interrupt, price};
+use crate::{Ending, Event, price};
 
 /// What the imports work on during a call.
 pub(crate) struct Host {
@@ -143,8 +143,8 @@ fn serve<T>(
     mut caller: Caller<'_, Host>,
     import: impl FnOnce(&mut Host, &mut Guest<'_>) -> Result<T, Failure>,
 ) -> wasmtime::Result<T> {
-    interrupt::check()?;
     let (memory, mut panel, host) = memories::split(&mut caller);
+    host.memories.check_floor()?;
 
     let mut guest = Guest::new(memory, panel.fuel());
     let result = (guest.pay(price::HOST_CALL)).and_then(|()| import(host, &mut guest));

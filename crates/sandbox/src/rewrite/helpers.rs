@@ -34,7 +34,8 @@ pub(super) fn pay(
 
 /// The host tells why the module stopped from the panel.
 pub(super) fn check_fuel(code: &mut InstructionSink<'_>, local: u32) {
-    code.local_get(local).i64_const(0).i64_lt_s();
+    code.local_get(local).i32_const(0);
+    code.i64_load(in_panel(panel::FLOOR)).i64_lt_s();
     code.if_(BlockType::Empty).unreachable().end();
 }
 

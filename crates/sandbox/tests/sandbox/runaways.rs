@@ -256,9 +256,12 @@ fn such_a_module_that_is_already_in_a_log_is_stopped_by_our_count() {
 
 #[test]
 #[expect(clippy::disallowed_methods, reason = "the call must be under way")]
-fn a_call_is_interrupted_at_a_tick_or_at_an_import_whatever_its_module_declares() {
-    for (body, ticks) in [("", true), ("(drop (call $count (i32.const 0)))", false)] {
-        // No other test's ticks reach this runtime.
+fn a_call_is_interrupted_in_any_loop_whatever_its_module_declares() {
+    for body in [
+        "",
+        "(loop (loop (br 1)))",
+        "(drop (call $count (i32.const 0)))",
+    ] {
         let runtime = Runtime::new(Compilation::Serial).unwrap();
         let wasm = module("", &format!("(loop {body} (br 0))"));
         let mut game = Game::running(&runtime.admit(&wasm).unwrap());
@@ -272,10 +275,6 @@ fn a_call_is_interrupted_at_a_tick_or_at_an_import_whatever_its_module_declares(
             let call = scope.spawn(|| interrupt.guard(|| game.faults(context)));
             std::thread::sleep(std::time::Duration::from_millis(100));
             interrupt.raise();
-            while ticks && !call.is_finished() {
-                runtime.tick();
-                std::thread::yield_now();
-            }
             assert!(call.join().unwrap());
         });
     }
