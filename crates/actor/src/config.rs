@@ -186,7 +186,7 @@ impl Default for Tuning {
             read_timeout: Duration::from_secs(1),
             write_gap: Duration::from_micros(22),
             node_write_gap: Duration::from_micros(12),
-            write_delay: Duration::from_millis(36),
+            write_delay: Duration::from_millis(40),
             inline_rows: 2000,
             planning_work: 32 << 10,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,

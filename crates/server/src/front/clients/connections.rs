@@ -141,12 +141,14 @@ impl Connections {
         }
     }
 
-    pub(super) fn send(&mut self, id: ConnectionId, message: &[u8]) {
-        self.send_frame(id, websocket::BINARY, message);
+    /// A ping that follows the message shares its write, which costs far more than the bytes in it.
+    pub(super) fn send(&mut self, id: ConnectionId, message: &[u8], adds_ping: bool) {
+        let frames = [(websocket::BINARY, message), (websocket::PING, &[])];
+        self.send_frames(id, &frames[..=usize::from(adds_ping)]);
     }
 
     pub(super) fn ping(&mut self, id: ConnectionId) {
-        self.send_frame(id, websocket::PING, &[]);
+        self.send_frames(id, &[(websocket::PING, &[])]);
     }
 
     pub(super) fn pause(&mut self, id: ConnectionId) {
@@ -165,10 +167,10 @@ impl Connections {
         }
     }
 
-    fn send_frame(&mut self, id: ConnectionId, opcode: OpCode, payload: &[u8]) {
+    fn send_frames(&mut self, id: ConnectionId, frames: &[(OpCode, &[u8])]) {
         self.with(id, |connection, shared| match connection.stage {
             Stage::Closing => Ok(()),
-            _ => connection.send(opcode, payload, shared),
+            _ => connection.send_all(frames, shared),
         });
     }
 
@@ -243,15 +245,23 @@ impl Connection {
     }
 
     fn send(&mut self, opcode: OpCode, payload: &[u8], shared: &mut Shared) -> io::Result<()> {
+        self.send_all(&[(opcode, payload)], shared)
+    }
+
+    fn send_all(&mut self, frames: &[(OpCode, &[u8])], shared: &mut Shared) -> io::Result<()> {
         if self.socket.unsent_bytes() > limits::CLIENT_BACKLOG_BYTES {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         let was_backlogged = self.is_backlogged();
         shared.write_buffer.clear();
         shared.write_buffer.shrink_to(limits::WRITE_BUFFER_BYTES);
-        match self.wants_pieces && payload.len() > limits::PIECE_BYTES {
-            true => websocket::write_pieces(&mut shared.write_buffer, payload, limits::PIECE_BYTES),
-            false => websocket::write_frame(&mut shared.write_buffer, opcode, payload),
+        for &(opcode, payload) in frames {
+            match self.wants_pieces && payload.len() > limits::PIECE_BYTES {
+                true => {
+                    websocket::write_pieces(&mut shared.write_buffer, payload, limits::PIECE_BYTES)
+                }
+                false => websocket::write_frame(&mut shared.write_buffer, opcode, payload),
+            }
         }
         self.socket.send(&shared.write_buffer)?;
 

@@ -169,9 +169,15 @@ impl GatewayThread {
                 _ = responder.send(answer);
             }
         };
-        for effect in self.effects.drain(..) {
+        let mut effects = self.effects.drain(..).peekable();
+        while let Some(effect) = effects.next() {
             match effect {
-                Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
+                Effect::SendClient(connection, bytes) => {
+                    let is_its_ping =
+                        |next: &_| matches!(next, Effect::PingClient(it) if *it == connection);
+                    let adds_ping = effects.next_if(is_its_ping).is_some();
+                    self.connections.send(connection, &bytes, adds_ping);
+                }
                 Effect::PingClient(connection) => self.connections.ping(connection),
                 Effect::PauseClient(connection, true) => self.connections.pause(connection),
                 Effect::PauseClient(connection, false) => self.connections.unpause(connection),

@@ -158,7 +158,7 @@ fn a_client_that_breaks_the_rules_is_told_why() {
         let event = server.next();
         assert!(matches!(event, GatewayEvent::Violation { error, .. } if error.code == code));
 
-        server.connections.send(ID, b"why");
+        server.connections.send(ID, b"why", false);
         server.connections.close(ID);
         assert_eq!(client.read().unwrap(), Message::binary("why"));
         assert!(client.read().unwrap().is_close());
@@ -169,11 +169,22 @@ fn a_client_that_breaks_the_rules_is_told_why() {
 fn a_slow_reader_is_reported_and_loses_nothing() {
     let (mut server, mut client) = connect();
     let large = vec![7; 12 << 20];
-    server.connections.send(ID, &large);
-    server.connections.send(ID, b"after");
+    server.connections.send(ID, &large, false);
+    server.connections.send(ID, b"after", false);
     assert!(server.next_backlog());
 
     let reader = thread::spawn(move || ([(); 2].map(|()| client.read().unwrap()), client));
     assert!(!server.next_backlog());
     assert!(reader.join().unwrap().0 == [Message::binary(large), Message::binary("after")]);
+}
+
+#[test]
+fn a_ping_that_rides_on_a_write_comes_after_its_message_and_is_answered() {
+    let (mut server, mut client) = connect();
+    server.connections.send(ID, &[7], true);
+
+    assert_eq!(client.read().unwrap(), Message::binary(vec![7]));
+    assert!(client.read().unwrap().is_ping());
+    client.flush().unwrap();
+    assert!(matches!(server.next(), GatewayEvent::Pong { .. }));
 }
