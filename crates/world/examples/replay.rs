@@ -5,6 +5,8 @@
 //! that it ends with show whether a change has altered any outcome. With a skew above 1, some players
 //! act far more often than others: at 3, a tenth of them make almost half of the calls.
 
+mod support;
+
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,8 @@ use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::*;
 use reprise_types::*;
 use reprise_world::{NoticeBody, Output, World};
+
+use self::support::{Signer, invocation, module, origin};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +32,7 @@ struct Game {
     world: World,
     decoder: BatchDecoder,
     out: Output,
+    signer: Signer,
     time: Timestamp,
     /// How long the world has taken to decode and apply its batches.
     busy: Duration,
@@ -73,6 +78,7 @@ impl Game {
             world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
             decoder: BatchDecoder::default(),
             out: Output::default(),
+            signer: Signer::default(),
             time: Timestamp(0),
             busy: Duration::ZERO,
             random: ChaCha8Rng::seed_from_u64(1),
@@ -85,9 +91,7 @@ impl Game {
     fn build(&mut self, players: u32, sleepers: u64) {
         self.order(Action::Publish {
             destroy: Vec::new(),
-            module: reprise_builder::bundled_module("lanternfall")
-                .unwrap()
-                .into(),
+            module: module("lanternfall").into(),
             metering: METERING_VERSION,
             ceiling_us: None,
         });
@@ -170,7 +174,8 @@ impl Game {
     }
 
     #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
-    fn apply(&mut self, inputs: Vec<Input>) {
+    fn apply(&mut self, mut inputs: Vec<Input>) {
+        self.signer.sign(&self.world, &mut inputs);
         let entry = wire::encode(&Batch::new(self.time, self.random.random(), inputs));
         let entry = Bytes::from(entry);
         let start = Instant::now();
@@ -218,20 +223,5 @@ impl Player {
             acknowledged: earlier,
             invocation: Some(invocation),
         })
-    }
-}
-
-fn origin(ticket: usize) -> Origin {
-    Origin {
-        node: NodeId(1),
-        boot: BootId(1),
-        ticket: ticket as u64,
-    }
-}
-
-fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
-    Invocation {
-        reducer: reducer.into(),
-        arguments: arguments.to_packed().into(),
     }
 }

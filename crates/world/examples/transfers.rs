@@ -5,6 +5,8 @@
 //! drawn by Zipf's law. A skew of 0 draws them evenly. Every run makes the same transfers, so the
 //! hashes that it ends with show whether a change has altered any outcome.
 
+mod support;
+
 use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
@@ -13,6 +15,8 @@ use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::*;
 use reprise_types::*;
 use reprise_world::{Output, World};
+
+use self::support::{Signer, invocation, module, origin};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +31,7 @@ struct Bank {
     world: World,
     decoder: BatchDecoder,
     out: Output,
+    signer: Signer,
     /// How long the world has taken to decode and apply its batches.
     busy: Duration,
     random: ChaCha8Rng,
@@ -66,13 +71,14 @@ impl Bank {
             world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
             decoder: BatchDecoder::default(),
             out: Output::default(),
+            signer: Signer::default(),
             busy: Duration::ZERO,
             random: ChaCha8Rng::seed_from_u64(1),
             weights: weights.collect(),
         };
         bank.order(Action::Publish {
             destroy: Vec::new(),
-            module: reprise_builder::bundled_module("bank").unwrap().into(),
+            module: module("bank").into(),
             metering: METERING_VERSION,
             ceiling_us: None,
         });
@@ -95,7 +101,7 @@ impl Bank {
 
     fn attach(&mut self, ticket: u64) -> SessionId {
         let attach = Attach {
-            origin: origin(ticket),
+            origin: origin(ticket as usize),
             identity: Identity(self.random.random()),
             claim: Claim::Open { nonce: 0 },
             attachment: 1,
@@ -122,7 +128,8 @@ impl Bank {
     }
 
     #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
-    fn apply(&mut self, inputs: Vec<Input>) {
+    fn apply(&mut self, mut inputs: Vec<Input>) {
+        self.signer.sign(&self.world, &mut inputs);
         let entry = wire::encode(&Batch::new(Timestamp(0), self.random.random(), inputs));
         let entry = Bytes::from(entry);
         let start = Instant::now();
@@ -131,20 +138,5 @@ impl Bank {
         self.world.apply(&batch, &mut self.out).unwrap();
         self.decoder.recycle(batch.inputs);
         self.busy += start.elapsed();
-    }
-}
-
-fn origin(ticket: u64) -> Origin {
-    Origin {
-        node: NodeId(1),
-        boot: BootId(1),
-        ticket,
-    }
-}
-
-fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
-    Invocation {
-        reducer: reducer.into(),
-        arguments: arguments.to_packed().into(),
     }
 }

@@ -295,14 +295,22 @@ impl Game {
     #[inline]
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         self.check_running()?;
-        let schema = self.tables().schema();
+        let id = match self.open_reducer(&invocation.reducer) {
+            Some(id) => id,
+            None => self.look_up(invocation, caller)?,
+        };
+        let reducer = self.tables().schema().reducer(id);
+        reducer.check_arguments(&invocation.arguments)?;
+        Ok(id)
+    }
+
+    fn look_up(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         let (name, signature) = invocation.target();
-        let id = schema.callable(name, caller)?;
+        let id = self.tables().schema().callable(name, caller)?;
         if signature.is_some_and(|it| it != self.signature(id)) {
             probe::reached("world: a call was packed for another module");
             return Err(Signature::misfit(name));
         }
-        schema.reducer(id).check_arguments(&invocation.arguments)?;
         Ok(id)
     }
 

@@ -1,0 +1,50 @@
+//! What the examples do in place of a gateway.
+
+use reprise_types::input::{Input, Invocation, Origin};
+use reprise_types::{BootId, Data, NodeId, Signature};
+use reprise_world::World;
+
+/// Gives each call its reducer's signature.
+#[derive(Default)]
+pub(crate) struct Signer(Vec<Signature>);
+
+impl Signer {
+    pub(crate) fn sign(&mut self, world: &World, inputs: &mut [Input]) {
+        let schema = world.tables().schema();
+        if self.0.is_empty() {
+            self.0 = schema.signatures();
+        }
+        for input in inputs {
+            if let Input::Call(call) = input {
+                call.invocation = call.invocation.take().map(|it| {
+                    let reducer = schema.reducer_id(&it.reducer).unwrap();
+                    it.signed(self.0[usize::from(reducer.0)])
+                });
+            }
+        }
+    }
+}
+
+/// The file that `MODULE` names, such as a build of the same rules in TypeScript, or else the example.
+#[expect(clippy::disallowed_methods, reason = "this is a measurement")]
+pub(crate) fn module(example: &str) -> Vec<u8> {
+    match std::env::var_os("MODULE") {
+        Some(file) => std::fs::read(file).unwrap(),
+        None => reprise_builder::bundled_module(example).unwrap(),
+    }
+}
+
+pub(crate) fn origin(ticket: usize) -> Origin {
+    Origin {
+        node: NodeId(1),
+        boot: BootId(1),
+        ticket: ticket as u64,
+    }
+}
+
+pub(crate) fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
+    Invocation {
+        reducer: reducer.into(),
+        arguments: arguments.to_packed().into(),
+    }
+}
