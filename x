@@ -18,6 +18,7 @@ Usage: ./x COMMAND
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
+  profile       Record again the profile that guides the release build, before each release
   engine        Build again the engine that modules in TypeScript run on
   model         Check the model of replication, and see each broken variant fail
   mutants       Break each line of replication in turn, and list what its scenarios miss
@@ -387,7 +388,24 @@ known_bugs() {
 }
 
 build() {
-    cargo build --locked --release --bin reprise "$@"
+    RUSTC_WORKSPACE_WRAPPER=$PWD/bench/pgo/guide cargo build --locked --release --bin reprise "$@"
+}
+
+# The profile is committed, so a build takes one pass and no more tools. A function that has changed
+# since, or another release of Rust, is compiled as if there were none.
+profile() {
+    local merge folder
+    merge=llvm-profdata-$(rustc -vV | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p')
+    folder=$(realpath -m "$target/instrumented")
+    have "$merge" || install_packages "llvm-${merge##*-}"
+    RUSTC_WORKSPACE_WRAPPER=$PWD/bench/pgo/instrument cargo build --locked --release --bin reprise --bin reprise-bench
+    rm -rf "$folder"
+    mkdir "$folder"
+    mv "$target"/release/{reprise,reprise-bench} "$folder"
+    bench/pgo/train "$folder"
+    # Functions that never ran are left out, or they would be compiled for size.
+    "$merge" merge --sparse --output bench/pgo/reprise.profdata "$folder"/*.profraw
+    rm -r "$folder"
 }
 
 bench() {
@@ -449,6 +467,7 @@ command=${1:-help}
 shift || true
 case $command in
     build) prepare; build "$@" ;;
+    profile) prepare; profile ;;
     check) prepare; check "$@" ;;
     test) prepare; test_all "$@" ;;
     nightly) prepare; nightly "$@" ;;
