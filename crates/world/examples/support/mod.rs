@@ -26,7 +26,6 @@ impl Signer {
 }
 
 /// The file that `MODULE` names, such as a build of the same rules in TypeScript, or else the example.
-#[expect(clippy::disallowed_methods, reason = "this is a measurement")]
 pub(crate) fn module(example: &str) -> Vec<u8> {
     match std::env::var_os("MODULE") {
         Some(file) => std::fs::read(file).unwrap(),
