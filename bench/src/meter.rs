@@ -198,16 +198,16 @@ impl Costs {
         self.report_stages(actions_per_s, report);
     }
 
+    /// Processor time for an action, with any that a thread spends polling.
     fn report_stages(&self, actions_per_s: f64, report: &mut Report) {
-        report.heading("Processor time for an action, with any that a thread spends polling");
         let micros = |cores: Option<f64>| cores.map(|it| 1e6 * it / actions_per_s).into();
         let generator = ("generator", &vec![self.generator_cores]);
         for (stage, cores) in STAGES.into_iter().zip(&self.stage_cores).chain([generator]) {
             let busiest = cores.iter().copied().reduce(f64::max);
             let row = vec![
                 ("stage", stage.into()),
-                ("all_nodes_us", micros(total(cores))),
-                ("busiest_node_us", micros(busiest)),
+                ("us_per_action", micros(total(cores))),
+                ("on_busiest_node", micros(busiest)),
             ];
             report.add_row("stages", row);
         }
