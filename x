@@ -266,7 +266,7 @@ check_rust() {
 
 check_other_sources() {
     npm run --silent check
-    find . \( -name target -o -name node_modules -o -name '.?*' \) -prune -o -name '*.sh' -print0 | xargs -0 shellcheck x .ci/run
+    find . \( -name target -o -name node_modules -o -name '.?*' \) -prune -o -name '*.sh' -print0 | xargs -0 shellcheck x .ci/run bench/pgo/{guide,train}
     "$tools/ruff/bin/ruff" check --quiet --no-cache
     tests/known-bugs/run --check
 }
