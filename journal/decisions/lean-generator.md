@@ -4,16 +4,27 @@
 
 The players took as many cores as the gateways: 8.6 of 32 at 15,000. In a profile 53% was the kernel, and the rest was spread over cache misses in each player's WebSocket and client.
 
+## What was tried
+
+- All of a thread's sockets were read into one buffer, and frames were parsed where they lay.
+- An unchecked player who waited for nothing parsed an update of other people's rows, timed it, and did not hand it to its client.
+
+The two ran in turn on 16 cores that builds were also using. These are the generator's cores, with the frames for each action in brackets.
+
+| Players | As it was | Leaner |
+|---|---|---|
+| 7,500 | 3.48 (4.85) | 3.60 (5.10), 3.44 (4.87) |
+| 10,000, overloaded | 3.95 (3.22) | 4.15 (3.93) |
+
+We had guessed a quarter. That is 1% for each frame in the first row and 14% in the second, and a prototype had gained 6%. It would be a second path for every check of a player's, so it is kept only
+as [a patch](lean-generator.patch). The runs on 32 idle cores in [entering](entering.md), [short calls](short-calls.md) and [the guided build](guided-build.md) had it, on both sides. There it took 77 to 92 µs an action.
+
 ## What was done
 
-- All of a thread's sockets are read into one buffer, and frames are parsed where they lie.
-- An unchecked player who waits for nothing parses an update of other people's rows, times it, and does not hand it to its client. One player in sixteen still keeps and checks a whole view.
-- `--node-cores N` holds each node to N cores and the players to the rest. Every report has each stage's processor time for an action.
+`--node-cores N` holds each node to N cores and the players to the rest. Every report has each stage's processor time for an action, which includes any polling.
+With 20,000 players, 8 cores for each node and 4 gateways, replies were slower than with no such division: a median of 391 ms for 68, in one run each with a tenth stolen.
 
-## Measured
+## What is left
 
-It gained nothing that these runs can show. The old generator took 95 µs an action with 15,000 players, on a machine that builds were also using. The new one took 87, 87 and 92 on a slower machine,
-77 with 20,000 players, and 64 when held to 8 cores, where it fell behind. The two were not run side by side. A prototype of the same changes went from 108 to 101.
-
-Its floor is about 30 µs. The kernel's part alone is over that, at 4.8 reads and one write for each action. With 20,000 players the nodes took 16.5 cores and the players 9.2, of 32 hardware threads.
+The generator's floor is about 30 µs. The kernel's part alone is over that, at 4.8 reads and one write for each action. With 20,000 players the nodes took 16.5 cores and the players 9.2, of 32 hardware threads.
 Fewer threads that never nap are the next thing to try, since 12% of the samples were in switching and waking.

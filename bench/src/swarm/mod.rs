@@ -2,7 +2,6 @@
 
 mod alarm;
 mod door;
-mod frames;
 mod notebook;
 mod socket;
 mod worker;
@@ -42,13 +41,8 @@ pub(crate) trait Bot: Send + 'static {
     fn act(&mut self, core: &mut Core, now: Moment);
 
     /// Sees each frame before its client does, and may spare it some of the work.
-    fn screen(&self, frame: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(frame)
-    }
-
-    /// Is offered each frame before that. If it does all that the frame calls for, its client never sees it.
-    fn absorb(&mut self, _frame: &[u8], _notes: &mut Self::Notes) -> bool {
-        false
+    fn screen(&self, frame: Bytes) -> Bytes {
+        frame
     }
 
     /// Whether its thread should nap while it is busy, in place of being woken for each frame.

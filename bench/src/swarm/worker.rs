@@ -20,7 +20,6 @@ use crate::clock;
 
 /// Sockets read between two looks at the timers, so that a flood of updates delays no action.
 const SOCKETS_PER_TURN: usize = 32;
-const READ_BYTES: usize = 64 << 10;
 /// How soon an idle thread notices that it should stop.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 /// A thread that sleeps in `epoll` is woken by the node's `send`, at the node's cost, as no player on
@@ -36,8 +35,6 @@ pub(super) struct Worker<B> {
     door: Door,
     control: Arc<Control>,
     phase: Phase,
-    /// What each socket is read into in turn.
-    buffer: Vec<u8>,
 }
 
 struct Seat<B> {
@@ -72,7 +69,6 @@ impl<B: Bot> Worker<B> {
             door,
             control,
             phase: Phase::Starting,
-            buffer: vec![0; READ_BYTES],
         })
     }
 
@@ -130,17 +126,12 @@ impl<B: Bot> Worker<B> {
             let Token(place) = ready.token();
             let seat = &mut self.seats[place];
             if let (Some(socket), Some(core)) = (&mut seat.socket, &mut seat.core) {
-                // Once the client has a frame to read, no later one may overtake it.
-                let (now, mut is_absorbing) = (clock::now(), true);
-                let screen = |frame: &[u8]| {
-                    is_absorbing = is_absorbing && seat.bot.absorb(frame, notes);
-                    (!is_absorbing).then(|| seat.bot.screen(frame))
+                let screen = |frame| {
+                    frames += 1;
+                    seat.bot.screen(frame)
                 };
-                let pumped = socket.pump(ready, core, &mut self.buffer, screen, now);
-                (bytes, frames) = (bytes + pumped.bytes, frames + pumped.frames);
-                if pumped.has_news {
-                    self.serve(place, notes);
-                }
+                bytes += socket.pump(ready, core, screen, clock::now());
+                self.serve(place, notes);
             }
         }
         (self.control.bytes_received).fetch_add(bytes, Ordering::Relaxed);
