@@ -31,12 +31,12 @@ The hashes were the same in every run.
 
 | | New over old |
 |---|---|
-| A transfer in Rust | 0.93, 0.94; 10,680 instructions for 11,070 |
-| In TypeScript | 0.93, 0.90 |
-| A Lanternfall action in Rust, 20,000 players | 0.99, 1.01 |
+| A transfer in Rust | 0.93, 0.94, 0.93, 0.93; 10,680 instructions for 11,070 |
+| In TypeScript | 0.93, 0.90, 0.87, 0.89 |
+| A Lanternfall action in Rust, 20,000 players | 0.99, 1.01, 1.00, 1.03 |
 | In TypeScript, 2,500 players | 0.95, 0.92 |
 
-The last two changes can save no more in TypeScript than all three do in Rust, which is 0.1 µs. So the floor is at least 4 to 6% of a transfer there. Compiling the engine takes 5 to 10% less.
+The last two changes can save no more in TypeScript than all three do in Rust, which is 0.1 µs. So the floor is at least 4 to 10% of a transfer there. Compiling the engine takes 5 to 10% less.
 
 ## What did not help, or was not built
 
@@ -51,4 +51,6 @@ The last two changes can save no more in TypeScript than all three do in Rust, w
 
 **An action in Rust gained nothing here,** and 5.9 µs is missed. With [a guiding profile](guided-build.md) the thread took 8.2 µs with 20,000 players, while the host stole a tenth of the time.
 There, lookups were about 14% of its samples, copying 7, fetching ahead 6, updates 5, entering imports 4, and no other function over 5. Lookups wait mostly for a leaf's tags and for the entry's key, so trails miss them often.
+A cluster made 248,000 transfers a second in TypeScript with no refusal, at 3.9 µs, in one run with 2% stolen. So 330,000 is missed too.
+`large-world` ran only at 2 GB, overloaded by 9,000 players on 16 shared cores. It had no wrong answer, started from cold in 8.3 s, and replayed 159,000 actions a second.
 The example takes 4.1 µs on the machine where a node took 7.4. We think that most of the difference is a busy sibling thread and a shared cache, which only cores of its own can cure.

@@ -22,7 +22,15 @@ A function that has changed, or another release of Rust, is compiled as before.
 
 ## Measured
 
-One run for each figure, on 32 otherwise idle cores, with a profile that was recorded a few changes earlier. The host stole up to 3% in the transfers, and 12 to 16% under the players.
+Side by side on one core, as ratios of processor time, guided over plain. The hashes were the same.
+
+| Example | The profile alone |
+|---|---|
+| `replay`, 20,000 players | 0.95, 0.93 |
+| `transfers` | 1.00, 0.96; 10,270 instructions for 10,680 |
+| `transfers` in TypeScript | 0.96, 0.95 |
+
+Whole clusters are too noisy to show that much. There is one run for each figure, on 32 otherwise idle cores, with a profile that was recorded a few changes earlier. The host stole up to 3% in the transfers, and 12 to 16% under the players.
 
 | µs | Plain | Guided |
 |---|---|---|

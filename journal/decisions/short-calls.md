@@ -35,7 +35,8 @@ Transfers fill their entries, so the first pair shows the short calls alone.
 | 15,000 players, before | 18% | 6.4 | 13.0 | 90 | |
 | After, with fuller entries | 12% | 6.5 | 13.6 | 93 | |
 
-**The fuller entries show no gain there.** Both runs were overloaded, and a late replicator fills its entries by itself. They stay on the strength of a prototype, whose replicator took 4.6 µs at 400 µs and 20,000 players,
+**The fuller entries show no gain there.** Both runs were overloaded, and a late replicator fills its entries by itself. With 7,500 players on 16 shared cores, the two changes together took the primary's from 12.1 to 9.6 µs, in one run each.
+A prototype's replicator took 4.6 µs at 400 µs and 20,000 players,
 against 7.1 to 8.9 at 200 µs and 15,000. That needs repeating on a quiet machine.
 
 ## Writes to clients
