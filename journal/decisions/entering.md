@@ -31,6 +31,10 @@ entered, and counts the reasons that players were given.
 
 So 20,000 missed their 10 s in both runs, on a machine that could not hold them.
 
+A second reading found the new wait looser in two ways. A world with too few places could pass, since players took turns in them, and `capacity` forgives 2% of the actions.
+So no more seats may be empty than are left in a second: 30 of 15,000, and none of under 500. And the clock began once the generators had started, when players were already arriving.
+It now begins when the first is due, so the figures above are a little too low.
+
 ## What is left
 
 Nodes that are starved of cores do fail. With builds taking most of 16 cores, 173 of 15,000 players were still out after 45 s, beside 858,000 refusals and 101,000 moves from a

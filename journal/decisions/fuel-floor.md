@@ -38,6 +38,9 @@ The hashes were the same in every run.
 
 The last two changes can save no more in TypeScript than all three do in Rust, which is 0.1 µs. So the floor is at least 4 to 10% of a transfer there. Compiling the engine takes 5 to 10% less.
 
+A second reading found that the test could not see a missed interrupt: the floor is also read after the call, so one that ran out its 30 s still faulted. Its budget is now over an hour.
+That matters because the floor is read by a plain load. Cranelift keeps it in the loop, since each turn stores the fuel to the same memory, but only the test would tell if a later release did not.
+
 ## What did not help, or was not built
 
 | Idea | Result |

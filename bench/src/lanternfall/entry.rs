@@ -2,35 +2,42 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 
 use super::generator::{ARRIVAL_GAP, Generator};
 use super::notes::Notes;
+use super::player::MEAN_STAY;
+use crate::clock;
 
 /// How long after the last arrival everyone must be in.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many kinds of trouble a failure names.
 const TROUBLES_SHOWN: usize = 8;
 
-/// Returns how long it took until every seat had had a player with a view.
-///
-/// It does not wait for all of them to be present at one moment. In a large world someone is always
-/// between leaving and being replaced.
+/// Returns how long after the first arrival was due the world became [full](is_full).
 pub(super) fn wait_for_all(generator: &Generator, players: u32) -> Result<Duration> {
-    let began = Instant::now();
-    let all_in = || match generator.entered() {
-        Ok(entered) if entered < players => None,
+    let seats = || anyhow::Ok((generator.entered()?, generator.present()?));
+    let all_in = || match seats() {
+        Ok((entered, present)) if !is_full(players, entered, present) => None,
         found => Some(found),
     };
     let limit = ARRIVAL_GAP * players + ARRIVAL_TIMEOUT;
     reprise_harness::wait_for("every player to enter", limit, all_in).map_err(|error| {
-        let entered = generator.entered().unwrap_or_default();
+        let (entered, present) = seats().unwrap_or_default();
         let troubles = troubles(&generator.take_notes().unwrap_or_default());
-        error.context(format!("{entered} of {players} entered ({troubles})"))
+        error.context(format!(
+            "{entered} of {players} entered, and {present} are present ({troubles})"
+        ))
     })??;
-    Ok(began.elapsed())
+    Ok(clock::now().since(generator.opening))
+}
+
+/// Whether every seat has had a player with a view, and no more are empty than are left in a second.
+/// In a large world someone is always between leaving and being replaced.
+fn is_full(seats: u32, entered: u32, present: u32) -> bool {
+    entered >= seats && present >= seats - seats / MEAN_STAY.as_secs() as u32
 }
 
 /// The commonest faults, disconnections and refusals, each with its count.
@@ -48,4 +55,17 @@ fn troubles(notes: &[Notes]) -> String {
     counts.sort_by_key(|&(_, count)| Reverse(count));
     let shown = counts.iter().take(TROUBLES_SHOWN);
     Vec::from_iter(shown.map(|(trouble, count)| format!("{count} times: {trouble}"))).join("; ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn players_who_take_turns_in_fewer_places_do_not_fill_a_world() {
+        assert!(is_full(15_000, 15_000, 14_970));
+        assert!(!is_full(15_000, 15_000, 14_969));
+        assert!(!is_full(15_000, 14_999, 14_999));
+        assert!(!is_full(400, 400, 399));
+    }
 }

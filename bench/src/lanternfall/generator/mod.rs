@@ -34,6 +34,8 @@ pub(crate) const ARRIVAL_GAP: Duration = Duration::from_millis(1);
 const LEAST_ARRIVAL_GAP: Duration = Duration::from_micros(400);
 
 pub(super) struct Generator {
+    /// When the first player was due to arrive.
+    pub(super) opening: Moment,
     own: Share,
     others: Vec<Mutex<Remote>>,
 }
@@ -125,6 +127,7 @@ impl Generator {
             })))?;
         }
         Ok(Self {
+            opening: assignment.opening,
             own: Share::start(&assignment)?,
             others: others.into_iter().map(Mutex::new).collect(),
         })

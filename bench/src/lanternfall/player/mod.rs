@@ -28,7 +28,7 @@ use habits::Habits;
 use presence::Presence;
 
 /// So that 0.2% of players leave each second.
-const MEAN_STAY: Duration = Duration::from_secs(500);
+pub(super) const MEAN_STAY: Duration = Duration::from_secs(500);
 /// If only some guests keep their whole view, each is checked that much more often.
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
 /// The wait before a player who was turned away tries again.

@@ -179,10 +179,10 @@ impl Game {
         finished
     }
 
-    /// Whether a call ends without an outcome.
-    pub(crate) fn faults(&mut self, context: CallContext<'_>) -> bool {
+    /// Makes a call, which may end without an outcome. Its transaction is left open.
+    pub(crate) fn outcome(&mut self, context: CallContext<'_>) -> Option<Finished> {
         let finished = (self.instance).call(&mut self.store, context, &mut self.emitted);
-        finished.is_err()
+        finished.ok()
     }
 
     /// The bytes that the reducer gave to `$give`.

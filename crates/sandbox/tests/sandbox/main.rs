@@ -3,6 +3,7 @@
 mod game;
 mod imports;
 mod interpreters;
+mod interrupts;
 mod loading;
 mod reset;
 mod runaways;

@@ -1,8 +1,6 @@
 //! Reducers that would never end, or would take the process with them.
 
-use reprise_sandbox::{
-    CallContext, Compilation, DEFAULT_BUDGET_US, Finished, Interrupt, Runtime, THREAD_STACK_BYTES,
-};
+use reprise_sandbox::{CallContext, DEFAULT_BUDGET_US, Finished, THREAD_STACK_BYTES};
 use reprise_types::FailureKind::{self, *};
 use reprise_types::Revision;
 
@@ -252,32 +250,6 @@ fn such_a_module_that_is_already_in_a_log_is_stopped_by_our_count() {
     let thread = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
     let kinds = thread.spawn(|| [Revision::FIRST, Revision::NEWEST].map(call));
     assert_eq!(kinds.unwrap().join().unwrap(), [TooDeep; 2]);
-}
-
-#[test]
-#[expect(clippy::disallowed_methods, reason = "the call must be under way")]
-fn a_call_is_interrupted_in_any_loop_whatever_its_module_declares() {
-    for body in [
-        "",
-        "(loop (loop (br 1)))",
-        "(drop (call $count (i32.const 0)))",
-    ] {
-        let runtime = Runtime::new(Compilation::Serial).unwrap();
-        let wasm = module("", &format!("(loop {body} (br 0))"));
-        let mut game = Game::running(&runtime.admit(&wasm).unwrap());
-        let context = CallContext {
-            budget_us: 30_000_000,
-            ..CONTEXT
-        };
-        let interrupt = Interrupt::default();
-
-        std::thread::scope(|scope| {
-            let call = scope.spawn(|| interrupt.guard(|| game.faults(context)));
-            std::thread::sleep(std::time::Duration::from_millis(100));
-            interrupt.raise();
-            assert!(call.join().unwrap());
-        });
-    }
 }
 
 #[test]
