@@ -7,16 +7,22 @@
 mod condition;
 mod cursor;
 mod lexer;
+mod report;
 mod select;
+mod write;
 
 use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
 
 use reprise_types::Error;
+use reprise_types::write::Operation;
 
 use cursor::Cursor;
 pub use lexer::{Lexeme, LexemeKind, lex};
+pub(crate) use report::{Aggregate, Function, ReportSyntax, parse_report};
+pub use write::is_write;
+pub(crate) use write::{Change, Formula, Piece, parse_writes};
 
 /// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
 pub(crate) type Arguments<'a> = Option<&'a [String]>;
@@ -188,6 +194,12 @@ impl Comparison {
             Self::Greater => ordering.is_gt(),
             Self::AtLeast => ordering.is_ge(),
         }
+    }
+
+    pub(crate) fn operation(self) -> Operation {
+        Operation::Compare(
+            [Ordering::Less, Ordering::Equal, Ordering::Greater].map(|it| self.accepts(it)),
+        )
     }
 
     /// The same test with its operands exchanged.
