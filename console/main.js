@@ -8,12 +8,13 @@ import { fill, make, refresh } from "./dom.js";
 import { Pulse } from "./pulse.js";
 import { history } from "./views/history.js";
 import { logs } from "./views/logs.js";
+import { outside } from "./views/outside.js";
 import { overview } from "./views/overview.js";
 import { tables } from "./views/tables.js";
 import { world } from "./views/world.js";
 
 const BEAT_MS = 1000;
-const TABS = { "": world, tables, logs, history };
+const TABS = { "": world, tables, logs, history, outside };
 
 const [main, trail, trouble, leave] = ["main", "#trail", "#trouble", "#leave"].map((it) =>
   document.querySelector(it),

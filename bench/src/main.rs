@@ -45,6 +45,8 @@ enum Scenario {
     SmallWorld,
     /// The busy world with more and more players, until it is no longer prompt
     Capacity(scenarios::capacity::Search),
+    /// Eight regions of 500 players who cross between them, through faults and a restore
+    Crossing,
     /// The busy world with 1,000 of its players in one place
     Crowd,
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
@@ -157,6 +159,7 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
+        Scenario::Crossing => measure(scenarios::crossing::run, &options, seed),
         Scenario::Crowd => measure(scenarios::crowd::run, &options, seed),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),

@@ -19,10 +19,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
-use clients::{Load, Tools};
+use clients::{Caravans, Load, Tools};
 use faults::{Keeper, Links, Nemesis, Network, Nodes, SABOTAGE};
 use http::Target;
-use record::{FAULTS_FILE, Log, Recorder, now};
+use record::{CARAVANS_FILE, FAULTS_FILE, Log, Recorder, now};
 
 /// So that the archive is being written whenever a fault strikes.
 const FREQUENT_ARCHIVING: [&str; 2] = [
@@ -147,6 +147,7 @@ fn main() -> Result<ExitCode> {
 
 fn run(mut run: Run) -> Result<bool> {
     let beside = own_folder()?;
+    let is_own_binary = run.binary.is_none();
     let binary = run.binary.unwrap_or_else(|| beside.join("reprise"));
     // Beside the program, since a temporary folder may not be on a disk.
     let scratch = || {
@@ -179,6 +180,8 @@ fn run(mut run: Run) -> Result<bool> {
         folder.display(),
         network.describe()
     );
+    // The shop must be on the nodes' network. Another binary may be of a release that has no outbox.
+    let shop = Caravans::open_shop(is_own_binary && !run.lives, &mut run.node_arguments)?;
     let nodes = Nodes::start(
         &binary,
         run.node_arguments,
@@ -192,10 +195,16 @@ fn run(mut run: Run) -> Result<bool> {
         Some(keeper) => Load::start_ledger(&nodes.target, &module, keeper, &folder, work.seed)?,
         None => Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?,
     };
+    let caravans = shop
+        .map(|it| Caravans::start(&nodes.target, it))
+        .transpose()?;
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
     nemesis.keeper = keeper;
     nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
     load.finish(nemesis.mended)?;
+    if let Some(caravans) = caravans {
+        caravans.finish(Recorder::create(&folder.join(CARAVANS_FILE))?, now());
+    }
     nemesis.finish()?;
 
     let has_held = judge(&folder)?;

@@ -18,6 +18,7 @@ use crate::ledger::{GivenUp, Paid, Reading};
 use crate::watch::Watch;
 
 pub(crate) const FAULTS_FILE: &str = "faults";
+pub(crate) const CARAVANS_FILE: &str = "caravans";
 
 /// The folder of a world's clients' files.
 pub(crate) fn world_folder(number: usize) -> String {
@@ -124,6 +125,22 @@ pub(crate) enum Note {
         what: String,
         was_let_in: bool,
     },
+    Census(Census),
+}
+
+/// What the worlds that traded hold at the end, and what their shop was sent.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Census {
+    /// The crates are numbered from 0 up to this.
+    pub stocked: u64,
+    pub crates: Vec<u64>,
+    pub delivered: u64,
+    /// What a world saw come twice or out of order.
+    pub complaints: Vec<String>,
+    /// The bodies that came under each idempotency key.
+    pub orders: Vec<Vec<String>>,
+    /// Each order's body and its outcome.
+    pub answers: Vec<String>,
 }
 
 /// A world that was made from the archive, and what it was found to hold.

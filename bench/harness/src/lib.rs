@@ -10,6 +10,7 @@ mod janitor;
 mod local;
 mod page;
 mod servers;
+mod shop;
 mod slow_disk;
 mod usage;
 
@@ -21,6 +22,7 @@ pub use cluster::{Cluster, Response};
 pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;
+pub use shop::{Order, Shop};
 pub use slow_disk::SlowDisk;
 pub use usage::{MachineTime, Usage};
 

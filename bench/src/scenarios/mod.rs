@@ -3,6 +3,7 @@
 
 pub(crate) mod busy_world;
 pub(crate) mod capacity;
+pub(crate) mod crossing;
 pub(crate) mod crowd;
 pub(crate) mod failover;
 pub(crate) mod fleet;

@@ -3,6 +3,7 @@
 //! Since the module writes down its own serial order, there is none to search for: the check is a
 //! replay, and then a look-up for each thing that a client was told.
 
+mod caravans;
 mod client;
 mod copies;
 mod frontier;
@@ -22,7 +23,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::ledger::LEDGER;
 use crate::limits::RECOVERY;
-use crate::record::{FAULTS_FILE, Line, Log, Note, Time, world_folder};
+use crate::record::{CARAVANS_FILE, FAULTS_FILE, Line, Log, Note, Time, world_folder};
 use client::World;
 use copies::Copies;
 use frontier::Frontier;
@@ -42,6 +43,9 @@ pub(crate) fn check(folder: &Path) -> Result<Report> {
         return Ok(report);
     }
 
+    if folder.join(CARAVANS_FILE).exists() {
+        check_faults(&Log::read(&folder.join(CARAVANS_FILE))?, &mut report);
+    }
     let worlds = list(folder, "world-")?;
     ensure!(!worlds.is_empty(), "{} holds no worlds", folder.display());
     for world in worlds {
@@ -119,6 +123,7 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
             report.expect(Check::GuestsKeptOut, !was_let_in, story)
         }
         Note::Archived { is_whole } => report.expect(Check::Restores, *is_whole, story),
+        Note::Census(census) => caravans::check(census, report),
         Note::Upgraded { .. } => report.count("editions published", 1),
         Note::Episode(_) => report.count("episodes of faults", 1),
         _ => {}

@@ -63,6 +63,8 @@ checks! {
     TimeAdvances = "time-never-goes-back",
     /// A restored or forked world has the hash and the rows that the record has for its position.
     Restores = "restores-exact",
+    /// Each crate that worlds send to each other ends in exactly one, and each HTTP call has one key and one outcome.
+    MessagesOnce = "messages-once",
     /// No node accepts a token that has been revoked.
     Revocations = "revoked-stays-revoked",
     /// A call is read as it was meant, whatever an upgrade has done to its parameters.

@@ -5,6 +5,7 @@
 //! and copy out the chain of deeds.
 
 mod caller;
+mod caravans;
 mod failed_timers;
 mod inspector;
 mod ledger;
@@ -33,6 +34,7 @@ use reprise_types::{Data, Outcome};
 use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
+pub(crate) use caravans::Caravans;
 pub(crate) use operator::Tools;
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.

@@ -40,6 +40,8 @@ pub struct Config {
     pub view_actors: u8,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
+    /// Where its worlds may send HTTP calls. It should be the same on every node.
+    pub allowed_http: Vec<crate::AllowedOrigin>,
     /// Intervals and sizes. None but the receipts' lifetime and the tokens' lease bears on safety.
     pub tuning: Tuning,
 }

@@ -76,6 +76,8 @@ pub enum Effect {
     },
     /// Runs slow work on another thread, and carries out the effects that it returns.
     Run(Job),
+    /// Makes an HTTP call, and keeps its promise whatever comes of it.
+    Fetch(Box<crate::Fetch>),
     /// Sends one binary frame on a socket of the gateway that asks.
     SendClient(ConnectionId, Vec<u8>),
     /// Sends a WebSocket ping on such a socket. The answer is a [`GatewayEvent::Pong`].

@@ -16,6 +16,7 @@ mod idempotency_key;
 pub mod limits;
 pub mod metrics;
 mod offenders;
+mod outside;
 mod pending;
 mod process;
 mod proposal;
@@ -37,6 +38,7 @@ mod to_replicator;
 mod to_views;
 mod waiting_writes;
 
+pub use self::outside::{AllowedOrigin, Fetch, Fetched, Mail, OutsideRequest};
 pub use addresses::{Addresses, Reservation};
 pub use calendar::AgreedCalendar;
 pub use config::{Archiving, Config, Member, Tuning};

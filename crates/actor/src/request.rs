@@ -82,6 +82,11 @@ pub enum RequestKind {
         order: TimerOrder,
         key: Option<String>,
     },
+    /// About the outbox, settings, secrets and webhooks.
+    Outside {
+        request: crate::OutsideRequest,
+        key: Option<String>,
+    },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
     Failover,
     /// Gives the world a quota of its own, or takes that away. `{"position"}`.
@@ -245,6 +250,11 @@ impl RequestKind {
 
         Some(match self {
             Self::Guest | Self::Health => return None,
+            Self::Outside { request, .. } => match request {
+                crate::OutsideRequest::Webhook(..) => return None,
+                crate::OutsideRequest::Describe => Need::Inspect,
+                crate::OutsideRequest::Order(_) => Need::Manage,
+            },
             Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
             Self::Call { .. } => Need::Act,

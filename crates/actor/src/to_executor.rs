@@ -65,6 +65,8 @@ pub enum ToExecutor {
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
     Logs { ticket: Ticket, after: Position },
+    /// Asks for the outbox and the settings.
+    Outside(Ticket),
     /// Asks for a page of the failed timers: those of one table if it is named, and after a position.
     FailedTimers(Ticket, Option<String>, Position),
 }

@@ -134,6 +134,7 @@ pub enum Done {
         lines: Vec<LogLine>,
     },
     FailedTimers(Box<FailedTimersPage>),
+    Outside(Position, std::sync::Arc<reprise_world::outside::Outside>),
     Surveyed(Box<crate::survey::Inventory>),
     /// The leap of the calendar that had been withheld.
     ClockAccepted(Result<std::time::Duration, Error>),

@@ -15,6 +15,7 @@ use reprise_types::{
     BootId, DiskId, Guarded, LogIndex, NodeId, Position, Revision, Timestamp, WorldId,
 };
 use reprise_world::Candidate;
+use reprise_world::outside::Outside;
 
 use crate::{
     CatalogVersion, DirectorySnapshot, DisconnectCosts, Divergence, Proposal, StateGeneration,
@@ -70,6 +71,8 @@ pub enum ToReplicator {
     Faulted(StateGeneration, Box<Fault>),
     /// A view actor's rows have failed their audit, in this way.
     Corrupted(StateGeneration, String),
+    /// From another world on this node.
+    Outside(crate::Mail),
     /// A job has a result for the copy.
     Wake,
     /// An operator says that something is gone for good.
@@ -151,8 +154,27 @@ pub struct Progress {
     pub is_published: bool,
     pub is_paused: bool,
     pub checks: CheckProgress,
+    /// Its outbox, inboxes and settings.
+    pub outside: Arc<Outside>,
     /// What the directory said when a majority last had its hashes.
     pub agreed_directory: Option<DirectorySnapshot>,
+}
+
+impl Progress {
+    /// Whether the world has something to deliver, or an outcome to hear of. A held outbox has not.
+    pub fn has_outbox(&self) -> bool {
+        self.outside.outbox.waiting() > 0 && !self.outside.is_held
+    }
+
+    /// Whether a message, a call or a receipt waits for a majority to attest the world's hashes.
+    pub fn awaits_agreement(&self) -> bool {
+        self.outside.news()
+            > self
+                .checks
+                .agreed_outside
+                .as_ref()
+                .map_or(0, |it| it.news())
+    }
 }
 
 /// What it would take to replay all that a state has run since it was loaded.
@@ -182,6 +204,14 @@ pub struct CheckProgress {
     /// Where the latest round was.
     pub checked: Option<Position>,
     pub agreed: Option<Position>,
+    /// The world's dealings with the outside as they were there, if it has had any.
+    pub agreed_outside: Option<Arc<Outside>>,
+    /// The entry of that round.
+    pub agreed_round: LogIndex,
+    /// What [`Outside::news`] was at the latest round.
+    pub checked_news: u64,
+    /// Ours for each round that had news for the outside, and has no majority yet.
+    pub urgent: Vec<Attestation>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.

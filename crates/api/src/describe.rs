@@ -124,6 +124,7 @@ impl Api<'_> {
             "overloaded": status.is_outrun || route.is_limiting(),
             "refused": self.process.refusals.describe(),
             "upgrade": catalog.and(route.upgrade()).map(upgrade),
+            "outbox": shown.and(world).map(|it| crate::outside::summary(&self.process.metrics.meter(it).outside())),
             "throttled": catalog.and(world).map(|it| self.process.metrics.meter(it).describe_throttled()),
         })
     }

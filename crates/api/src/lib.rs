@@ -19,6 +19,7 @@ mod limits;
 mod load;
 mod losses;
 mod naming;
+mod outside;
 mod pool;
 mod publish;
 mod quotas;
@@ -377,6 +378,7 @@ impl Api<'_> {
             (Done::FailedTimers(page), _) => {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
+            (Done::Outside(position, it), _) => self.on_outside(ticket, pending, position, &it),
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
             (Done::ClockAccepted(leap), _) => {
                 let answer = leap.map(|it| serde_json::json!({"leap_s": it.as_secs()}));

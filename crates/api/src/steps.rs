@@ -186,6 +186,14 @@ impl Api<'_> {
                 let action = Action::FailedTimers(order.clone());
                 self.propose(world, ticket, pending, action, TimerOrder::result_type())
             }
+            RequestKind::Outside { request, .. } => self.outside(world, ticket, pending, request),
+            RequestKind::Restore {
+                step: step @ Restoration::Outside(_),
+                ..
+            } => {
+                self.check_reaches_outside(world)?;
+                self.restore(world, ticket, pending, step)
+            }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
             RequestKind::Import { .. } => self.import(world, ticket, pending),
@@ -307,6 +315,7 @@ impl Api<'_> {
             RequestKind::Call { key, .. }
             | RequestKind::Restore { key, .. }
             | RequestKind::Import { key, .. }
+            | RequestKind::Outside { key, .. }
             | RequestKind::DisposeOfTimers { key, .. }
             | RequestKind::Publish(Publication { key, .. })
                 if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
@@ -387,7 +396,7 @@ impl Api<'_> {
         Step::Wait(Wait::Sync(world))
     }
 
-    fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
+    pub(crate) fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
         self.tell_executor(world, request);
         Step::Wait(Wait::Result)
     }
@@ -413,7 +422,11 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
         Sql { freshness, .. } => *freshness == Freshness::Latest,
         _ => matches!(
             kind,
-            Outline { .. } | Schema | FailedTimers { .. } | Publish(_)
+            Outline { .. }
+                | Schema
+                | FailedTimers { .. }
+                | Publish(_)
+                | RequestKind::Outside { .. }
         ),
     }
 }

@@ -20,7 +20,11 @@ impl Api<'_> {
         let Some((bearer, need)) = &pending.unchecked else {
             return self.check_still_allowed(pending).map(|()| true);
         };
-        let verdict = bearer.check(*need, &pending.name, self.directory.tables());
+        let reducer = match &pending.kind {
+            reprise_actor::RequestKind::Call { reducer, .. } => Some(reducer.as_str()),
+            _ => None,
+        };
+        let verdict = bearer.check_for((*need, reducer), &pending.name, self.directory.tables());
 
         if !bearer.is_revocable() {
             // A player is checked at every step, since a world that this node has yet to hear of may be
@@ -153,6 +157,7 @@ fn describe((holder, grant): (Identity, Grant)) -> Json {
         "identity": holder.to_string(),
         "worlds": grant.worlds,
         "write": grant.may_write,
+        "reducers": grant.reducers,
         "ceiling_us": grant.ceiling_us,
         "quota_bytes": grant.quota_bytes,
         "max_worlds": grant.max_worlds,

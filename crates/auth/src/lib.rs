@@ -5,6 +5,7 @@
 
 mod keys;
 mod need;
+mod sealing;
 mod token;
 
 use std::sync::Arc;

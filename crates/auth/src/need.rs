@@ -13,6 +13,8 @@ pub enum Need {
     Look,
     /// To call its reducers.
     Act,
+    /// To call at least one of them.
+    Call,
     /// To see what only its administrators do.
     Inspect,
     /// To create or delete it, or change its module or its copies.
@@ -27,7 +29,17 @@ impl Bearer {
     /// Fails unless the bearer may do this to the named world, whether or not there is one.
     /// `listed` is the directory's tables, which hold what each administrator was granted.
     pub fn check(&self, need: Need, world: &str, listed: &Tables) -> Result<(), Error> {
-        use Need::{Act, Look, Manage, Oversee, Own};
+        self.check_for((need, None), world, listed)
+    }
+
+    /// The same, for a request that may be a call of the reducer that is named.
+    pub fn check_for(
+        &self,
+        (need, reducer): (Need, Option<&str>),
+        world: &str,
+        listed: &Tables,
+    ) -> Result<(), Error> {
+        use Need::{Act, Call, Look, Manage, Oversee, Own};
 
         if self.identity == Identity::OWNER {
             return Ok(());
@@ -39,12 +51,26 @@ impl Bearer {
         let worlds = grant.as_ref().map_or(&self.worlds, |grant| &grant.worlds);
 
         let problem = match (need, &grant) {
-            (_, None) if !matches!(need, Look | Act) => "that needs an admin token".to_owned(),
+            (_, None) if !matches!(need, Look | Act | Call) => {
+                "that needs an admin token".to_owned()
+            }
+            (_, Some(grant)) if !grant.reducers.is_empty() => {
+                let is_named =
+                    reducer.is_some_and(|name| grant.reducers.iter().any(|it| it == name));
+                match (need == Call || is_named) && covers(worlds, world) {
+                    true => return Ok(()),
+                    false => format!(
+                        "this token may only call {} in {}, over HTTP",
+                        grant.reducers.join(", "),
+                        worlds.join(", ")
+                    ),
+                }
+            }
             (Own, _) => "that needs the cluster's own admin token".to_owned(),
             (Oversee, _) if covers(worlds, "") => return Ok(()),
             (Oversee, _) => "that needs a token for every world".to_owned(),
             _ if !covers(worlds, world) => format!("this token is not for `{world:.64}`"),
-            (Act | Manage, Some(grant)) if !grant.may_write => return Err(only_reads()),
+            (Act | Call | Manage, Some(grant)) if !grant.may_write => return Err(only_reads()),
             _ if self.is_shut_out_of(world, listed) => format!(
                 "`{world}` is closed to players, and {} is not one of its testers; see `reprise world \
                  open` and `reprise world close --testers`",

@@ -12,6 +12,7 @@ mod fleet;
 mod generate;
 mod node;
 mod output;
+mod outside;
 mod past;
 mod project;
 mod publish;
@@ -81,6 +82,21 @@ enum Command {
     /// List the timers whose reducers failed, and put them back or drop them
     #[command(subcommand)]
     Timers(timers::Timers),
+    /// Choose whose messages a world takes
+    #[command(subcommand)]
+    Messages(outside::Messages),
+    /// Show, hold or release what a world has yet to send
+    #[command(subcommand)]
+    Outbox(outside::Outbox),
+    /// Set or list the texts that a world's reducers can read
+    #[command(subcommand)]
+    Setting(outside::Settings),
+    /// Set or list the secrets of a world's HTTP calls and webhooks
+    #[command(subcommand)]
+    Secret(outside::Secrets),
+    /// Open, close or list the routes by which providers reach a world
+    #[command(subcommand)]
+    Webhook(outside::Webhooks),
     /// Show each node's copy of a world
     Status(requests::Status),
     /// Show how large a world is, or set how large it may grow
@@ -95,6 +111,8 @@ enum Command {
     Verify(verify::Verify),
     /// List past transactions, with their arguments, outcomes and changes
     History(past::History),
+    /// Print every committed change of some tables, in order, for a warehouse
+    Changes(past::Changes),
     /// Find the transaction after which a condition began to hold
     Bisect(past::Bisect),
     /// Run recorded traffic against another module, and show what would have differed
@@ -140,6 +158,11 @@ impl Command {
             Self::Subscribe(subscribe) => subscribe.run(output),
             Self::Logs(logs) => logs.run(output),
             Self::Timers(command) => command.run(output),
+            Self::Messages(command) => command.run(output),
+            Self::Outbox(command) => command.run(output),
+            Self::Setting(command) => command.run(output),
+            Self::Secret(command) => command.run(output),
+            Self::Webhook(command) => command.run(output),
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
@@ -148,6 +171,7 @@ impl Command {
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
             Self::History(history) => history.run(output),
+            Self::Changes(changes) => changes.run(),
             Self::Bisect(bisect) => bisect.run(output),
             Self::Replay(replay) => replay.run(output),
             Self::Backups(backups) => backups.run(output),

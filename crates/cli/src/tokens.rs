@@ -26,6 +26,14 @@ pub(crate) enum Tokens {
         /// Let it call reducers, publish and fail over. Without this it reads, private tables too
         #[arg(long)]
         write: bool,
+        /// Let it call these reducers over HTTP, and neither read nor do anything else
+        #[arg(
+            long,
+            value_name = "NAMES",
+            value_delimiter = ',',
+            conflicts_with = "write"
+        )]
+        reducers: Vec<String>,
         /// The largest budget that a module of its may have, in microseconds [default: 10000]
         #[arg(long, value_name = "MICROSECONDS", requires = "write")]
         ceiling_us: Option<u32>,
@@ -57,18 +65,23 @@ impl Tokens {
                 name,
                 worlds,
                 write,
+                reducers,
                 ceiling_us,
                 quota_mb,
                 max_worlds,
                 cluster,
             } => {
-                let body = json!({
+                let mut body = json!({
                     "worlds": worlds,
                     "write": write,
                     "ceiling_us": ceiling_us,
                     "quota_bytes": quota_mb.map(quota::in_bytes),
                     "max_worlds": max_worlds,
                 });
+                // A node of an earlier release refuses a field that it does not know.
+                if !reducers.is_empty() {
+                    body["reducers"] = reducers.into();
+                }
                 let body = body.to_string();
                 let answer = cluster.send(&Request::post(format!("tokens/{name}"), body))?;
                 return output.show(&answer, || plain(&answer["token"]));
@@ -82,6 +95,7 @@ impl Tokens {
             "name",
             "worlds",
             "write",
+            "reducers",
             "ceiling_us",
             "quota_bytes",
             "max_worlds",

@@ -6,13 +6,17 @@
 use reprise_store::{Store, Tables};
 use reprise_types::budget::DEFAULT_BUDGET_US;
 use reprise_types::input::Invocation;
-use reprise_types::{Data, Identity};
+use reprise_types::limits::MAX_NAME_BYTES;
+use reprise_types::{Data, Features, Identity, Revision};
 
 use super::rules::{Refusal, check_name};
 use super::schema::{BY_NAME, QUOTAS, Rule, TOKENS};
 use super::{key, unpack, worlds};
 use crate::limits::{MAX_TOKEN_WORLDS, MAX_TOKENS};
 use reprise_types::budget::MAX_CEILING_US;
+
+/// A token's row lists its reducers among its worlds, each after this mark, which no world's name has.
+const REDUCER_MARK: char = ':';
 
 /// What one token allows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +27,8 @@ pub struct Grant {
     pub worlds: Vec<String>,
     /// Whether it may change those worlds, and not only read them.
     pub may_write: bool,
+    /// If there are any, it may call these over HTTP, and do nothing else.
+    pub reducers: Vec<String>,
     /// The largest budget that a module of its may have, in nominal microseconds.
     pub ceiling_us: u32,
     /// The quota of each world that it gives a first module, if that is not the nodes' own.
@@ -62,12 +68,14 @@ pub fn grantee(tables: &Tables, name: &str) -> Option<Identity> {
 pub fn issue_token(number: u64, grant: &Grant) -> Invocation {
     let Grant {
         name,
-        worlds,
+        mut worlds,
         may_write,
+        reducers,
         ceiling_us,
         quota_bytes,
         max_worlds,
     } = grant.clone();
+    worlds.extend(reducers.iter().map(|it| format!("{REDUCER_MARK}{it}")));
     // A tuple is packed as its parts are, so this is the flat row.
     let limits = (ceiling_us, quota_bytes, max_worlds);
     Rule::IssueToken.call(&(number, name, worlds, may_write, limits))
@@ -116,17 +124,30 @@ pub(super) fn check_room_for_world(tables: &Tables, token: u64) -> Result<(), Re
     }
 }
 
-pub(super) fn issue(store: &mut Store, row: &[u8]) -> Result<(), Refusal> {
+pub(super) fn issue(store: &mut Store, row: &[u8], revision: Revision) -> Result<(), Refusal> {
     let (
         holder,
         Grant {
             name,
             worlds,
             ceiling_us,
+            reducers,
+            may_write,
             ..
         },
     ) = unpack_grant(row);
     check_name("token", &name)?;
+    if let Some(first) = reducers.first() {
+        if !Features::at(revision).tokens_name_reducers {
+            check_name("world", &format!("{REDUCER_MARK}{first}"))?;
+        }
+        let is_name = |it: &String| (1..=MAX_NAME_BYTES).contains(&it.len());
+        if may_write || reducers.len() > MAX_TOKEN_WORLDS || !reducers.iter().all(is_name) {
+            return Err(Refusal(format!(
+                "a token either writes, or calls 1 to {MAX_TOKEN_WORLDS} named reducers"
+            )));
+        }
+    }
     if !(1..=MAX_TOKEN_WORLDS).contains(&worlds.len()) {
         let problem = format!("a token names 1 to {MAX_TOKEN_WORLDS} worlds; `*` is all of them");
         return Err(Refusal(problem));
@@ -157,9 +178,12 @@ pub(super) fn revoke(store: &mut Store, number: &[u8]) {
 
 fn unpack_grant(row: &[u8]) -> (Identity, Grant) {
     let (number, name, worlds, may_write, (ceiling_us, quota_bytes, max_worlds)) = unpack(row);
+    let (reducers, worlds): (Vec<_>, _) =
+        Vec::<String>::into_iter(worlds).partition(|it| it.starts_with(REDUCER_MARK));
     let grant = Grant {
         name,
         worlds,
+        reducers: reducers.iter().map(|it| it[1..].to_owned()).collect(),
         may_write,
         ceiling_us,
         quota_bytes,

@@ -5,12 +5,14 @@
 //! whether it is live, lagging, or replaying a week later.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use reprise_actor::{CheckProgress, Divergence, UnauditedDirectory};
 use reprise_types::input::{Attestation, Check};
 use reprise_types::membership::{Configuration, Seats};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
+use reprise_world::outside::Outside;
 use reprise_world::{Footprint, Hashes, World};
 
 use crate::limits::{KEPT_TRAIL, MAX_OPEN_ROUNDS, MAX_TRAIL};
@@ -24,6 +26,11 @@ pub(crate) struct Checks {
     agreed: Option<Position>,
     /// What the directory said there, if this is the directory, until it is taken.
     agreed_directory: Option<UnauditedDirectory>,
+    /// The outbox and the inboxes there, if the world has ever used them.
+    agreed_outside: Option<Arc<Outside>>,
+    /// As in [`CheckProgress`].
+    agreed_round: LogIndex,
+    checked_news: u64,
     /// Every write since then.
     trail: VecDeque<Footprint>,
     /// The latest round that each node has attested.
@@ -57,6 +64,9 @@ impl HashQuorum {
 struct Round {
     position: Position,
     directory: Option<UnauditedDirectory>,
+    outside: Option<Arc<Outside>>,
+    /// Whether the world had something for the outside that it had not at the round before.
+    has_news: bool,
     own: Attestation,
     testimony: BTreeMap<NodeId, Attestation>,
 }
@@ -68,6 +78,9 @@ impl Checks {
             rounds: VecDeque::new(),
             agreed: None,
             agreed_directory: None,
+            agreed_outside: None,
+            agreed_round: LogIndex(0),
+            checked_news: 0,
             trail: VecDeque::new(),
             attested: BTreeMap::new(),
             suspicion,
@@ -158,6 +171,8 @@ impl Checks {
             }
             Some(_) => {
                 self.agreed = Some(round.position);
+                self.agreed_round = round.own.round.max(self.agreed_round);
+                self.agreed_outside = round.outside.take().or(self.agreed_outside.take());
                 self.agreed_directory = round.directory.take().or(self.agreed_directory.take());
                 Ok(())
             }
@@ -186,9 +201,12 @@ impl Checks {
 
         self.rounds
             .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
+        let news = world.outside().news();
         self.rounds.push_back(Round {
             position: world.position(),
             directory: world.is_directory().then(|| UnauditedDirectory::of(world)),
+            outside: (news > 0).then(|| world.outside().clone()),
+            has_news: std::mem::replace(&mut self.checked_news, news) < news,
             own,
             testimony: BTreeMap::new(),
         });
@@ -228,8 +246,13 @@ impl Checks {
             .nodes()
             .filter(|&it| it != node && seats.of(node).is_some());
         let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
+        let urgent = unsettled.clone().filter(|it| it.has_news);
         CheckProgress {
             checked: self.checked(),
+            agreed_outside: self.agreed_outside.clone(),
+            agreed_round: self.agreed_round,
+            checked_news: self.checked_news,
+            urgent: urgent.map(|it| it.own.clone()).collect(),
             agreed: self.agreed,
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.hash_quorum)),

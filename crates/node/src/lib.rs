@@ -17,6 +17,7 @@ mod commit;
 mod copy;
 mod host;
 mod limits;
+mod outside;
 mod peers;
 mod replicator;
 mod state;
@@ -35,11 +36,11 @@ use reprise_wal::{Folder, Recovered};
 
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Actor, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect, ExecutorEvent,
-    FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job, Member, Now, Publication, Reach,
-    RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Severity, Shortfall,
-    Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent, WaitingWrites,
-    date_of_key, dated_key, metrics, survey,
+    Actor, AllowedOrigin, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect,
+    ExecutorEvent, Fetch, Fetched, FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job,
+    Member, Now, OutsideRequest, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report,
+    Request, RequestKind, Role, Severity, Shortfall, Stopwatch, ToReplicator, TokenRequest, Tuning,
+    Until, ViewActorId, ViewEvent, WaitingWrites, date_of_key, dated_key, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};

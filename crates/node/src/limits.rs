@@ -197,3 +197,36 @@ pub(crate) const SPARE_BYTES_PER_LENT_BYTE: u64 = 4;
 pub(crate) const LEAST_LOAN_BYTES: u64 = 1 << 20;
 /// A world whose receipts weigh less than this is far from filling even the least room.
 pub(crate) const LEAST_BORROWING_BYTES: u64 = 16 << 20;
+
+/// The parcels for one world that may await their receipts.
+pub(crate) const MAX_PARCELS_IN_FLIGHT: usize = 16;
+/// The parcels that a primary keeps while its world is behind. Their senders repeat the rest.
+pub(crate) const MAX_HELD_PARCELS: usize = 256;
+/// The senders that a primary may owe a receipt.
+pub(crate) const MAX_OWED_RECEIPTS: usize = 4096;
+/// How long a node keeps its links to a receiver, and remembers its primary, after the last message.
+pub(crate) const CHANNEL_LINGER: Duration = Duration::from_secs(30);
+/// How long a receiver that the directory has never listed is waited for.
+pub(crate) const UNLISTED_RECEIVER_TIMEOUT: Duration = Duration::from_secs(600);
+/// A world's HTTP calls that may be under way.
+pub(crate) const MAX_CALLS_PER_WORLD: usize = 128;
+/// The same, to one host.
+pub(crate) const MAX_CALLS_PER_HOST: usize = 32;
+/// How far into one host's queue calls are made, while those before them wait to be tried again.
+pub(crate) const MAX_TENDED_CALLS: usize = 256;
+/// The wait after an HTTP call's first failure. It doubles with each.
+pub(crate) const FIRST_CALL_BACKOFF: Duration = Duration::from_millis(250);
+/// The longest of those waits.
+pub(crate) const MAX_CALL_BACKOFF: Duration = Duration::from_secs(300);
+/// A copy that is within so many entries of the commit attests at once, if an outbox waits for that.
+pub(crate) const PROMPT_ATTESTER_LAG: u64 = 64;
+/// A world refuses one parcel in this time from the worlds that it does not accept. The rest are sent again.
+pub(crate) const STRANGER_INTERVAL: Duration = Duration::from_millis(50);
+/// For how long after a world last had news its inputs get a round in their own entry.
+pub(crate) const EAGER_ROUNDS_FOR: Duration = Duration::from_millis(100);
+/// The least time between two such rounds.
+pub(crate) const EAGER_ROUND_GAP: Duration = Duration::from_micros(500);
+/// How many of them may be open.
+pub(crate) const MAX_EAGER_ROUNDS: usize = 10;
+/// The same with those that are known to be needed. An executor remembers 16, and the usual rounds need room.
+pub(crate) const MAX_PROMPT_ROUNDS: usize = 12;

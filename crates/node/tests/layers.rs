@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 7] = [
+const LAYERS: [&str; 8] = [
     "peers",
     "host",
     "commit",
+    "outside",
     "state",
     "backup",
     "copy",

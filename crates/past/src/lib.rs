@@ -6,6 +6,8 @@
 
 mod abridging;
 mod bisect;
+mod crossings;
+mod feed;
 mod history;
 mod history_event;
 mod limits;
@@ -15,6 +17,7 @@ mod recording;
 mod rehearsal;
 mod replay_cursor;
 mod rewind;
+mod together;
 mod witness;
 
 use std::sync::Arc;
@@ -26,6 +29,7 @@ use reprise_types::{Position, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
+pub use self::feed::{Commit, Feed};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};
@@ -34,6 +38,7 @@ pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use self::replay_cursor::ReplayCursor;
 pub use self::rewind::{Rewind, Word};
+pub use self::together::make_consistent;
 
 /// One world's past.
 pub struct Past {

@@ -15,3 +15,8 @@ pub(crate) const EXAMPLE_ROWS: usize = 5;
 pub(crate) const MAX_LOOK_AHEAD_BYTES: usize = 256 << 20;
 /// The last segments of an archive that are searched for the steps of a restore.
 pub(crate) const RECENT_SEGMENTS: usize = 32;
+
+/// How many of the messages that crossed after a point are listed.
+pub(crate) const MAX_CROSSINGS: usize = 100_000;
+/// A message whose JSON would be longer than this is listed without its value.
+pub(crate) const MAX_CROSSING_TEXT_BYTES: usize = 4 << 10;

@@ -93,10 +93,23 @@ impl<'a> ReplayCursor<'a> {
     /// Runs every input that begins no later than `to`, and takes no notes.
     pub(crate) fn skip(&mut self, to: Point) -> Result<()> {
         let mut output = Output::default();
-        while let Some(batch) = self.take_input(to)? {
-            self.world.apply(&batch, &mut output)?;
-            output.clear();
-        }
+        while self.run_next(to, &mut output)? {}
+        Ok(())
+    }
+
+    /// Runs the next input, unless it begins after `to`, and leaves what it did in `output`.
+    pub(crate) fn run_next(&mut self, to: Point, output: &mut Output) -> Result<bool> {
+        output.clear();
+        let Some(batch) = self.take_input(to)? else {
+            return Ok(false);
+        };
+        Ok(self.world.apply(&batch, output).map(|()| true)?)
+    }
+
+    /// Looks again for entries that the recording has gained.
+    pub(crate) fn read_on(&mut self, recording: &'a dyn crate::Recording) -> Result<()> {
+        self.entries.clear();
+        self.stretches = recording.stretches(self.index)?;
         Ok(())
     }
 

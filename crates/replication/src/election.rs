@@ -176,7 +176,9 @@ impl Group {
 
         let first = host.now() + self.head_start(host);
         let campaign_at = *self.election.campaign_at.get_or_insert(first);
-        if !host.has_come(campaign_at) || self.awaits_flush() {
+        // Entries that came in this very turn have yet to be written, and Raft elects a lone voter at once.
+        let has_unwritten = self.flushed() < self.last_index();
+        if !host.has_come(campaign_at) || self.awaits_flush() || has_unwritten {
             return;
         }
         if self.could_lead(host) {

@@ -12,7 +12,7 @@ use reprise_types::{
 use crate::host::Host;
 use crate::limits::MAX_IDLE_BUFFER_BYTES;
 use crate::machine::Machine;
-use crate::{HostFault, Module, deep, price, verdict};
+use crate::{HostFault, Module, OutsideCall, deep, price, verdict};
 
 /// Everything but the tables that a call's outcome may depend on.
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +85,8 @@ pub struct Instance {
     module: Arc<Module>,
     /// In the state of the image. A world that is never called needs none.
     machine: Option<Box<Machine>>,
+    /// Only a module that imports `outside` has this.
+    outside: Option<Box<OutsideCall>>,
 }
 
 impl Instance {
@@ -93,7 +95,19 @@ impl Instance {
         Ok(Self {
             module: module.clone(),
             machine: None,
+            outside: module.imports_outside().then(Box::default),
         })
+    }
+
+    /// Whether its module could send or receive anything.
+    pub fn can_reach_outside(&self) -> bool {
+        self.module.can_reach_outside()
+    }
+
+    /// What the next call is told of the outside, and what the last asked of it. Most modules have no use for it.
+    #[inline(always)]
+    pub fn outside(&mut self) -> Option<&mut OutsideCall> {
+        self.outside.as_deref_mut()
     }
 
     /// Runs a reducer on a store that has the module's schema, and no open transaction. The caller
@@ -125,6 +139,9 @@ impl Instance {
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
         store.rollback();
+        if let Some(call) = self.outside() {
+            (call.requests, call.bytes) = Default::default();
+        }
         let machine = Box::new(self.module.deep_machine()?);
         let finished = deep::on_deep_stack(|| self.attempt(machine, store, context, emitted));
         self.machine = None;
@@ -146,7 +163,9 @@ impl Instance {
         machine.host().max_result_bytes = max_result_bytes(reducer, context.revision);
         // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
         std::mem::swap(store, &mut machine.host().store);
+        std::mem::swap(&mut self.outside, &mut machine.host().outside);
         let ran = machine.run_reducer(context.reducer.0.into(), budget);
+        std::mem::swap(&mut self.outside, &mut machine.host().outside);
         std::mem::swap(store, &mut machine.host().store);
         let (result, fuel) = ran?;
 

@@ -27,6 +27,7 @@ mod script;
 mod verdict;
 
 pub use error::{HostFault, LoadError};
+pub use host::outside::{OutsideCall, Surroundings};
 pub use instance::{CallContext, Emitted, Ending, Event, Finished, Instance};
 pub use interrupt::Interrupt;
 pub use limits::{

@@ -70,3 +70,6 @@ pub(crate) const MAX_INTERPRETERS: usize = 4;
 pub(crate) const MAX_SPARE_INSTANCES: usize = 256;
 /// What a buffer may keep between calls.
 pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 4096;
+
+/// The messages and HTTP calls that one transaction may ask for.
+pub(crate) const MAX_REQUESTS: usize = 1024;

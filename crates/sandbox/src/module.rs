@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use reprise_types::upgrade::{Declarations, Heritage, Version};
-use reprise_types::{Bytes, Failure, FailureKind, Features, Revision, Schema, abi, probe, wire};
+use reprise_types::{
+    Bytes, Failure, FailureKind, Features, Reducer, Revision, Schema, Trigger, abi, probe, wire,
+};
 use wasmtime::{InstancePre, Linker, Trap};
 
 use crate::host::Host;
@@ -144,11 +146,31 @@ impl Module {
         if script::is_interpreter(self.linked.module()) {
             return Features::SINCE.interpreters;
         }
+        if self.can_reach_outside() {
+            return Features::SINCE.reaches_outside;
+        }
         let mut imports = self.linked.module().imports();
         match imports.any(|it| matches!(it.name(), "scan_box" | "count_range")) {
             true => Features::SINCE.box_scans,
             false => Revision::FIRST,
         }
+    }
+
+    pub(crate) fn can_reach_outside(&self) -> bool {
+        let hears = |it: &Reducer| {
+            matches!(
+                it.trigger,
+                Trigger::Message | Trigger::Outcome | Trigger::Webhook
+            )
+        };
+        self.imports_outside() || self.schema.reducers.iter().any(hears)
+    }
+
+    pub(crate) fn imports_outside(&self) -> bool {
+        self.linked
+            .module()
+            .imports()
+            .any(|it| it.name() == "outside")
     }
 
     /// Whether the count of its depth is sure to stop it before the native stack runs out.

@@ -41,6 +41,10 @@ pub(crate) const ENTRY: i64 = 15 * NANOSECOND;
 pub(crate) const INDEX_WRITE: i64 = 400 * NANOSECOND;
 /// An event or a log line.
 pub(crate) const MESSAGE: i64 = 50 * NANOSECOND;
+/// Putting a message or an HTTP call in the outbox.
+pub(crate) const REQUEST: i64 = 3 * MICROSECOND;
+/// The same, for each of its bytes, since its type is decoded and checked.
+pub(crate) const REQUEST_BYTE: i64 = 8 * NANOSECOND;
 
 /// A run of instructions whose prices come to `units`. An interpreter's cost half as much again: its
 /// branches are hard to predict and each load waits for the last, so a processor overlaps less of its work.

@@ -13,6 +13,7 @@
 //!
 //! `journal/decisions/threads.md` gives the reasons.
 
+mod fetch;
 mod front;
 mod keys;
 mod limits;

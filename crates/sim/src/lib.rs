@@ -11,6 +11,7 @@
 //! | `fleet` | An operator's orders, and what is owed to them |
 //! | `settings`, `faults` | What a seed draws |
 //! | `backups` | The archive, its outages, and what must be restored from it |
+//! | `caravans` | Worlds that send to each other and to an HTTP service, and the count of what they hold |
 //! | `checks`, `model` | What must hold, and the independent answer |
 //! | `workloads` | The games |
 //! | `scale` | One large fleet, measured |
@@ -19,6 +20,7 @@
 mod agenda;
 mod backups;
 mod batch;
+mod caravans;
 mod checks;
 mod clients;
 mod clock;

@@ -35,6 +35,7 @@ impl Simulation {
         }
         let unhealed = self.unhealed().map(|it| (Promise::SameHash, it));
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
+        let debt = debt.or_else(|| Some((Promise::Progress, self.owed_to_caravans()?)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
         let spread = || self.crowded_node().map(|it| (Promise::Spread, it));

@@ -190,6 +190,7 @@ impl Settings {
             gateways: self.gateways,
             view_actors: self.view_actors.min(self.gateways),
             archiving: None,
+            allowed_http: Vec::from_iter(crate::caravans::SHOP.parse()),
             tuning: self.tuning.clone(),
         }
     }

@@ -42,6 +42,9 @@ pub(crate) struct Simulation {
     pub(crate) twin: Option<Twin>,
     pub(crate) fleet: Fleet,
     pub(crate) backups: Option<Backups>,
+    pub(crate) caravans: Option<crate::caravans::Caravans>,
+    /// Whether a storm may have those. A run that is about one game has none.
+    may_trade: bool,
     pub(crate) poison: Option<Poison>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) machines: Vec<Machine>,
@@ -81,6 +84,8 @@ pub(crate) enum Event {
     Restore,
     /// A token may be issued, used or revoked.
     Administer,
+    /// The caravans may be given their next order.
+    Trade,
     /// See whether the run is over.
     Review,
 }
@@ -141,6 +146,8 @@ impl Simulation {
             nonces: BTreeSet::new(),
             rot: Rot::default(),
             twin: None,
+            caravans: None,
+            may_trade: workloads.len() > 1,
             backups,
             fleet: Fleet::default(),
             poison: None,
@@ -205,6 +212,7 @@ impl Simulation {
             Event::Operate => self.operate()?,
             Event::Restore => self.restore(),
             Event::Administer => self.administer(),
+            Event::Trade => self.trade()?,
             Event::Review => return Ok(true),
         }
         Ok(false)
@@ -244,6 +252,9 @@ impl Simulation {
         if self.backups.is_some() && self.dice.one_in(3) {
             (self.agenda).after(self.dice.millis(1000..=10_000), Event::Restore);
         }
+        if self.may_trade && self.dice.one_in(4) {
+            self.begin_trade(delay);
+        }
         self.begin_resizing_now_and_then();
         self.agenda.at(self.storm.ends, Event::Review);
     }
@@ -262,6 +273,7 @@ impl Simulation {
         (self.players.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
         let mut callers = self.callers.iter().filter(|it| self.owes_service(it.realm));
         callers.try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        self.audit_caravans()?;
         self.audit_archive()?;
         self.audit_disks()
     }

@@ -41,6 +41,7 @@ const RARE_PATHS: &[&str] = &[
     "world: a keyed call was turned away by the game",
     "sim: a call without a key is answered",
     "sim: a call without a key is repeated by its gateway",
+    "sim: crates and orders are counted across worlds",
     "sim: a cluster grows to three voters",
 ];
 

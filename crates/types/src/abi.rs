@@ -251,6 +251,16 @@ pub mod host {
         /// Sends a row of an event table, if the transaction commits.
         pub fn emit(table: u32, row: *const u8, length: u32);
 
+        /// Does one [`operation`](crate::outside::operation). Returns the length of the text that it gives,
+        /// having written it only if it fits, or [`MISSING`](super::MISSING) if it gives none.
+        pub fn outside(
+            operation: u32,
+            argument: *const u8,
+            length: u32,
+            out: *mut u8,
+            room: u32,
+        ) -> i32;
+
         /// Logs a line, whether or not the transaction commits. `level` counts through
         /// [`LogLevel`](crate::LogLevel) from 0. Long lines are cut, and too many are dropped.
         pub fn log(level: u32, text: *const u8, length: u32);

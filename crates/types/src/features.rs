@@ -46,6 +46,8 @@ features! {
     frames_weigh_joins: 5,
     /// A module may be an interpreter with a script. It then has its own limit on depth, and its own prices.
     interpreters: 6,
+    /// A world knows its name, and has an outbox, inboxes, settings and webhooks. A restore holds the outbox.
+    reaches_outside: 6,
 
     // Visibility rules and the quota.
 
@@ -141,6 +143,8 @@ features! {
     drain_keeps_all_seats: 5,
     /// A world may be closed to players.
     closed_worlds: 6,
+    /// A token may be limited to named reducers.
+    tokens_name_reducers: 6,
 
     // World time and the state audit.
 

@@ -188,6 +188,8 @@ pub enum Input {
     ReceiptLimit(u64),
     /// A [`Keyed`](Self::Keyed) request whose key says that it was made at this time. From revision 6.
     Dated(Box<Keyed>, Timestamp),
+    /// News from beyond the world, or a step in delivering its outbox. From revision 6.
+    Outside(Box<crate::outside::OutsideInput>),
 }
 
 impl Input {
@@ -349,6 +351,8 @@ pub enum Action {
     },
     /// Puts failed timers back, or drops them.
     FailedTimers(TimerOrder),
+    /// Changes how the world deals with the outside, or hands it a webhook. From revision 6.
+    Outside(crate::outside::Order),
 }
 
 /// What a schema makes of a request in JSON.
@@ -488,6 +492,8 @@ pub enum Restoration {
         /// How many the old world had to discard.
         discarded: u64,
     },
+    /// Carries over some of the old world's outbox, inboxes and settings. From revision 6.
+    Outside(Vec<Bytes>),
 }
 
 /// Rows from outside the game, such as its static data.

@@ -21,6 +21,7 @@ pub mod limits;
 pub mod membership;
 mod nonce;
 mod outcome;
+pub mod outside;
 mod packing;
 pub mod probe;
 pub mod protocol;

@@ -21,6 +21,7 @@ pub struct Checksums {
     sessions: u128,
     candidate: Option<u128>,
     failed_timers: u128,
+    outside: u128,
     /// Of the game's tables and the keyed receipts together.
     tables: u128,
     /// Of its header, without the sessions and the failed timers.
@@ -42,6 +43,7 @@ impl Checksums {
             sessions: world.sessions.hash(),
             candidate: world.game.upgrades.candidate_hash(),
             failed_timers: world.failed_timers().hash(),
+            outside: world.outside().hash(),
             tables: world.tables().hash().0.wrapping_add(world.keys.hash()),
             rest: xxh3_128(&header.encode()),
         }
@@ -51,6 +53,7 @@ impl Checksums {
     pub fn check(&self, mut header: Header, module: &[u8], schema: &Schema) -> Result<(), String> {
         let sessions = Sessions::hash_of(std::mem::take(&mut header.sessions));
         let failed = std::mem::take(&mut header.sections.failed_timers);
+        let outside = std::mem::take(&mut header.sections.outside);
         let schema = Module::hash_of(&wire::encode(schema));
         let verdicts = [
             ("the module", header.rules.hash(module) == self.rules),
@@ -59,6 +62,10 @@ impl Checksums {
             (
                 "a failed timer",
                 failed.is_sound() && failed.hash() == self.failed_timers,
+            ),
+            (
+                "the outbox",
+                outside.is_sound() && outside.hash() == self.outside,
             ),
             (
                 "the upgrade's module",

@@ -20,6 +20,7 @@ mod inputs;
 mod keys;
 pub mod limits;
 mod output;
+pub mod outside;
 mod receipt_room;
 mod rerun;
 mod service;

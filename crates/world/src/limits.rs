@@ -148,3 +148,32 @@ pub(crate) const TIMERS_WARMED: usize = 16;
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a world's outbox may weigh.
+pub const MAX_OUTBOX_BYTES: u64 = 16 << 20;
+/// What the requests for one world or host may weigh.
+pub const MAX_QUEUE_BYTES: u64 = 4 << 20;
+/// What a request weighs beyond its own bytes.
+pub(crate) const OUTGOING_OVERHEAD_BYTES: u64 = 256;
+/// The outcome reducers that one input runs. The primary logs it again for the rest.
+pub const MAX_OUTCOMES_PER_INPUT: usize = 64;
+/// The runs of refusals that an inbox keeps. It takes no more messages until its sender has heard of them.
+pub(crate) const MAX_EXCEPTIONS: usize = 32;
+/// The reason that an outcome gives is cut to this.
+pub(crate) const MAX_REASON_BYTES: usize = 512;
+/// The senders whose inboxes a world keeps.
+pub(crate) const MAX_CORRESPONDENTS: usize = 1 << 15;
+/// A world's settings, secrets, accepted senders and webhooks together.
+pub(crate) const MAX_SETTINGS: usize = 256;
+/// One of those, with its name.
+pub const MAX_SETTING_BYTES: usize = 8 << 10;
+/// How long a webhook's id is remembered. Providers retry for up to three days.
+pub(crate) const DELIVERY_LIFETIME: Duration = Duration::from_secs(4 * 24 * 3600);
+/// How many of those a world remembers. It refuses more, and the provider tries again.
+pub(crate) const MAX_DELIVERIES: usize = 200_000;
+/// The messages that go in one input of their receiver.
+pub(crate) const MAX_PARCEL_MESSAGES: usize = 32;
+/// A parcel ends with the message that takes it past this.
+pub(crate) const MAX_PARCEL_BYTES: usize = 16 << 10;
+/// The senders that a world refuses because it does not accept them. The messages of any more wait.
+pub(crate) const MAX_STRANGERS: u32 = 4096;

@@ -22,6 +22,11 @@ impl World {
         self.game.substitute(module, &self.clock)
     }
 
+    /// Readies the world to be restored together with another, whose history had `old_nonce`.
+    pub fn rebind(&mut self, old_nonce: u64, new: &reprise_types::outside::Address) {
+        self.game.outside_mut().rebind(old_nonce, new);
+    }
+
     /// Brings the world back into step with its log, after another module's timers have taken more
     /// positions than the recorded ones did, or fewer.
     pub fn realign(&mut self, position: Position) {

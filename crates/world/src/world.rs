@@ -162,6 +162,16 @@ impl World {
         self.game.upgrades.partial_index_reserve(self.tables())
     }
 
+    /// Its outbox, inboxes and settings.
+    pub fn outside(&self) -> &Arc<crate::outside::Outside> {
+        &self.game.outside
+    }
+
+    /// Whether its module could send or receive anything.
+    pub fn can_reach_outside(&self) -> bool {
+        self.game.can_reach_outside()
+    }
+
     /// Whether the world has rules.
     pub fn is_published(&self) -> bool {
         self.game.is_published()
@@ -197,6 +207,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.game.trace.hash());
         let receipts = receipts.wrapping_add(self.game.former.hash());
+        let receipts = receipts.wrapping_add(self.game.outside.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
         let receipts = receipts.wrapping_add(u128::from(self.is_carrying) << 65);

@@ -22,7 +22,7 @@ pub fn enter(tx: &mut Tx, name: String, x: u32, y: u32) -> Result<u64> {
     let chunk = map::tile(tx, x, y)?.chunk;
     let id = match player_id(tx) {
         Some(id) => id,
-        None => welcome(tx, name)?,
+        None => register(tx, tx.caller(), name, STARTING_GOLD)?,
     };
 
     let arrival = tx.location().insert(Location { id, chunk, x, y });
@@ -34,12 +34,13 @@ pub fn enter(tx: &mut Tx, name: String, x: u32, y: u32) -> Result<u64> {
     Ok(id)
 }
 
-fn welcome(tx: &mut Tx, name: String) -> Result<u64> {
+/// Makes the rows of a player who is new to this world, and returns their id.
+pub fn register(tx: &mut Tx, owner: Identity, name: String, gold: u64) -> Result<u64> {
     let ledger = Ledger::record(tx, |ledger| {
         ledger.players += 1;
-        ledger.gold_minted += STARTING_GOLD;
+        ledger.gold_minted += gold;
     })?;
-    let (id, owner) = (ledger.players, tx.caller());
+    let id = ledger.players;
 
     tx.player().insert(Player::new(id, owner, String::new()))?;
     tx.avatar().insert(Avatar::new(id, name))?;
@@ -49,7 +50,7 @@ fn welcome(tx: &mut Tx, name: String) -> Result<u64> {
     })?;
     tx.purse().insert(Purse {
         owner,
-        gold: STARTING_GOLD,
+        gold,
         ore: 0,
     })?;
     Ok(id)

@@ -195,7 +195,7 @@ impl Ledger {
     }
 
     /// Makes an entry, and returns the totals after it.
-    pub(crate) fn record(tx: &mut Tx, entry: impl FnOnce(&mut Self)) -> Result<Self> {
+    pub fn record(tx: &mut Tx, entry: impl FnOnce(&mut Self)) -> Result<Self> {
         let mut ledger = Self::current(tx);
         entry(&mut ledger);
         tx.ledger().update(&ledger)?;
@@ -204,7 +204,7 @@ impl Ledger {
 }
 
 impl Purse {
-    pub(crate) fn of(tx: &Tx, owner: Identity) -> Self {
+    pub fn of(tx: &Tx, owner: Identity) -> Self {
         tx.purse().get(owner).expect("every player has a purse")
     }
 }

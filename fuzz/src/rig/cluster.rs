@@ -228,6 +228,7 @@ impl Process {
             gateways: 1,
             view_actors: 1,
             archiving: None,
+            allowed_http: Vec::new(),
             tuning,
         };
         let life = VoterId {

@@ -9,7 +9,7 @@ use syn::{Error, Expr, FnArg, ItemFn, Pat, Result, ReturnType, Signature, Type, 
 use crate::{internal, plain_name};
 
 /// Each option, with the `Trigger` that it stands for.
-const TRIGGERS: [(&str, &str); 8] = [
+const TRIGGERS: [(&str, &str); 11] = [
     ("owner", "Owner"),
     ("timer", "Timer"),
     ("background", "Background"),
@@ -18,6 +18,9 @@ const TRIGGERS: [(&str, &str); 8] = [
     ("connect", "Connect"),
     ("disconnect", "Disconnect"),
     ("invariant", "Invariant"),
+    ("message", "Message"),
+    ("outcome", "Outcome"),
+    ("webhook", "Webhook"),
 ];
 
 #[derive(Default)]
@@ -45,7 +48,17 @@ fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
         ("Timer" | "Background", [Parameter { ty, .. }]) => {
             quote_spanned! { ty.span()=> Some(__sdk::TableDeclaration::of_timer::<#ty>) }
         }
-        ("Anyone" | "Owner", _) => quote! { None },
+        ("Anyone" | "Owner", _) | ("Message" | "Webhook", [_]) | ("Outcome", [_, _]) => {
+            quote! { None }
+        }
+        ("Message", _) => return Err(misshapen(signature, "`&mut Tx` and the message")),
+        ("Outcome", _) => {
+            return Err(misshapen(
+                signature,
+                "`&mut Tx`, the value that was sent and an `Outcome`",
+            ));
+        }
+        ("Webhook", _) => return Err(misshapen(signature, "`&mut Tx` and a `Payload`")),
         ("Timer" | "Background", _) => {
             return Err(misshapen(signature, "`&mut Tx` and the timer's row"));
         }

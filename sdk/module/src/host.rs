@@ -87,6 +87,31 @@ pub(crate) fn end_sessions(player: Identity, reason: &str) {
     unsafe { imports::end_sessions(player.as_ptr(), reason.as_ptr(), reason.len() as u32) }
 }
 
+/// An answer that does not fit is asked for again. A request has an answer only if it did nothing.
+pub(crate) fn outside(operation: u32, argument: &[u8]) -> Option<String> {
+    let mut text = buffer();
+    loop {
+        let (out, room) = (text.as_mut_ptr(), text.capacity() as u32);
+        // SAFETY: each pointer is good for its length.
+        let length = unsafe {
+            imports::outside(
+                operation,
+                argument.as_ptr(),
+                argument.len() as u32,
+                out,
+                room,
+            )
+        };
+        let length = usize::try_from(length).ok()?;
+        if length <= text.capacity() {
+            // SAFETY: the host wrote that many bytes.
+            unsafe { text.set_len(length) };
+            return String::from_utf8(text).ok();
+        }
+        text.reserve(length);
+    }
+}
+
 /// Room for most rows. What the host does not write costs nothing, and a row that does not fit has
 /// to be looked up twice.
 pub(crate) type Room = [MaybeUninit<u8>; 1024];
@@ -291,5 +316,6 @@ mod imports {
         upsert(u32, In, u32) -> i32;
         delete(u32, In, u32) -> i32;
         emit(u32, In, u32) -> ();
+        outside(u32, In, u32, Out, u32) -> i32;
     }
 }

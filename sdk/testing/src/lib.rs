@@ -5,6 +5,8 @@
 //! and the seed, and time passes only when it says so. A mistake in the test itself, such as an
 //! unknown reducer, panics.
 
+mod outside;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
@@ -15,6 +17,7 @@ use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::failed_timers::{Disposal, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
+use reprise_types::outside::{Address, OutsideInput};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
     Answer, BootId, Bytes, Data, Error, LogLine, NodeId, Sequence, SessionId, TableId, Timestamp,
@@ -23,6 +26,8 @@ use reprise_types::{
 pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_SLICE_US};
 use reprise_world::{NoticeBody, Output, World};
+
+pub use self::outside::deliver;
 
 /// When every test world begins.
 pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -52,6 +57,11 @@ impl TestWorld {
     /// Builds the module in a folder, usually `env!("CARGO_MANIFEST_DIR")`, and publishes it. It may
     /// also be a `.wasm` file, such as the release that an upgrade is to start from.
     pub fn new(module: impl AsRef<Path>) -> Self {
+        Self::named("test", module)
+    }
+
+    /// The same, for a world that others send messages to.
+    pub fn named(name: &str, module: impl AsRef<Path>) -> Self {
         let mut world = Self {
             world: World::new(Arc::clone(&RUNTIME)).at_newest_revision(),
             now: START,
@@ -59,6 +69,11 @@ impl TestWorld {
             output: Output::default(),
             sessions: BTreeMap::new(),
         };
+        let address = Address {
+            name: name.into(),
+            ..Address::default()
+        };
+        world.apply(OutsideInput::Identify(address).into());
         world.publish(module.as_ref(), &[]);
         world
     }

@@ -76,6 +76,24 @@ NATIVE(native_log) {
     return JS_UNDEFINED;
 }
 
+// (operation, argument). An answer that does not fit is asked for again.
+NATIVE(native_outside) {
+    size_t length;
+    const uint8_t *argument = JS_GetUint8Array(ctx, &length, argv[1]);
+    if (!argument)
+        return JS_EXCEPTION;
+    uint32_t operation = JS_VALUE_GET_INT(argv[0]);
+    char usual[256];
+    int32_t size = host_outside(operation, argument, length, usual, sizeof usual);
+    if (size <= (int32_t)sizeof usual)
+        return size < 0 ? JS_NULL : JS_NewStringLen(ctx, usual, size);
+    char *large = malloc(size);
+    host_outside(operation, argument, length, large, size);
+    JSValue text = JS_NewStringLen(ctx, large, size);
+    free(large);
+    return text;
+}
+
 NATIVE(native_encode_text) {
     size_t length;
     const char *text = JS_ToCStringLen(ctx, &length, argv[0]);
@@ -197,6 +215,7 @@ static const JSCFunctionListEntry ENGINE_MEMBERS[] = {
     LEAF_DEF("emit", 1, event_emit),
     JS_CFUNC_DEF("rowAfter", 2, native_row_after),
     JS_CFUNC_DEF("log", 2, native_log),
+    JS_CFUNC_DEF("outside", 2, native_outside),
     JS_CFUNC_DEF("encodeText", 1, native_encode_text),
     JS_CFUNC_DEF("decodeText", 1, native_decode_text),
     JS_CFUNC_DEF("pack", 3, native_pack),

@@ -7,6 +7,9 @@ IMPORT(input) void host_input(void *out);
 IMPORT(seed) void host_seed(void *out);
 IMPORT(session) uint64_t host_session(void);
 IMPORT(end_sessions) void host_end_sessions(const void *player, const void *text, uint32_t length);
+IMPORT(outside)
+int32_t host_outside(uint32_t operation, const void *argument, uint32_t length, void *out,
+                     uint32_t room);
 IMPORT(get)
 int32_t host_get(uint32_t table, uint32_t index, const void *key, uint32_t key_length, void *out,
                  uint32_t room);

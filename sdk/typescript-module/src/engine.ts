@@ -22,6 +22,8 @@ export interface Engine {
   /** The next row's key and the row. A key has one byte in each character. */
   rowAfter(table: object, key: string): [string, unknown] | undefined;
   log(level: number, text: string): void;
+  /** The `outside` import of `crates/types/src/abi.rs`. */
+  outside(operation: number, argument: Uint8Array): string | null;
   encodeText(text: string): Uint8Array;
   decodeText(bytes: Uint8Array): string;
   pack(name: string, type: Type, value: unknown): Uint8Array;

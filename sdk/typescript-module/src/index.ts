@@ -1,5 +1,20 @@
 // The SDK for modules in TypeScript. `docs/guide/typescript.md` is its guide.
 
+export {
+  http,
+  type HttpCall,
+  type HttpOutcome,
+  message,
+  onMessage,
+  onOutcome,
+  onResponse,
+  onWebhook,
+  type Outcome,
+  type Payload,
+  sender,
+  setting,
+  worldName,
+} from "./outside.js";
 export type { Bounds, Index, Rows } from "./ranges.js";
 export {
   invariant,

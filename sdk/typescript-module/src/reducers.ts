@@ -41,7 +41,8 @@ export interface Reducer<Args = void, Result = void> extends Declared<ReducerDec
 }
 
 /** Anything but a promise, so that an `async` function is a type error. */
-type Ignored = void | null | boolean | number | bigint | string | (object & { then?: never });
+export type Ignored =
+  void | null | boolean | number | bigint | string | (object & { then?: never });
 
 export interface Budget {
   /** The work that it may do, in nominal microseconds. The default is 1,000. */
@@ -122,7 +123,7 @@ function declarationOf(table: Declared<TableDeclaration> | undefined): TableDecl
   throw new TypeError("the first argument must be a table that has already been declared");
 }
 
-function checkFunction(run: unknown): void {
+export function checkFunction(run: unknown): void {
   if (typeof run !== "function") throw new TypeError("a reducer needs a function to run");
   if (Object.getPrototypeOf(run) !== Function.prototype) {
     throw new TypeError(
@@ -132,7 +133,7 @@ function checkFunction(run: unknown): void {
   }
 }
 
-function declare<Args, Result>(
+export function declare<Args, Result>(
   trigger: ReducerDeclaration["trigger"],
   run: ReducerDeclaration["run"],
   rest: Partial<ReducerDeclaration>,

@@ -27,10 +27,12 @@ export interface TableDeclaration {
 /** In the order that a schema numbers them. */
 export const TRIGGERS = [
   ...["anyone", "owner", "timer", "init", "connect", "disconnect"],
-  ...["invariant", "migration", "upgrade", "background"],
+  ...["invariant", "migration", "upgrade", "background", "message", "outcome", "webhook"],
 ] as const;
 
 export interface ReducerDeclaration {
+  /** That of its export, once the whole script has been loaded. */
+  name?: string;
   trigger: (typeof TRIGGERS)[number];
   run: (tx: never, values: never) => unknown;
   /** The struct that `run` takes. */
@@ -51,6 +53,8 @@ export interface Declared<Declaration> {
 export const registry = {
   tables: [] as Declared<TableDeclaration>[],
   reducers: [] as Declared<ReducerDeclaration>[],
+  /** The types of its messages. They are encoded as the script is loaded, so that no call pays for it. */
+  sentTypes: [] as Type[],
   /** Whether the whole script has been loaded. */
   isClosed: false,
 };

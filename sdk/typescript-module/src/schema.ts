@@ -55,6 +55,26 @@ export function describe(tables: TableDeclaration[], reducers: NamedReducer[]): 
   return new Uint8Array(out.bytes);
 }
 
+const encodedTypes = new Map<Type, Uint8Array>();
+
+/** What is encoded while the script loads stays encoded, and costs a call nothing. */
+export function encodeType(type: Type): Uint8Array {
+  let bytes = encodedTypes.get(type);
+  if (!bytes) {
+    const out = new Writer();
+    writeType(out, type);
+    bytes = new Uint8Array(out.bytes);
+    encodedTypes.set(type, bytes);
+  }
+  return bytes;
+}
+
+export function encodeNumber(number: number): Uint8Array {
+  const out = new Writer();
+  out.number(number);
+  return new Uint8Array(out.bytes);
+}
+
 function flatten(type: Type): Type[] {
   return [type, ...type.parts.flatMap(flatten)];
 }

@@ -2,7 +2,7 @@
 
 import { engine } from "./engine.js";
 import { type Declared, type ReducerDeclaration, registry } from "./registry.js";
-import { describe, type NamedReducer } from "./schema.js";
+import { describe, encodeType, type NamedReducer } from "./schema.js";
 
 /** Numbering by name makes the schema the same however the source is arranged. */
 const byName = (left: { name: string }, right: { name: string }) =>
@@ -17,6 +17,7 @@ export function start(exports: Record<string, unknown>): void {
   for (const { name, run, args, returns } of reducers) {
     engine.declareReducer(`${name}()`, run, args, returns);
   }
+  for (const type of registry.sentTypes) encodeType(type);
   const declarations = tables.map((table) => table.declaration);
   engine.setDescription(describe(declarations, reducers));
 }
@@ -28,7 +29,7 @@ function nameReducer(
   const { declaration } = reducer;
   const [name, second] = Object.keys(exports).filter((name) => exports[name] === reducer);
   if (name !== undefined && name !== "default" && second === undefined)
-    return { ...declaration, name };
+    return Object.assign(declaration, { name });
 
   declaration.origin.message =
     "a reducer is named by its export, so src/index.ts must export this one under exactly one name";

@@ -45,6 +45,19 @@ export interface FailedTimer<Row> {
   message: string;
 }
 
+/** An HTTP call that a reducer has asked for. */
+export interface WaitingCall {
+  method: string;
+  url: string;
+  headers: Record<string, string>;
+  body: string;
+}
+
+export type HttpAnswer =
+  | { status: number; body?: string; headers?: Record<string, string> }
+  | { refused: string }
+  | { unknown: string };
+
 /** One of these is set. An `error` is a mistake in the test, such as an unknown reducer. */
 interface Answer {
   value?: unknown;
@@ -114,9 +127,20 @@ export class TestWorld {
    * Builds a module and publishes it. `exports` is its `src/index.ts`, as `import * as game` gives it.
    * `path` is its folder, or a `.wasm` file such as the release that an upgrade is to start from.
    */
-  static async start(exports: object, path = "."): Promise<TestWorld> {
+  static start(exports: object, path = "."): Promise<TestWorld> {
+    return TestWorld.named("test", exports, path);
+  }
+
+  /** The same, for a world that others send messages to. */
+  static async named(name: string, exports: object, path = "."): Promise<TestWorld> {
     server ??= new Server();
-    return new TestWorld(server, await server.ask({ do: "start", path: resolve(path) }), exports);
+    const id = await server.ask({ do: "start", name, path: resolve(path) });
+    return new TestWorld(server, id, exports);
+  }
+
+  /** Carries messages and their outcomes between these worlds until none is left. Those for other worlds wait. */
+  static async deliver(...worlds: TestWorld[]): Promise<void> {
+    await server?.ask({ do: "deliver", worlds: worlds.map((it) => it.id) });
   }
 
   /** Upgrades the world to another module, or throws why that failed. It may destroy the tables and the `table.column`s that are named. */
@@ -131,8 +155,7 @@ export class TestWorld {
     reducer: Reducer<Args, Result>,
     ...[args]: Given<NoInfer<Args>>
   ): Promise<Result> {
-    const name = Object.entries(this.exports).find(([, it]) => it === reducer)?.[0];
-    if (name === undefined) throw new Error("the world's module does not export that reducer");
+    const name = this.nameOf(reducer);
     const { declaration } = reducer;
     const json = toJson(declaration.args, args ?? {});
     const value = await this.ask("call", { caller, reducer: name, arguments: json });
@@ -211,6 +234,61 @@ export class TestWorld {
   /** What the last call, connection or wait logged. */
   async logs(): Promise<LogLine[]> {
     return (await this.ask("logs", {})) as LogLine[];
+  }
+
+  /** Takes messages from a world, as `reprise messages accept` does. */
+  async accept(pattern: string): Promise<void> {
+    await this.ask("accept", { pattern });
+  }
+
+  /** Refuses the messages that wait for a world, as if there were no such world. */
+  async refuseMessages(world: string): Promise<void> {
+    await this.ask("refuse_messages", { world });
+  }
+
+  /** Sets a setting, or with `null` removes it. */
+  async setSetting(name: string, value: string | null): Promise<void> {
+    await this.ask("set_setting", { name, value });
+  }
+
+  /** Lets reducers name this secret. It has no value, since no reducer could read one. */
+  async addSecret(name: string): Promise<void> {
+    await this.ask("add_secret", { name });
+  }
+
+  /** The HTTP calls that await their outcomes, from the oldest on. */
+  async httpCalls(): Promise<WaitingCall[]> {
+    return (await this.ask("http_calls", {})) as WaitingCall[];
+  }
+
+  /** Gives the oldest of those its outcome. */
+  async answerHttp(answer: HttpAnswer): Promise<void> {
+    await this.ask("answer_http", { answer });
+  }
+
+  /** Runs a webhook reducer as for a delivery whose signature is good, or throws a `CallFailure`. */
+  async webhook(
+    reducer: Reducer<never>,
+    body: string,
+    headers: Record<string, string> = {},
+  ): Promise<void> {
+    await this.ask("webhook", { reducer: this.nameOf(reducer), request: { headers, body } });
+  }
+
+  /** The errors of the outcome reducers that have failed. The world keeps those outcomes. */
+  async failedOutcomes(): Promise<string[]> {
+    return (await this.ask("failed_outcomes", {})) as string[];
+  }
+
+  /** Runs those reducers again. */
+  async retryFailedOutcomes(): Promise<void> {
+    await this.ask("retry_failed_outcomes", {});
+  }
+
+  private nameOf(reducer: object): string {
+    const name = Object.entries(this.exports).find(([, it]) => it === reducer)?.[0];
+    if (name === undefined) throw new Error("the world's module does not export that reducer");
+    return name;
   }
 
   private async read<Row>(

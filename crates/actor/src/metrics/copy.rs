@@ -7,6 +7,7 @@ use std::time::Duration;
 use reprise_metrics::{Count, Family, Page, Traffic, Work, lock, traffic};
 use reprise_types::{Identity, Moment, Position, Schema};
 use reprise_world::Output;
+use reprise_world::outside::Outside;
 
 use crate::{GatewayId, Role, Status};
 
@@ -76,6 +77,7 @@ pub struct CopyMeter {
     busy_us: Count,
     /// How many are kept, and how many have been discarded.
     failed_timers: Mutex<(u64, u64)>,
+    outside: Mutex<Option<Arc<Outside>>>,
     traffic: Mutex<BTreeMap<GatewayId, Arc<Traffic>>>,
 }
 
@@ -109,6 +111,16 @@ impl CopyMeter {
     /// Notes how many failed timers the world keeps, and how many it has ever discarded.
     pub fn on_failed_timers(&self, count: u64, discarded: u64) {
         *lock(&self.failed_timers) = (count, discarded);
+    }
+
+    /// Notes the world's dealings with the outside.
+    pub fn on_outside(&self, outside: &Arc<Outside>) {
+        *lock(&self.outside) = Some(outside.clone());
+    }
+
+    /// What was last noted of those.
+    pub fn outside(&self) -> Arc<Outside> {
+        lock(&self.outside).clone().unwrap_or_default()
     }
 
     /// Counts a turn that the executor had on a thread.
@@ -180,6 +192,7 @@ impl CopyMeter {
         let (failed, discarded) = *lock(&self.failed_timers);
         page.add(FAILED_TIMERS, labels, failed);
         page.add(DISCARDED_TIMERS, labels, discarded);
+        super::outside::write(&self.outside(), world, page);
 
         page.add_micros(BUSY, labels, self.busy_us.get());
         let work = lock(&self.work).clone();

@@ -1,6 +1,7 @@
 //! The commands that list backups, and make new worlds from them.
 
 mod list;
+mod outbox;
 mod restore;
 mod rewind;
 

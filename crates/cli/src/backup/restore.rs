@@ -1,7 +1,7 @@
 //! `reprise restore` and `reprise fork`: a world is replayed to some point here, and then sent to the
 //! cluster as the first few inputs of a new one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
+use super::outbox;
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, plain};
@@ -36,6 +37,9 @@ pub(crate) struct Restore {
     /// The new world's name, which no live world may have [default: the old one's]
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: Option<String>,
+    /// Restore these worlds too, under their own names, so that no message between them is lost or doubled
+    #[arg(long, value_name = "WORLDS", value_delimiter = ',', value_parser = path_step, conflicts_with_all = ["name", "dry_run", "life"])]
+    with: Vec<String>,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
@@ -56,13 +60,44 @@ pub(crate) struct Restore {
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let Target { world, cluster, .. } = self.target.clone();
+        if !self.with.is_empty() {
+            return self.together(output);
+        }
         let name = self.name.clone().unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
         let new = new.map(|it| self.access(&it, &past).map(|access| (it, access)));
         let new = new.transpose()?;
         let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
-        deliver(&world, &state, new, output)
+        let outbox = output.during("replaying", || {
+            outbox::crossed_since(&past, &state, self.at)
+        });
+        deliver(&world, (state, outbox), new, output)
+    }
+
+    fn together(&self, output: Output) -> Result<()> {
+        ensure!(
+            !matches!(self.at, Point::Position(_)),
+            "a position is one world's; give --at a time"
+        );
+        let (mut worlds, mut new) = (Vec::new(), Vec::new());
+        for name in BTreeSet::from_iter(self.with.iter().chain([&self.target.world])) {
+            let target = vacant(name.clone(), self.target.cluster.clone())?;
+            let past = self.source.open(name, Namesakes::TakeLatest)?;
+            // A world may have been idle since before that time. If not, the others go back to meet it.
+            let state = output.during("replaying", || match state_at(&past, self.at, &target) {
+                Err(it) if matches!(it.downcast_ref(), Some(Unrecorded::LaterTime(_))) => {
+                    past.state_at(Point::End)
+                }
+                state => state,
+            });
+            new.push((target.clone(), self.access(&target, &past)?));
+            worlds.push((
+                past,
+                state.with_context(|| format!("cannot replay `{name}`"))?,
+            ));
+        }
+        outbox::restore_together(worlds, &new, output)
     }
 
     /// A restore takes the old world's place, so it is for the players whom that one is for.
@@ -138,7 +173,12 @@ impl Fork {
             true => Access::Open,
             false => self.testers.access(),
         };
-        deliver(&self.target.world, &state, Some((new, access)), output)
+        deliver(
+            &self.target.world,
+            (state, Json::Null),
+            Some((new, access)),
+            output,
+        )
     }
 
     /// The `goal` is a status of the live world's. It is kept for as long as the recording may yet reach it.
@@ -207,17 +247,40 @@ fn vacant(world: String, cluster: Cluster) -> Result<Target> {
     }
 }
 
-fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Output) -> Result<()> {
+fn step_count(state: &State) -> u64 {
+    state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2
+}
+
+/// Makes an empty world with room for the state.
+pub(super) fn create(state: &State, new: &Target, access: &Access) -> Result<Target> {
+    // The name may have been taken during the replay, by a world whose access must not change.
+    let new = vacant(new.world.clone(), new.cluster.clone())?;
+    Ok(access.create(&new, step_count(state) * STEP_BYTES as u64, false)?)
+}
+
+/// Gives it the state, and returns the position that it opens at.
+pub(super) fn fill(state: &State, new: &Target, output: Output) -> Result<Json> {
+    let steps = state.world.restoration(STEP_BYTES);
+    send(
+        steps.context("the world had no module")?,
+        step_count(state),
+        new,
+        output,
+    )
+}
+
+fn deliver(
+    old: &str,
+    (mut state, outbox): (State, Json),
+    new: Option<(Target, Access)>,
+    output: Output,
+) -> Result<()> {
     let opened = new
         .as_ref()
         .map(|(new, access)| {
-            let steps = state.world.restoration(STEP_BYTES);
-            let steps = steps.context("the world had no module")?;
-            let count = state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2;
-            // The name may have been taken during the replay, by a world whose access must not change.
-            let new = vacant(new.world.clone(), new.cluster.clone())?;
-            let new = access.create(&new, count * STEP_BYTES as u64, false)?;
-            send(steps, count, &new, output)
+            let new = create(&state, new, access)?;
+            outbox::rebind(&mut [&mut state], std::slice::from_ref(&new))?;
+            fill(&state, &new, output)
         })
         .transpose()?;
     let (world, tables) = (&state.world, state.world.tables());
@@ -235,6 +298,7 @@ fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Outp
         "rows": rows,
         "replayed_from": state.from,
         "borne_out_at": state.confirmed_at,
+        "outbox": outbox,
     });
     output.show(&json, || {
         let (time, rows) = (show::time(world.time()), show::count(rows, "row"));
@@ -250,8 +314,9 @@ fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Outp
             )
         });
         format!(
-            "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{ending}",
-            state.from
+            "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{ending}{}",
+            state.from,
+            outbox::describe(&outbox)
         )
     })
 }

@@ -126,6 +126,14 @@ struct Node {
     /// The threads that a busy world may use to keep views up to date, at most one for each gateway
     #[arg(long, env = "REPRISE_VIEW_ACTORS", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     view_actors: u8,
+    /// Where worlds may send HTTP calls, such as api.stripe.com, *.example.com or http://localhost:8080
+    #[arg(
+        long,
+        env = "REPRISE_ALLOW_HTTP",
+        value_name = "HOSTS",
+        value_delimiter = ','
+    )]
+    allow_http: Vec<reprise_node::AllowedOrigin>,
     /// Where to keep the mark that vouches for the log after a restart. It must never be restored
     /// along with the data folder [default: in /dev/shm]
     #[arg(long, value_name = "DIR")]
@@ -318,6 +326,7 @@ impl Node {
             gateways,
             view_actors: self.view_actors.min(gateways),
             archiving: self.archive.open()?,
+            allowed_http: self.allow_http.clone(),
             tuning: self.tuning(),
         })
     }

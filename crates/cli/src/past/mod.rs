@@ -2,6 +2,7 @@
 //! moment is named.
 
 mod bisect;
+mod changes;
 mod history;
 pub(crate) mod live;
 pub(crate) mod lives;
@@ -19,6 +20,7 @@ use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, Timestamp, WorldNonce};
 
 pub(crate) use self::bisect::Bisect;
+pub(crate) use self::changes::Changes;
 pub(crate) use self::history::History;
 pub(crate) use self::replay::{Differs, Replay};
 use crate::api::path_step;
@@ -109,6 +111,15 @@ impl Source {
             may_run_on: !self.unchecked,
             ..past_of(recording)?
         })
+    }
+
+    /// The histories of this name that the archive has.
+    fn lives(&self, world: &str) -> Result<Vec<Timeline>> {
+        let Some(place) = &self.archive else {
+            return Ok(Vec::new());
+        };
+        let lives = Archive::lives(&reprise_server::open_bucket(place)?, world)?;
+        Ok(lives.iter().map(Archive::life).collect())
     }
 
     /// For a command that is about to ask the live world. An archive in the environment is meant for others.

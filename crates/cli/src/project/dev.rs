@@ -45,6 +45,17 @@ pub(crate) struct Dev {
     /// Go ahead although this migration function, or the `was` that gives this name, does nothing
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = crate::api::path_step)]
     allow_unused: Vec<String>,
+    /// Where the module may send HTTP calls, such as api.stripe.com or http://localhost:8080
+    #[arg(
+        long,
+        env = "REPRISE_ALLOW_HTTP",
+        value_name = "HOSTS",
+        value_delimiter = ','
+    )]
+    allow_http: Vec<reprise_node::AllowedOrigin>,
+    /// More worlds to run the module in. They all take each other's messages
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = crate::api::path_step)]
+    also: Vec<String>,
     /// The language of the bindings
     #[arg(long, short, default_value = "typescript")]
     language: LanguageName,
@@ -70,7 +81,7 @@ impl Dev {
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, is_stopped.clone())?;
         }
-        let start = || LocalCluster::start(&self.folder, name_of(&self.folder)?);
+        let start = || LocalCluster::start(&self.folder, name_of(&self.folder)?, &self.allow_http);
         let (_cluster, target) = output.during("starting three nodes", start)?;
         let url = site
             .zip(page)
@@ -116,6 +127,15 @@ impl Dev {
         let plan = Plan::ask(target.clone(), &release)?;
         plan.check_consent(self.destroy)?;
         let position = release.carry_out(&plan, &output.spinner("publishing"))?;
+        for name in &self.also {
+            let other = Target::named(name.clone(), target.cluster.clone());
+            let plan = Plan::ask(other.clone(), &release)?;
+            plan.check_consent(self.destroy)?;
+            release.carry_out(&plan, &output.spinner("publishing"))?;
+            [target, &other]
+                .into_iter()
+                .try_for_each(crate::outside::accept_all)?;
+        }
         if let Some(out) = &self.out {
             write_bindings(
                 &release.module,

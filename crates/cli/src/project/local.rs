@@ -23,10 +23,16 @@ pub(super) struct LocalCluster {
     project: PathBuf,
     /// Held against a second `reprise dev`, whose end would stop the first one's nodes.
     _lock: fs::File,
+    /// As the nodes' `--allow-http` takes it.
+    allowed_http: String,
 }
 
 impl LocalCluster {
-    pub(super) fn start(project: &Path, world: String) -> Result<(Self, Target)> {
+    pub(super) fn start(
+        project: &Path,
+        world: String,
+        allowed: &[reprise_node::AllowedOrigin],
+    ) -> Result<(Self, Target)> {
         fs::create_dir_all(project.join(DATA_FOLDER))?;
         let lock = fs::File::create(project.join(DATA_FOLDER).with_extension("lock"))?;
         ensure!(
@@ -37,6 +43,7 @@ impl LocalCluster {
         let local = Self {
             project: project.to_owned(),
             _lock: lock,
+            allowed_http: Vec::from_iter(allowed.iter().map(ToString::to_string)).join(","),
         };
 
         let manifest = local.command("up")?;
@@ -63,6 +70,9 @@ impl LocalCluster {
     fn command(&self, verb: &str) -> Result<Value> {
         let mut command = Command::new(env::current_exe()?);
         command.args(["cluster", verb, "--json", "--data"]);
+        command.envs(
+            (!self.allowed_http.is_empty()).then_some(("REPRISE_ALLOW_HTTP", &self.allowed_http)),
+        );
         let ended = command.arg(self.project.join(DATA_FOLDER)).output()?;
         let answer: Value = serde_json::from_slice(&ended.stdout).unwrap_or_default();
         let problem = plain(&answer["error"]["message"]);

@@ -8,6 +8,7 @@ pub(crate) mod local;
 mod new;
 mod sources;
 mod test;
+mod test_outside;
 mod test_worlds;
 
 use std::fs;

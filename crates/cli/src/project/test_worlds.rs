@@ -22,7 +22,8 @@ const MAX_SAFE_INTEGER: u128 = (1 << 53) - 1;
 #[derive(Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
 enum Request {
-    Start { path: PathBuf },
+    Start { name: String, path: PathBuf },
+    Deliver { worlds: Vec<usize> },
     Act { world: usize, action: Action },
 }
 
@@ -30,19 +31,40 @@ enum Request {
 #[derive(Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
 enum Action {
-    Upgrade { path: PathBuf, destroy: Vec<String> },
+    Upgrade {
+        path: PathBuf,
+        destroy: Vec<String>,
+    },
     Call(Call),
-    Connect { player: String },
-    Disconnect { player: String },
-    IsConnected { player: String },
-    Wait { micros: u64 },
-    SetSeed { seed: u64 },
+    Connect {
+        player: String,
+    },
+    Disconnect {
+        player: String,
+    },
+    IsConnected {
+        player: String,
+    },
+    Wait {
+        micros: u64,
+    },
+    SetSeed {
+        seed: u64,
+    },
     CheckInvariants,
-    Rows { table: String },
-    Events { table: String },
-    FailedTimers { table: String },
+    Rows {
+        table: String,
+    },
+    Events {
+        table: String,
+    },
+    FailedTimers {
+        table: String,
+    },
     RetryFailedTimers,
     Logs,
+    #[serde(untagged)]
+    Outside(super::test_outside::OutsideAction),
 }
 
 #[derive(Deserialize)]
@@ -86,13 +108,23 @@ impl Server {
     fn answer(&mut self, line: &str) -> Result<Value> {
         let (world, action) = match serde_json::from_str(line)? {
             Request::Act { world, action } => (&mut self.worlds[world], action),
-            Request::Start { path } => {
-                self.worlds.push(TestWorld::new(self.modules.built(path)?));
+            Request::Deliver { worlds } => {
+                let named = self
+                    .worlds
+                    .iter_mut()
+                    .enumerate()
+                    .filter(|it| worlds.contains(&it.0));
+                return Ok(json!({"value": reprise_testing::deliver(named.map(|it| it.1))}));
+            }
+            Request::Start { name, path } => {
+                self.worlds
+                    .push(TestWorld::named(&name, self.modules.built(path)?));
                 return Ok(json!({"value": self.worlds.len() - 1}));
             }
         };
         let value = match action {
             Action::Call(call) => return call.make(world),
+            Action::Outside(action) => return Ok(action.take(world)),
             Action::Upgrade { path, destroy } => {
                 let destroy = Vec::from_iter(destroy.iter().map(String::as_str));
                 let upgraded = world.upgrade(self.modules.built(path)?, &destroy);

@@ -80,7 +80,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::AddCopy => copies::add(store, unpack(arguments))?,
         Rule::MarkReady => copies::mark_ready(store, unpack(arguments))?,
         Rule::RemoveCopy => copies::remove(store, unpack(arguments))?,
-        Rule::IssueToken => tokens::issue(store, arguments)?,
+        Rule::IssueToken => tokens::issue(store, arguments, revision)?,
         Rule::RevokeToken => tokens::revoke(store, arguments),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments), revision)?,

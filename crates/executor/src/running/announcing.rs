@@ -28,6 +28,7 @@ impl Running {
         self.process.crash_record.reach(world).note_run(index);
         self.announce_upgrade(effects);
         self.report_guests();
+        self.report_outside();
         self.report_failed_timers(self.waiting_since, effects);
         if let Some(since) = self.waiting_since.take() {
             self.hand_over(since, effects);
@@ -84,6 +85,7 @@ impl Running {
             is_published: self.world.is_published(),
             is_paused: self.world.is_paused(),
             checks: self.checks.progress(),
+            outside: self.world.outside().clone(),
             agreed_directory: self.agreed_directory.clone(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
@@ -126,6 +128,18 @@ impl Running {
                 ..self.fault(corruption)
             }
         })
+    }
+
+    fn report_outside(&mut self) {
+        let outside = self.world.outside();
+        if !self
+            .reported_outside
+            .as_ref()
+            .is_some_and(|it| std::sync::Arc::ptr_eq(it, outside))
+        {
+            self.meter
+                .on_outside(self.reported_outside.insert(outside.clone()));
+        }
     }
 
     fn keep_logs(&mut self) {

@@ -76,6 +76,8 @@ pub(super) struct Running {
     offenders: Offenders,
     /// How many failed timers the metrics last said were kept, and discarded.
     failed_timer_counts: Option<(u64, u64)>,
+    /// What the metrics were last told of the outbox.
+    reported_outside: Option<Arc<reprise_world::outside::Outside>>,
     /// What the node was last told is free for guests.
     free_for_guests: Option<GuestBytes>,
     pub(crate) meter: Arc<CopyMeter>,
@@ -143,6 +145,7 @@ impl Running {
             offenders: Offenders::default(),
             free_for_guests: None,
             failed_timer_counts: None,
+            reported_outside: None,
         }
     }
 

@@ -47,6 +47,10 @@ impl Running {
             ToExecutor::FailedTimers(ticket, table, after) => {
                 Some(self.answer(ticket, self.list_failed_timers(table.as_deref(), after)))
             }
+            ToExecutor::Outside(ticket) => Some(self.answer(
+                ticket,
+                Done::Outside(position, self.world.outside().clone()),
+            )),
             ToExecutor::Blame(viewer) => self.read_limiter.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
             ToExecutor::Query {

@@ -4,7 +4,8 @@
 use reprise_directory as directory;
 use reprise_replication::{Group, rules};
 use reprise_types::input::{Beginning, Input};
-use reprise_types::{Epoch, LogIndex, Position, WorldId};
+use reprise_types::outside::{Address, OutsideInput};
+use reprise_types::{Epoch, Features, LogIndex, Position, WorldId};
 
 use super::delivery::Delivery;
 use super::intake::stamp;
@@ -67,6 +68,25 @@ impl Beginner {
         if may_be_new && delivery.is_running() && !is_replaying {
             start_clock(context);
         }
-        group.propose(stamp(vec![Input::Begin(beginning)], Vec::new(), context))
+        let mut inputs = vec![Input::Begin(beginning)];
+        // A first module's `init` may ask for the world's name.
+        if may_be_new && Features::at(beginning.revision).reaches_outside {
+            inputs.extend(identification(context));
+        }
+        group.propose(stamp(inputs, Vec::new(), context))
     }
+}
+
+/// The input that tells a world who it is, once the directory is sure of that.
+pub(crate) fn identification(context: &Context<'_>) -> Option<Input> {
+    let row = directory::world(context.host.agreed_directory.tables(), context.world)?;
+    Some(OutsideInput::Identify(address_of(row)).into())
+}
+
+pub(crate) fn address_of(
+    directory::WorldRow {
+        name, id, nonce, ..
+    }: directory::WorldRow,
+) -> Address {
+    Address { name, id, nonce }
 }

@@ -56,6 +56,10 @@ impl Intake {
         self.scheduling = None;
     }
 
+    pub(crate) fn has_inputs(&self) -> bool {
+        !self.inputs.is_empty()
+    }
+
     fn is_empty(&self) -> bool {
         self.inputs.is_empty() && self.checks.is_empty()
     }

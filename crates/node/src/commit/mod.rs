@@ -10,6 +10,7 @@ pub(crate) mod deferred_inputs;
 pub(crate) mod delivery;
 pub(crate) mod in_flight_inputs;
 pub(crate) mod intake;
+mod prompt_rounds;
 pub(crate) mod reads;
 pub(crate) mod receipt_limit;
 pub(crate) mod revisions;

@@ -10,6 +10,7 @@ use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use super::delivery::Delivery;
 use super::intake::{Intake, stamp};
+use super::prompt_rounds::PromptRounds;
 use super::receipt_limit;
 use super::revisions::Reviser;
 use super::ticks::Ticks;
@@ -24,6 +25,7 @@ pub(crate) struct SystemInputs {
     logged: (Epoch, LogIndex),
     reign_began: Moment,
     rounds: Retry,
+    prompt_rounds: PromptRounds,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
@@ -52,10 +54,13 @@ impl SystemInputs {
             commit: group.commit(),
         };
         self.ticker.follow(progress, log, context);
-        let round = self
-            .is_round_due(group, progress, context)
-            .then_some(Check::Round);
+        let is_prompt =
+            self.prompt_rounds
+                .is_due(group, progress, intake.has_inputs(), context.now());
+        let round =
+            (is_prompt || self.is_round_due(group, progress, context)).then_some(Check::Round);
         let checks = round.into_iter().chain(self.attestation(progress, context));
+        let checks = checks.chain(self.prompt_rounds.attestations(progress, group.commit()));
         intake.add(Vec::new(), checks.collect());
 
         if group.is_primary() && !progress.checks.is_disputed {

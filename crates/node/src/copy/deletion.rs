@@ -52,6 +52,8 @@ impl WorldCopy {
         let last =
             (self.last_entry(context)).map(|it| if self.group.is_primary() { it } else { limit });
         let reach = ending::reach(self.delivery.progress(), stop, limit);
+        self.finisher.has_outbox =
+            !self.fence.is_up() && self.courier.is_busy(self.delivery.progress());
         (self.finisher).advance(&self.group, last, reach, &self.archiver, context);
     }
 

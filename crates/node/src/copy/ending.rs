@@ -70,6 +70,8 @@ pub(crate) struct Finisher {
     telling_directory: Retry,
     /// When a replica stops leaving that to the primary.
     step_in_at: Option<Moment>,
+    /// Whether messages or their outcomes are still on their way.
+    pub(crate) has_outbox: bool,
 }
 
 impl Finisher {
@@ -159,6 +161,10 @@ impl Finisher {
             _ if !context.reaches_majority() || context.is_out_of_room() => {
                 Ending::Unready("too few of its voters can write".to_owned())
             }
+            _ if self.has_outbox => Ending::Unready(
+                "it has messages or calls to deliver, unless `reprise outbox hold` gives them up"
+                    .to_owned(),
+            ),
             (None, Ok(())) => Ending::Ready,
             (None, Err(reason)) => Ending::Unready(reason),
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use reprise_actor::{Report, ToGateway};
+use reprise_actor::{Mail, Report, ToGateway};
 use reprise_replication::Need;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
@@ -49,6 +49,7 @@ impl WorldCopy {
                 (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::Outside(mail) => self.on_mail(from, mail, context),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
             Message::Slow => self.spread.on_slow_peer(from, context),
@@ -85,6 +86,11 @@ impl WorldCopy {
                 }
             }
         }
+    }
+
+    pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        self.courier
+            .on_mail(from, mail, (&self.group, &self.delivery), context);
     }
 
     fn on_replication(

@@ -39,6 +39,7 @@ use crate::copy::service::{Parts, Service};
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
+use crate::outside::Courier;
 use crate::state::fence::Fence;
 use crate::state::poison::Poison;
 use crate::state::{Sources, StateManager};
@@ -48,6 +49,7 @@ pub(crate) struct WorldCopy {
     intake: Intake,
     beginner: Beginner,
     system_inputs: SystemInputs,
+    courier: Courier,
     delivery: Delivery,
     state_manager: StateManager,
     archiver: Archiver,
@@ -96,6 +98,7 @@ impl WorldCopy {
             intake: Intake::default(),
             beginner: Beginner::default(),
             system_inputs: SystemInputs::default(),
+            courier: Courier::default(),
             delivery: Delivery::default(),
             state_manager: StateManager::new(),
             poison: Poison::new(context),
@@ -139,6 +142,7 @@ impl WorldCopy {
             _ if !self.is_held() || self.has_abandoned() => {}
             ToReplicator::Propose(_) | ToReplicator::Failover if self.is_split(context) => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
+            ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::Failover => self.group.transfer(None, context),
             ToReplicator::Executed(progress) => {
@@ -167,8 +171,8 @@ impl WorldCopy {
             | ToReplicator::Abandon { .. }
             | ToReplicator::Survey(_)
             | ToReplicator::AcceptClock(..)
-            | ToReplicator::Init { .. }
-            | ToReplicator::Wake => {}
+            | ToReplicator::Init { .. } => {}
+            ToReplicator::Wake => self.courier.on_wake(),
         }
     }
 
@@ -414,6 +418,12 @@ impl WorldCopy {
         if self.fence.has_ended() {
             self.intake.clear();
         } else if self.beginner.advance(group, &self.delivery, context) {
+            self.courier.advance(
+                (group, &self.delivery),
+                is_behind,
+                &mut self.intake,
+                context,
+            );
             (self.system_inputs).propose(group, &self.delivery, &mut self.intake, context);
             if group.primary().is_some()
                 && let Some(doubt) = (self.state_manager.retraction).advance(

@@ -57,6 +57,8 @@ pub(crate) struct Host {
     pub borrowed: Backlog,
     pub deletions: Deletions,
     pub abandonments: Abandonments,
+    /// The worlds that this node's primaries send messages to, and until when it keeps links to their voters.
+    pub receivers: BTreeMap<WorldId, Moment>,
 }
 
 /// How much memory the node has left, and when to measure that again.

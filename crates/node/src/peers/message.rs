@@ -178,6 +178,8 @@ pub(crate) enum Message {
     Traced(crate::peers::reports::Trace),
     /// An order to end, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Position),
+    /// From a copy of another world.
+    Outside(reprise_actor::Mail),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

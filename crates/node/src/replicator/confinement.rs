@@ -126,6 +126,8 @@ impl Reach {
                 Some(Body::Ping(ping))
             }
             Body::NodeReport(node_report) => Some(Body::NodeReport(node_report.without_reigns())),
+            // A reader is no primary, so it speaks for no world.
+            Body::World(_, Message::Outside(_)) => None,
             Body::World(_, Message::NoCopy { .. }) => Some(body),
             Body::World(WorldId::DIRECTORY, message) => {
                 let message = match message {

@@ -45,6 +45,10 @@ impl Replicator {
         for world in self.host.deletions.worlds().chain(self.creations.worlds()) {
             wanted.extend(self.host.likely_voters(world));
         }
+        self.host.receivers.retain(|_, until| *until > now.steady);
+        for &world in self.host.receivers.keys() {
+            wanted.extend(self.host.likely_voters(world));
+        }
         for world in self.host.abandonments.worlds() {
             wanted.extend(self.host.possible_voters(world));
         }

@@ -236,6 +236,7 @@ impl Replicator {
                 borrowed: Arc::default(),
                 deletions: Deletions::default(),
                 abandonments: Abandonments::default(),
+                receivers: BTreeMap::new(),
             },
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),

@@ -30,6 +30,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
         gateways: 1,
         view_actors: 1,
         archiving: None,
+        allowed_http: Vec::new(),
         tuning,
     };
     config.machine.revision = Revision::NEWEST;

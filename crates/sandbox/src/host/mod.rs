@@ -6,6 +6,7 @@
 mod boxes;
 mod guest;
 mod messages;
+pub(crate) mod outside;
 mod tables;
 
 use std::cell::Cell;
@@ -35,6 +36,8 @@ pub(crate) struct Host {
     pub(crate) revision: Revision,
     pub(crate) session: Option<SessionId>,
     pub(crate) endings: Vec<Ending>,
+    /// The instance's, during a call of a module that imports `outside`.
+    pub(crate) outside: Option<Box<outside::OutsideCall>>,
     pub(crate) events: Vec<Event>,
     pub(crate) event_bytes: usize,
     pub(crate) logs: Vec<(LogLevel, String)>,
@@ -55,6 +58,7 @@ impl Host {
             revision: Revision::FIRST,
             session: None,
             endings: Vec::new(),
+            outside: None,
             events: Vec::new(),
             event_bytes: 0,
             logs: Vec::new(),
@@ -96,6 +100,7 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     import!(upsert(table, row, length) as table, (row, length));
     import!(delete(table, key, length) as table, (key, length));
     import!(emit(table, row, length) as table, (row, length));
+    outside::define(&mut linker)?;
     import!(log(level, text, length) as level, (text, length));
     import!(finish(how, bytes, length) as how, (bytes, length));
     import!(panic(text, length) as (text, length));

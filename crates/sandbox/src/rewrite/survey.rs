@@ -15,7 +15,7 @@ use crate::error::require;
 use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
-const IMPORTS: [(&str, usize, &str); 18] = [
+const IMPORTS: [(&str, usize, &str); 19] = [
     (abi::SCRIPT_IMPORT, 2, "i32"),
     ("input", 1, ""),
     ("seed", 1, ""),
@@ -31,6 +31,7 @@ const IMPORTS: [(&str, usize, &str); 18] = [
     ("upsert", 3, "i32"),
     ("delete", 3, "i32"),
     ("emit", 3, ""),
+    ("outside", 5, "i32"),
     ("log", 3, ""),
     ("finish", 3, ""),
     ("panic", 2, ""),

@@ -103,6 +103,12 @@ impl Router {
                 self.addresses.views.forget(world);
             }
             Effect::Run(job) => self.jobs.push(job),
+            Effect::Fetch(fetch) => {
+                // The first reads the system's certificates, which is too slow for an actor's thread.
+                let addresses = self.addresses.clone();
+                let done = move |effect| Self::new(addresses).deliver([effect]);
+                (self.addresses.jobs).submit(None, move || crate::fetch::start(*fetch, done));
+            }
             Effect::Report(report) => self.addresses.supervisor.report(report),
             Effect::SendPeer(..)
             | Effect::Dial(_)

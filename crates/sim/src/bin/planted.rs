@@ -47,6 +47,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("successor-without-a-leap", "restored_under_its_name"),
     ("restore-without-receipts", "restored_under_its_name"),
     ("keys-without-a-horizon", "retries_come_late"),
+    ("messages-run-again", "crates_cross_failovers_and_moves"),
     ("grow-past-a-cap", "voter_out_of_memory"),
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),

@@ -136,6 +136,10 @@ impl History {
         self.replay.position()
     }
 
+    pub(crate) fn world(&self) -> &World {
+        &self.replay
+    }
+
     pub(crate) fn is_open(&self) -> bool {
         self.replay.is_published()
     }

@@ -46,6 +46,7 @@ promises! {
     Revocation = "revocation", "a token works on every node from its issue, and on none after its revocation";
     Grants = "grants", "a token creates no more worlds than it was granted";
     Backup = "backups", "an archive restores a world to what it was";
+    Messages = "messages", "a message runs once and in order, and an HTTP call has one key and one outcome";
     Progress = "liveness", "a cluster that is healthy enough makes progress";
     NoBreakdown = "no breakdown", "nothing panics or stops without a fault to excuse it";
     GameRules = "the game's rules", "the module's own invariants hold";

@@ -127,6 +127,7 @@ impl Simulation {
             name: format!("token-{}", self.administrator.asked.len()),
             worlds: vec![self.checker.histories[1].name.clone(), format!("{TENANT}*")],
             may_write: true,
+            reducers: Vec::new(),
             ceiling_us: reprise_sandbox::DEFAULT_CEILING_US,
             quota_bytes: None,
             max_worlds: MAX_WORLDS,

@@ -66,6 +66,7 @@ impl Simulation {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);
                 self.schedule(node, time, Internal::Job(job));
             }
+            Effect::Fetch(fetch) => self.fetch(node, *fetch)?,
             Effect::SendClient(connection, frame) => {
                 self.send_to_player(node, connection, frame)?
             }

@@ -58,7 +58,7 @@ impl Simulation {
         self.ask_of_world(node, order, row.name, Some(WorldNonce(row.nonce)));
     }
 
-    pub(super) fn delete_by_name(&mut self, name: &str) {
+    pub(crate) fn delete_by_name(&mut self, name: &str) {
         if let Some(row) = directory::find(self.directory(), name) {
             let is_forced = self.dice.one_in(4);
             self.order_deletion(row.id, is_forced);

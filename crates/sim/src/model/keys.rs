@@ -121,6 +121,7 @@ impl Model {
                     },
                     Action::Publish { module, .. } => self.publish(module, schema),
                     &Action::SetQuota(bytes) => self.set_quota(bytes),
+                    Action::Outside(_) => unreachable!("only the caravans deal with the outside"),
                     Action::FailedTimers(order) => self.dispose_of_timers(order),
                     Action::Sent {
                         packing: Packing::Unfit(error),

@@ -195,6 +195,7 @@ impl Model {
             Input::DefaultQuota(_)
             | Input::ReceiptLimit(_)
             | Input::Compiled { .. }
+            | Input::Outside(_)
             | Input::InvalidateViews
             | Input::Served(_) => {}
         }

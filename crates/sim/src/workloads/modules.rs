@@ -19,7 +19,8 @@ pub const ALL: &[(&str, &[u8])] = modules![
     "orchard-2",
     "orchard-3",
     "orchard-4",
-    "mischief"
+    "mischief",
+    "caravan"
 ];
 
 /// One of [`ALL`].

@@ -44,6 +44,7 @@ fn a_world_comes_back_with_its_receipts_and_carries_on() {
             name: name.into(),
             worlds: vec!["*".into()],
             may_write: false,
+            reducers: Vec::new(),
             ceiling_us: 10_000,
             quota_bytes: None,
             max_worlds: 0,

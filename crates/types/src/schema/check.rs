@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use super::{Index, Reducer, Schema, Table, TableKind, Trigger};
 use crate::limits::*;
-use crate::{Error, ErrorCode, Field, Identity, IndexId, ReducerId, Type, row};
+use crate::outside::{Outcome, Payload, Response};
+use crate::{Data, Error, ErrorCode, Field, Identity, IndexId, ReducerId, Type, row};
 
 type Checked = Result<(), String>;
 
@@ -60,6 +61,17 @@ impl Schema {
             _ => "is run by the world itself and cannot be called",
         };
         Err(ErrorCode::Forbidden.because(format!("`{name}` {problem}")))
+    }
+
+    /// Finds the reducer that a message, an outcome or a webhook names.
+    pub fn triggered(&self, name: &str, trigger: Trigger) -> Result<ReducerId, String> {
+        let found = self
+            .reducer_id(name)
+            .filter(|&it| self.reducer(it).trigger == trigger);
+        found.ok_or_else(|| {
+            let kind = format!("{trigger:?}").to_ascii_lowercase();
+            format!("there is no {kind} reducer `{name:.64}`")
+        })
     }
 
     fn check_table(&self, table: &Table) -> Checked {
@@ -180,6 +192,20 @@ impl Schema {
                 self.tables.iter().any(makes_row),
                 "it must take a table's old row and return its new one"
             );
+        }
+        let types = Vec::from_iter(reducer.parameters.iter().map(|it| &it.ty));
+        match trigger {
+            Trigger::Message => {
+                require!(types.len() == 1, "it must take one argument, the message")
+            }
+            Trigger::Outcome => require!(
+                matches!(types[..], [_, it] if [<Outcome>::ty(), Outcome::<Response>::ty()].contains(it)),
+                "it must take the value that was sent, and then its outcome"
+            ),
+            Trigger::Webhook => {
+                require!(types == [&Payload::ty()], "it must take only a `Payload`")
+            }
+            _ => {}
         }
         if is_hook {
             let rivals = self.reducers.iter().filter(|it| it.trigger == trigger);

@@ -111,6 +111,12 @@ pub enum Trigger {
     Upgrade,
     /// A [`Timer`](Self::Timer) whose work may wait for calls and for other timers.
     Background,
+    /// A message from another world, which is its only argument.
+    Message,
+    /// The outcome of a message or an HTTP call. It takes the value that was sent, and the outcome.
+    Outcome,
+    /// A provider's signed request, whose headers and body are its only argument.
+    Webhook,
 }
 
 impl Trigger {

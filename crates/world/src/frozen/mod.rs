@@ -123,6 +123,7 @@ impl World {
                 relapses: self.game.relapses.clone(),
                 // They may be large, so they have their own checksum and are added below.
                 failed_timers: Arc::default(),
+                outside: Arc::default(),
                 former: self.game.former.clone(),
                 allowance_bytes: self.game.limits.allowance_bytes,
                 trace: self.game.trace,
@@ -131,6 +132,7 @@ impl World {
         header.checksums = Some(Checksums::of(self, &header));
         header.sessions = self.sessions.freeze();
         header.sections.failed_timers = self.game.failed_timers.clone();
+        header.sections.outside = self.game.outside.clone();
         (header, module)
     }
 
@@ -164,6 +166,7 @@ impl World {
             .filter(|it| it.is_sound())
             .ok_or_else(|| inconsistent("its failed timers contradict their hashes"))?;
         world.game.former = header.sections.former;
+        world.game.outside = header.sections.outside;
         world.game.limits.allowance_bytes = header.sections.allowance_bytes;
         world.game.trace = header.sections.trace;
         (world.game.upgrades).set_room(header.sections.upgrade_room);

@@ -73,6 +73,9 @@ sections! {
     /// The timers whose reducers have failed.
     "failed-timers" => failed_timers: Arc<FailedTimers>,
 
+    /// The outbox, the inboxes and the settings.
+    "outside" => outside: Arc<crate::outside::Outside>,
+
     /// The hash of every write, event and result so far.
     "trace" => trace: Trace,
 }

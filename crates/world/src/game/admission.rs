@@ -89,7 +89,9 @@ impl Game {
             budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
             revision: clock.revision,
         };
+        live.show_outside(&self.outside);
         let finished = (live.instance).call(&mut self.store, context, &mut Emitted::default());
+        self.collect_requests(false, clock);
         self.store.rollback();
         finished
     }

@@ -7,6 +7,7 @@ mod failed_timers;
 mod former;
 mod import;
 mod limits;
+mod outside;
 mod publish;
 mod quota;
 mod relapses;
@@ -75,6 +76,7 @@ pub(crate) struct Game {
     pub(crate) upgrades: Upgrades,
     pub(crate) trace: Trace,
     pub(crate) former: Arc<FormerReducers>,
+    pub(crate) outside: Arc<crate::outside::Outside>,
     /// What the present input's transactions have ordered, each with a session that it spares.
     pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
 }
@@ -152,6 +154,7 @@ impl Game {
             upgrades: Upgrades::default(),
             trace: Trace::default(),
             former: Arc::default(),
+            outside: Arc::default(),
             endings: Vec::new(),
         }
     }
@@ -334,8 +337,13 @@ impl Game {
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                     revision: clock.revision,
                 };
+                let can_send = live.show_outside(&self.outside);
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
-                self.within_quota(reducer, finished, clock.revision)
+                let finished = self.within_quota(reducer, finished, clock.revision);
+                if can_send {
+                    self.collect_requests(finished.result.is_ok(), clock);
+                }
+                finished
             }
             Rules::Directory => without_work(directory::run(
                 &mut self.store,
@@ -442,9 +450,14 @@ impl Game {
     fn obituary(&self, reducer: ReducerId, failure: &Failure, clock: &Clock) -> Option<LogLine> {
         let reducer = self.tables().schema().reducer(reducer);
         let level = match (failure.kind, reducer.trigger) {
-            (FailureKind::Error, Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
-                LogLevel::Warn
-            }
+            (
+                FailureKind::Error,
+                Trigger::Timer
+                | Trigger::Background
+                | Trigger::Disconnect
+                | Trigger::Outcome
+                | Trigger::Webhook,
+            ) => LogLevel::Warn,
             (FailureKind::Error, _) => return None,
             _ => LogLevel::Error,
         };

@@ -85,6 +85,11 @@ impl Game {
     ) -> Result<(), LoadError> {
         next.limits.own_quota_bytes = self.limits.quota_bytes();
         next.trace = self.trace;
+        next.outside = match self.rules {
+            // What a restore that never opened has brought is not this module's.
+            Rules::Restoring(_) => Arc::new(self.outside.cleared(false)),
+            _ => self.outside.clone(),
+        };
         next.limits.cap_bytes = self.limits.cap_bytes;
         let transcript = out.transcript.take();
         let mut first = Output {
@@ -102,6 +107,7 @@ impl Game {
             std::mem::swap(&mut self.store, &mut next.store);
             std::mem::swap(&mut self.rules, &mut next.rules);
             self.endings.append(&mut next.endings);
+            self.outside = std::mem::take(&mut next.outside);
             out.begin_schema(first);
         }
         out.spent.push(Box::new(next));

@@ -164,7 +164,7 @@ impl Game {
     /// with it. So these go on for a while after calls have been stopped.
     fn leeway(&self, reducer: Option<ReducerId>, quota: u64) -> u64 {
         match reducer.map(|it| self.tables().schema().reducer(it).trigger) {
-            Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
+            Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect | Trigger::Outcome) => {
                 quota / QUOTA_LEEWAY_DIVISOR
             }
             _ => 0,

@@ -40,7 +40,7 @@ impl Game {
         (0..self.tables().schema().tables.len() as u16).map(TableId)
     }
 
-    pub(super) fn check_restoring(&self) -> Result<(), String> {
+    pub(crate) fn check_restoring(&self) -> Result<(), String> {
         match self.rules {
             Rules::Restoring(_) => Ok(()),
             _ => Err(NOT_BEGUN.to_owned()),

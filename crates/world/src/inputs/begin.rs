@@ -46,6 +46,8 @@ impl World {
         self.clock.leap();
         self.clock.skip(UNKNOWN_POSITIONS.saturating_mul(eras - 1));
         out.has_leapt = true;
+        // The requests that were given up may have left, so their numbers must not be used again.
+        self.game.outside_mut().outbox.stream = None;
         self.end_every_session(out);
     }
 

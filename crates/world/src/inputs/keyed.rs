@@ -2,6 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Attempt, Invocation, Keyed, Packing};
+use reprise_types::outside::Order;
 use reprise_types::{Answer, Error, ErrorCode, Features, Identity, Timestamp, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -128,6 +129,10 @@ impl World {
                 packing: Packing::Unfit(ref error) | Packing::NoLongerFit(ref error),
                 ..
             } => Ok(Answer::NeverRuns(error.clone())),
+            // A webhook comes with a signature, and with no token.
+            Action::Outside(ref it @ Order::Deliver(..)) if keyed.caller == Identity::WORLD => {
+                game.obey(it, clock, out)
+            }
             _ if !keyed.caller.is_owner() => {
                 let problem = "that needs the admin token";
                 Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))
@@ -150,6 +155,7 @@ impl World {
             }
             Action::Restore(ref step) => self.take_restoration(step, keyed.caller, out),
             Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
+            Action::Outside(ref order) => game.obey(order, clock, out),
             Action::FailedTimers(ref order) => Ok(game.dispose_of_timers(order, clock, out)),
             Action::Import(ref import)
             | Action::Sent {
@@ -215,6 +221,7 @@ pub fn hash(action: &Action) -> u128 {
         | Action::Import(_)
         | Action::SetQuota(_)
         | Action::Sent { .. }
+        | Action::Outside(_)
         | Action::FailedTimers(_) => xxh3_128_with_seed(&wire::encode(action), 0),
     }
 }

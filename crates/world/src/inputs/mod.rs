@@ -120,6 +120,7 @@ impl World {
                 Ok(())
             }
             Input::InvalidateViews => Ok(()),
+            Input::Outside(ref input) => self.game.hear_outside(input, &mut self.clock, out),
             Input::DefaultQuota(bytes) => {
                 self.game.limits.default_quota_bytes = Some(bytes);
                 Ok(())

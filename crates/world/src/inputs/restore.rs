@@ -45,7 +45,13 @@ impl World {
             self.game.filling(step_bytes)?,
             self.game.failed_timer_steps(step_bytes),
         );
-        Some(rows.chain(failed).chain(carried).chain([open]))
+        let outside = self.game.outside.restoration(step_bytes);
+        Some(
+            rows.chain(failed)
+                .chain(outside)
+                .chain(carried)
+                .chain([open]),
+        )
     }
 
     /// The same, but the new world runs no reducer until its next publish.
@@ -110,6 +116,8 @@ impl World {
             } => match self.game.begin_restoring(module, *metering, *ceiling_us) {
                 Ok(()) => {
                     self.forget_carried_receipts();
+                    let is_held = Features::at(self.revision()).reaches_outside;
+                    self.game.outside = self.game.outside.cleared(is_held).into();
                     Ok(())
                 }
                 Err(LoadError::Invalid(problem)) => Err(problem),
@@ -124,6 +132,8 @@ impl World {
                 timers,
                 discarded,
             } => self.game.restore_failed_timers(form, timers, *discarded),
+            Restoration::Outside(pieces) => (self.game.check_restoring())
+                .and_then(|()| self.game.outside_mut().put_back(pieces)),
             Restoration::Carry {
                 counters,
                 state,

@@ -12,6 +12,7 @@ mod importing;
 mod keyed;
 mod late_retries;
 mod memory;
+mod messages;
 mod mischief;
 mod payroll;
 mod placement;

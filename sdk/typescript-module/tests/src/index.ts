@@ -2,6 +2,7 @@
 
 export * from "./hooks.js";
 export * from "./mistakes.js";
+export * from "./outside.js";
 export * from "./searches.js";
 export * from "./timers.js";
 export * from "./values.js";

@@ -8,6 +8,7 @@ mod console;
 mod export;
 mod failed_timers;
 mod options;
+mod outside;
 mod probes;
 mod restoration;
 mod routes;
@@ -212,6 +213,19 @@ impl Front {
         let (world, token, kind, body) = match routes::read_open(request) {
             Some(Open::Connect(world)) => {
                 return Handshake::read(request, world).map(Route::Connect);
+            }
+            Some(Open::Webhook(world, reducer)) => {
+                visit.arrive()?;
+                // Anyone may send one, so its body is held as a guest's is.
+                let sender = xxhash_rust::xxh3::xxh3_128(&wire::encode(&visit.address()));
+                let body = self.bodies.begin(Identity::guest(sender));
+                request.extensions_mut().insert(body.clone());
+                (
+                    world,
+                    None,
+                    outside::webhook(request, reducer).await?,
+                    Some(body),
+                )
             }
             Some(Open::Ask(kind)) => {
                 visit.arrive()?;

@@ -33,6 +33,8 @@ use crate::limits::{
 pub(super) enum Open {
     /// A WebSocket to this world.
     Connect(String),
+    /// A provider's request for this world and reducer.
+    Webhook(String, String),
     Ask(RequestKind),
 }
 
@@ -42,6 +44,9 @@ pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
             ("GET" | "HEAD", ["v1", "health"]) => Open::Ask(RequestKind::Health),
             ("POST", ["v1", "guest"]) => Open::Ask(RequestKind::Guest),
             ("GET", &["v1", "worlds", world, "connect"]) => Open::Connect(world.to_owned()),
+            ("POST", &["v1", "worlds", world, "webhooks", reducer]) => {
+                Open::Webhook(world.to_owned(), reducer.to_owned())
+            }
             _ => return None,
         },
     )
@@ -57,7 +62,7 @@ pub(super) fn need_for_body(http: &HttpRequest) -> Option<(String, Need)> {
         ["v1", "worlds", world, "publish" | "import" | "closed", ..] => {
             Some((world.to_owned(), Need::Manage))
         }
-        ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Act)),
+        ["v1", "worlds", world, "call", _] => Some((world.to_owned(), Need::Call)),
         ["v1", "nodes" | "tokens", _] => Some((String::new(), Need::Own)),
         _ => None,
     }
@@ -222,7 +227,7 @@ async fn of_world(
         }
         (_, ["failed-timers", rest @ ..]) => failed_timers::request(http, rest).await?,
         ("POST", ["failover"]) => RequestKind::Failover,
-        _ => return Err(unknown_path(http)),
+        _ => super::outside::request(http, steps).await?,
     })
 }
 
@@ -369,6 +374,8 @@ async fn grant(http: &mut HttpRequest, name: &str) -> Result<Grant, Error> {
         worlds: Vec<String>,
         #[serde(default)]
         write: bool,
+        #[serde(default)]
+        reducers: Vec<String>,
         ceiling_us: Option<u32>,
         quota_bytes: Option<u64>,
         max_worlds: Option<u32>,
@@ -378,6 +385,7 @@ async fn grant(http: &mut HttpRequest, name: &str) -> Result<Grant, Error> {
         name: name.to_owned(),
         worlds: body.worlds,
         may_write: body.write,
+        reducers: body.reducers,
         ceiling_us: body.ceiling_us.unwrap_or(DEFAULT_CEILING_US),
         quota_bytes: body.quota_bytes,
         max_worlds: body.max_worlds.unwrap_or(DEFAULT_TOKEN_WORLDS),

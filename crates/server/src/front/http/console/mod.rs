@@ -33,6 +33,7 @@ const FILES: &[(&str, &str)] = files![
     "views/grid.js",
     "views/history.js",
     "views/logs.js",
+    "views/outside.js",
     "views/overview.js",
     "views/tables.js",
     "views/watch.js",

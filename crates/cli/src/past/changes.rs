@@ -1,0 +1,185 @@
+//! `reprise changes`: a world's change feed, as JSON lines or as SQL that fills a table.
+
+use std::io::{self, BufWriter, Write};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use reprise_past::Commit;
+use reprise_types::{Escaped, Position};
+use serde_json::Value;
+
+use super::{Namesakes, Source};
+use crate::api::path_step;
+use crate::output::plain;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A transaction of the target ends with the commit that takes it past so many rows.
+const ROWS_PER_TRANSACTION: usize = 20_000;
+const ROWS_PER_STATEMENT: usize = 500;
+/// PostgreSQL and DuckDB both take this.
+const CREATE_TABLE: &str = "CREATE TABLE IF NOT EXISTS reprise_change (world TEXT, \"position\" NUMERIC(20), \
+    ordinal BIGINT, time_us BIGINT, table_name TEXT, op TEXT, before JSON, after JSON, \
+    PRIMARY KEY (world, table_name, \"position\", ordinal));";
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  reprise changes --world meadow --tables item,purse --archive backups --follow
+  reprise changes --world meadow --after 81920 --archive backups --sql")]
+pub(crate) struct Changes {
+    /// The world's name
+    #[arg(long, short, env = "REPRISE_WORLD", value_parser = path_step)]
+    world: String,
+    /// Only these tables [default: all]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    tables: Vec<String>,
+    /// Go on from the last position that was stored whole [default: begin with every row]
+    #[arg(long, value_name = "POSITION")]
+    after: Option<u64>,
+    /// Wait for more, until interrupted
+    #[arg(long, short, conflicts_with = "data")]
+    follow: bool,
+    /// Print SQL for psql or duckdb, which fills the table `reprise_change`
+    #[arg(long)]
+    sql: bool,
+    #[command(flatten)]
+    source: Source,
+}
+
+impl Changes {
+    pub(crate) fn run(self) -> Result<()> {
+        let lives = || {
+            self.follow
+                .then(|| self.source.lives(&self.world))
+                .transpose()
+        };
+        let (first_lives, past) = (
+            lives()?,
+            self.source.open(&self.world, Namesakes::TakeLatest)?,
+        );
+        let mut feed = past.feed(self.tables.clone(), self.after.map(Position))?;
+        let mut printer = Printer {
+            out: BufWriter::new(io::stdout().lock()),
+            world: &self.world,
+            rows: 0,
+        };
+        if self.sql {
+            writeln!(printer.out, "{CREATE_TABLE}")?;
+        }
+        loop {
+            feed.catch_up(|it| {
+                if self.sql {
+                    printer.sql(it)
+                } else {
+                    printer.json(it)
+                }
+            })?;
+            printer.end_transaction()?;
+            let (Some(first), Some(lives)) = (&first_lives, lives()?) else {
+                return Ok(());
+            };
+            let problem = "the world has been restored or has lost some of its past; begin again without --after";
+            ensure!(lives.iter().all(|it| first.contains(it)), problem);
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+}
+
+struct Printer<'a, W> {
+    out: W,
+    world: &'a str,
+    /// In the open SQL transaction.
+    rows: usize,
+}
+
+impl<W: Write> Printer<'_, W> {
+    fn json(
+        &mut self,
+        Commit {
+            position,
+            time,
+            changes,
+        }: Commit<'_>,
+    ) -> Result<()> {
+        let mut changes = changes.peekable();
+        while let Some(mut change) = changes.next() {
+            change["position"] = position.0.into();
+            change["time"] = time.0.into();
+            change["last"] = changes.peek().is_none().into();
+            writeln!(self.out, "{}", Escaped(&change))?;
+        }
+        Ok(())
+    }
+
+    /// Each table's changes are numbered apart, so that feeds of different tables may fill one target.
+    fn sql(
+        &mut self,
+        Commit {
+            position,
+            time,
+            changes,
+        }: Commit<'_>,
+    ) -> Result<()> {
+        let mut ordinals = std::collections::BTreeMap::new();
+        for change in changes {
+            let start = match self.rows {
+                0 => "BEGIN;\nINSERT INTO reprise_change VALUES",
+                rows if rows % ROWS_PER_STATEMENT == 0 => {
+                    " ON CONFLICT DO NOTHING;\nINSERT INTO reprise_change VALUES"
+                }
+                _ => ",",
+            };
+            let (world, time, table, op) = (
+                self.world,
+                time.0,
+                plain(&change["table"]),
+                plain(&change["op"]),
+            );
+            let ordinal = ordinals
+                .entry(table.clone())
+                .and_modify(|it| *it += 1)
+                .or_insert(0u64);
+            let (before, after) = (literal(&change["before"]), literal(&change["after"]));
+            write!(
+                self.out,
+                "{start}\n('{world}', {position}, {ordinal}, {time}, '{table}', '{op}', {before}, {after})"
+            )?;
+            self.rows += 1;
+        }
+        if self.rows >= ROWS_PER_TRANSACTION {
+            self.end_transaction()?;
+        }
+        Ok(())
+    }
+
+    fn end_transaction(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.rows) > 0 {
+            writeln!(self.out, " ON CONFLICT DO NOTHING;\nCOMMIT;")?;
+        }
+        self.out.flush()
+    }
+}
+
+/// A quote is written as JSON's escape for it, so no player's text can end the string in any dialect.
+fn literal(row: &Value) -> String {
+    match row {
+        Value::Null => "NULL".into(),
+        row => format!("'{}'", Escaped(row).to_string().replace('\'', "\\u0027")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_players_text_stays_text() {
+        let row = serde_json::json!({"name": "\\'); DROP TABLE x; --\n\\! é"});
+
+        let literal = literal(&row);
+
+        let inner = &literal[1..literal.len() - 1];
+        assert!(!inner.contains(['\'', '\n']));
+        assert_eq!(serde_json::from_str::<Value>(inner).unwrap(), row);
+    }
+}

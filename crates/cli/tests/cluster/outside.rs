@@ -1,0 +1,324 @@
+//! Worlds that reach each other and the outside: messages, restores, HTTP calls, webhooks and the change feed.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use reprise_harness::Shop;
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
+
+/// Two worlds of `caravan` that are archived. The west has six crates.
+fn trading_pair() -> (Stage, TempDir, String) {
+    let folder = TempDir::new().unwrap();
+    let archive = format!("--archive={}", folder.path().display());
+    let stage = Stage::start(
+        "caravan",
+        &["west", "east"],
+        &[&archive, "--archive-interval=200ms"],
+    );
+    stage.order("messages accept we* --world east");
+    stage.run("stock", json!({"first": 1, "count": 6}));
+    (stage, folder, archive)
+}
+
+fn crates(stage: &Stage, world: &str) -> Vec<u64> {
+    let rows = stage.rows_from(stage.running(), world, "SELECT id FROM cargo ORDER BY id");
+    rows.as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["id"].as_u64().unwrap())
+        .collect()
+}
+
+fn notes(stage: &Stage) -> String {
+    stage.rows("SELECT text FROM note").to_string()
+}
+
+fn wait_for_outbox(stage: &Stage) -> Json {
+    find("the outbox to empty", || {
+        Some(stage.order("outbox show --world west")).filter(|it| it["outbox"]["waiting"] == 0)
+    })
+}
+
+fn ship(stage: &Stage, to: &str) {
+    stage.run("ship", json!({ "to": to }));
+}
+
+fn set_secret(stage: &Stage, name: &str, text: &str) {
+    let mut command = stage.command();
+    command.args(["secret", "set", name, "--world", "west"]);
+    let mut child = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    child
+        .stdin
+        .take()
+        .unwrap()
+        .write_all(text.as_bytes())
+        .unwrap();
+    assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn messages_outlast_a_failover_and_an_outcome_that_fails_is_kept() {
+    let (mut stage, _folder, _) = trading_pair();
+    stage.order("outbox hold --world west");
+    ["east", "nowhere", "east"]
+        .iter()
+        .for_each(|to| ship(&stage, to));
+    stage.order("setting set broken yes --world west");
+
+    let primary = stage.leader();
+    stage.kill(primary).unwrap();
+    assert!(crates(&stage, "east").is_empty());
+    stage.order("outbox release --world west");
+    assert_eq!(wait_for_outbox(&stage)["outbox"]["failed"], 3);
+    stage.order("setting unset broken --world west");
+    stage.order("outbox retry --all --world west");
+
+    assert_eq!(
+        (crates(&stage, "west"), crates(&stage, "east")),
+        (vec![2, 4, 5, 6], vec![1, 3])
+    );
+    stage.restart(primary).unwrap();
+    stage.settle();
+    assert_eq!(stage.copy(primary, "west")["outbox"]["delivered"], 2);
+    assert_says(
+        stage.metrics(primary, &stage.token).unwrap(),
+        r#"reprise_world_outcomes_total{world="west",outcome="refused"} 1"#,
+    );
+}
+
+#[test]
+fn worlds_that_are_restored_together_agree_and_one_that_is_restored_alone_is_told_what_crossed() {
+    let (stage, folder, archive) = trading_pair();
+    let before = stage.attempt("stock", json!({"first": 0, "count": 0})).body["position"].take();
+    ship(&stage, "east");
+    wait_for_outbox(&stage);
+
+    // The west's archive ends here, while the east's goes on to take a second crate.
+    let cut_short = TempDir::new().unwrap();
+    stage.order("outbox hold --world west");
+    ship(&stage, "east");
+    stage.wait_for_archive();
+    let copy = |world: &str| {
+        let files = walkdir::WalkDir::new(folder.path()).into_iter().flatten();
+        for file in
+            files.filter(|it| it.file_type().is_file() && it.path().iter().any(|it| it == world))
+        {
+            let to = cut_short
+                .path()
+                .join(file.path().strip_prefix(folder.path()).unwrap());
+            std::fs::create_dir_all(to.parent().unwrap()).unwrap();
+            _ = std::fs::copy(file.path(), to);
+        }
+    };
+    copy("west");
+    ship(&stage, "east");
+    stage.order("outbox release --world west");
+    wait_for_outbox(&stage);
+    ["west", "east"]
+        .iter()
+        .for_each(|it| _ = stage.order(&format!("world delete {it} --yes")));
+    copy("east");
+
+    let alone = stage.order(&format!(
+        "restore --world west --as alone --at {before} {archive}"
+    ));
+    let crossed = alone["outbox"]["crossed"].as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(crossed.iter().map(|it| &it["value"]["id"])),
+        [1, 2, 3]
+    );
+    assert_eq!(
+        stage.order("outbox show --world alone")["outbox"]["held"],
+        true
+    );
+
+    stage.order(&format!(
+        "restore --world west --with east --archive={}",
+        cut_short.path().display()
+    ));
+    assert_eq!(crates(&stage, "east"), [1]);
+    stage.order("outbox release --world west");
+    wait_for_outbox(&stage);
+    assert_eq!(
+        (crates(&stage, "west"), crates(&stage, "east")),
+        (vec![3, 4, 5, 6], vec![1, 2])
+    );
+}
+
+#[test]
+fn an_http_call_keeps_its_key_across_a_failover_and_its_secret_is_in_no_file() {
+    const SECRET: &str = "sk-0123456789-hush";
+    let shop = Shop::open().unwrap();
+    let mut stage = Stage::start(
+        "caravan",
+        &["west"],
+        &[&format!("--allow-http={}", shop.url)],
+    );
+    set_secret(&stage, "shop", &format!("\u{feff}{SECRET}\r\n"));
+
+    shop.set_failing(true);
+    stage.run("buy", json!({"url": format!("{}/buy", shop.url)}));
+    wait_until("a second attempt", || {
+        shop.orders().iter().any(|it| it.bodies.len() > 1)
+    });
+    let primary = stage.leader();
+    stage.kill(primary).unwrap();
+    shop.set_failing(false);
+    let unlisted = Shop::open().unwrap();
+    stage.run("buy", json!({"url": unlisted.url}));
+    let described = wait_for_outbox(&stage).to_string();
+
+    assert_eq!(
+        Vec::from_iter(shop.orders().into_iter().map(|it| it.authorization)),
+        [format!("Bearer {SECRET}")]
+    );
+    assert_eq!(
+        (
+            notes(&stage).matches("200 sold").count(),
+            unlisted.orders().len()
+        ),
+        (1, 0)
+    );
+    assert_says(
+        notes(&stage),
+        &format!("refused: {} is not allowed", unlisted.url),
+    );
+    let files = NODES
+        .into_iter()
+        .flat_map(|it| walkdir::WalkDir::new(stage.data(it)))
+        .flatten();
+    let texts = files
+        .filter_map(|it| std::fs::read(it.path()).ok())
+        .map(|it| String::from_utf8_lossy(&it).into_owned());
+    assert!(
+        !texts
+            .chain(NODES.map(|it| stage.log(it).unwrap()))
+            .chain([described])
+            .any(|it| it.contains(SECRET))
+    );
+}
+
+#[test]
+fn a_webhook_needs_its_signature_and_runs_once_whichever_node_is_asked() {
+    let stage = Stage::start("caravan", &["west"], &[]);
+    // The harness can set this header, so it stands for a provider's own.
+    let deliver = |node, body: &str| {
+        let signed = (
+            "",
+            "253acf346526405ef49b321e29e5e19da106b28af72133d80f85a1c9c93736f5",
+        );
+        stage
+            .insist([node], |node| {
+                stage.post_as(node, "worlds/west/webhooks/paid", signed, body.as_bytes())
+            })
+            .status
+    };
+    assert_eq!(deliver(0, "order 7"), 404);
+
+    set_secret(&stage, "signing", "hush");
+    stage.order(
+        "webhook set paid --scheme hmac-sha256:Idempotency-Key --secret signing --world west",
+    );
+
+    assert_eq!(
+        [
+            deliver(0, "order 8"),
+            deliver(1, "order 7"),
+            deliver(2, "order 7")
+        ],
+        [401, 200, 200]
+    );
+    assert_eq!(notes(&stage).matches("paid order").count(), 1);
+}
+
+#[test]
+fn a_token_for_named_reducers_can_do_nothing_else() {
+    let stage = Stage::start("caravan", &["west", "east"], &[]);
+    let token = stage.order("token issue till --worlds west --reducers stock")["token"].take();
+    let (token, arguments) = (token.as_str().unwrap(), br#"{"first": 1, "count": 1}"#);
+    let ask = |method, path| {
+        stage
+            .insist([0], |node| stage.http(node, method, path, token, arguments))
+            .status
+    };
+
+    assert_eq!(ask("POST", "worlds/west/call/stock"), 200);
+    for (method, path) in [
+        ("POST", "worlds/west/call/ship"),
+        ("POST", "worlds/east/call/stock"),
+        ("POST", "worlds/west/sql"),
+        ("POST", "worlds/west/publish"),
+        ("PUT", "worlds/west/settings/x"),
+    ] {
+        assert_eq!(ask(method, path), 403, "{path}");
+    }
+    let watching = output(stage.command().args([
+        "subscribe",
+        "--world",
+        "west",
+        "--token",
+        token,
+        "SELECT * FROM cargo",
+    ]));
+    assert_says(watching.unwrap_err(), "may only call stock");
+}
+
+#[test]
+fn a_change_feed_follows_a_failover_and_resumes_from_a_position() {
+    let (mut stage, _folder, archive) = trading_pair();
+    stage.wait_for_archive();
+    let feed = ["changes", "--world", "west", "--tables", "cargo", &archive];
+    let mut follower = stage
+        .command()
+        .args(feed)
+        .arg("--follow")
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+
+    ship(&stage, "nowhere");
+    let primary = stage.leader();
+    stage.kill(primary).unwrap();
+    wait_for_outbox(&stage);
+    ship(&stage, "east");
+    let changes = Vec::from_iter(
+        lines
+            .take(10)
+            .map(|it| it.unwrap().parse::<Json>().unwrap()),
+    );
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+
+    let operations = Vec::from_iter(changes.iter().map(|it| it["op"].as_str().unwrap()));
+    assert_eq!(
+        operations,
+        [
+            &["reset"][..],
+            &["insert"; 6],
+            &["delete", "insert", "delete"]
+        ]
+        .concat()
+    );
+    assert_eq!(
+        BTreeSet::from_iter(changes[7..].iter().map(|it| it["position"].as_u64())).len(),
+        3
+    );
+    let after = format!("--after={}", changes[7]["position"]);
+    assert_eq!(
+        json_lines(stage.command().args(feed).arg(&after)),
+        changes[8..]
+    );
+    assert_says(
+        output(stage.command().args(feed).args([&after, "--sql"])).unwrap(),
+        r#"'delete', '{"id":1}', NULL) ON CONFLICT"#,
+    );
+}

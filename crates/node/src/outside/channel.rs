@@ -1,0 +1,206 @@
+//! Delivering the messages for one world: binding them to its history, finding its primary, and
+//! repeating them until their receipt has been logged.
+
+use std::collections::VecDeque;
+
+use reprise_actor::Proposal;
+use reprise_directory as directory;
+use reprise_limits::Retry;
+use reprise_types::outside::{Address, OutsideInput, Receipt, StreamId};
+use reprise_types::probe::reached;
+use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::outside::Outgoing;
+
+use super::{Pass, Repeated, mail_of, post};
+use crate::commit::beginning::address_of;
+use crate::host::context::Context;
+use crate::limits::{CHANNEL_LINGER, MAX_PARCELS_IN_FLIGHT, UNLISTED_RECEIVER_TIMEOUT};
+
+#[derive(Default)]
+pub(super) struct Channel {
+    /// The receiver's history, and the stream, that the fields down to `receipt` are about.
+    subject: Option<(WorldId, StreamId)>,
+    /// Where the receiver's primary is thought to be.
+    node: Option<NodeId>,
+    /// What that node has said of the primary, if it is not that itself.
+    redirect: Option<Redirect>,
+    /// The last number of each parcel that has been sent and not settled.
+    in_flight: VecDeque<u64>,
+    repeats: Retry,
+    /// Whether the last attempt has had no answer, so that only one parcel is sent.
+    is_probing: bool,
+    /// The latest receipt, and the last message that it covers.
+    receipt: Option<(u64, Proposal)>,
+    settling: Repeated,
+    binding: Repeated,
+    /// Since when the directory has lacked the name, and the history that the first message is bound to.
+    nameless_since: Option<Moment>,
+    unlisted_since: Option<Moment>,
+    empty_since: Option<Moment>,
+}
+
+struct Redirect {
+    primary: Option<NodeId>,
+}
+
+impl Channel {
+    pub(super) fn on_redirect(
+        &mut self,
+        (from, world): (NodeId, WorldId),
+        primary: Option<NodeId>,
+    ) {
+        if self.node == Some(from) && self.subject.is_some_and(|it| it.0 == world) {
+            self.redirect = Some(Redirect { primary });
+        }
+    }
+
+    pub(super) fn on_receipt(&mut self, receipt: &Receipt, proposal: &Proposal) {
+        let last = receipt.outcomes.last;
+        if self.subject == Some((receipt.from.id, receipt.stream))
+            && self.receipt.as_ref().is_none_or(|it| it.0 < last)
+        {
+            self.receipt = Some((last, proposal.clone()));
+        }
+    }
+
+    /// Returns whether the channel is worth keeping. An empty one still knows where the primary is.
+    pub(super) fn advance(&mut self, name: &str, pass: &mut Pass<'_, '_>) -> bool {
+        let Some(head) = pass.latest.outbox.after(name, 0).next() else {
+            self.nameless_since = None;
+            let since = *self.empty_since.get_or_insert(pass.context.now());
+            return !pass.context.has_come(since + CHANNEL_LINGER);
+        };
+        self.empty_since = None;
+        self.bind(name, pass);
+        if let Some(to) = &head.bound_to {
+            if self.subject.replace((to.id, head.stream)) != Some((to.id, head.stream)) {
+                (self.node, self.receipt, self.in_flight) = Default::default();
+            }
+            self.deliver(name, head, to, pass);
+        }
+        true
+    }
+
+    fn bind(&mut self, name: &str, pass: &mut Pass<'_, '_>) {
+        let Some(first) = pass.latest.outbox.unbound(name, u64::MAX).next() else {
+            return;
+        };
+        let context = &mut *pass.context;
+        let to = directory::find(context.host.agreed_directory.tables(), name).map(address_of);
+        // This node may be a moment late in hearing of a new world.
+        self.nameless_since = to
+            .is_none()
+            .then(|| self.nameless_since.unwrap_or(context.now()));
+        let is_sure = self
+            .nameless_since
+            .is_none_or(|it| context.has_come(it + context.tuning().node_lost));
+        if is_sure && self.binding.is_due(first.number, context) {
+            let (name, through) = (name.to_owned(), pass.latest.outbox.last_number());
+            pass.log(OutsideInput::Bind { name, through, to });
+        }
+    }
+
+    fn deliver(&mut self, name: &str, head: &Outgoing, to: &Address, pass: &mut Pass<'_, '_>) {
+        self.receipt.take_if(|it| it.0 < head.number);
+        if let Some((_, receipt)) = &self.receipt {
+            if self.settling.is_due(head.number, pass.context) {
+                pass.intake.add(vec![receipt.clone()], Vec::new());
+            }
+        } else if self.is_gone(to, pass.context) {
+            if self.settling.is_due(head.number, pass.context) {
+                reached("node: a receiver is gone");
+                pass.log(OutsideInput::Gone(to.clone()));
+            }
+            return;
+        }
+
+        let answered = self.receipt.as_ref().map_or(head.number - 1, |it| it.0);
+        if self.in_flight.front().is_some_and(|&it| it <= answered) {
+            self.in_flight.retain(|&it| it > answered);
+            self.repeats.restart(pass.context.now());
+            (self.is_probing, self.redirect) = (false, None);
+        }
+        let Some(node) = self.choose_node(to.id, pass.context) else {
+            return;
+        };
+        while self.in_flight.len()
+            < if self.is_probing {
+                1
+            } else {
+                MAX_PARCELS_IN_FLIGHT
+            }
+        {
+            let after = self
+                .in_flight
+                .back()
+                .or(self.receipt.as_ref().map(|it| &it.0));
+            let range = (after.copied().unwrap_or(0), pass.agreed_through);
+            let Some(parcel) = pass.latest.parcel(name, range, pass.position) else {
+                break;
+            };
+            if self.in_flight.is_empty() {
+                self.repeats.on_attempt(pass.context.now());
+                pass.context.wake_after(pass.context.tuning().peer_retry);
+            }
+            self.in_flight
+                .extend(parcel.messages.last().map(|it| it.number));
+            post(
+                (node, to.id),
+                mail_of(OutsideInput::Parcel(parcel)),
+                pass.context,
+            );
+        }
+    }
+
+    /// A world whose id the directory has passed is certainly deleted. Any other may only be new to this
+    /// node, unless the message has come with a restore from another cluster.
+    fn is_gone(&mut self, to: &Address, context: &mut Context<'_>) -> bool {
+        let tables = context.host.agreed_directory.tables();
+        if directory::world(tables, to.id).is_some_and(|it| it.nonce == to.nonce) {
+            self.unlisted_since = None;
+            return false;
+        }
+        let (is_passed, is_known) = (
+            to.id <= directory::newest_world(tables),
+            directory::world(tables, context.world).is_some(),
+        );
+        let since = *self.unlisted_since.get_or_insert(context.now());
+        is_passed || is_known && context.has_come(since + UNLISTED_RECEIVER_TIMEOUT)
+    }
+
+    /// Gives up on what is in flight if its node is down or silent, and turns to the next voter.
+    fn choose_node(&mut self, world: WorldId, context: &mut Context<'_>) -> Option<NodeId> {
+        let (now, tuning) = (context.now(), context.tuning());
+        let wait = match self.redirect {
+            // Two copies may each name the other, so only the first redirection is followed at once.
+            Some(_) => tuning.peer_retry * u32::from(self.is_probing),
+            None => self
+                .repeats
+                .backoff(tuning.input_retry / 2)
+                .min(tuning.node_lost),
+        };
+        let is_overdue = !self.in_flight.is_empty() && self.repeats.is_due(wait, now);
+        // Nothing tells a channel of a link that breaks or comes up, or of a change in the directory.
+        context.wake_after(tuning.peer_retry);
+
+        let host = &mut *context.host;
+        host.are_links_stale |= host.receivers.insert(world, now + CHANNEL_LINGER).is_none();
+        let is_reachable = self.node.is_some_and(|it| host.peers.is_up(it));
+        if is_overdue || !is_reachable {
+            self.is_probing |= !self.in_flight.is_empty();
+            self.in_flight.clear();
+            let mut voters = host.likely_voters(world);
+            let next = voters
+                .iter()
+                .position(|&it| Some(it) == self.node)
+                .map_or(0, |it| it + 1);
+            voters.rotate_left(next);
+            let named = self.redirect.take().and_then(|it| it.primary);
+            self.node = named
+                .into_iter()
+                .chain(voters)
+                .find(|&it| host.peers.is_up(it));
+        }
+        self.node
+    }
+}

@@ -1,0 +1,342 @@
+//! The part of a primary that delivers its world's outbox, and answers the worlds that send to it.
+//!
+//! It keeps nothing that matters: whatever it has in memory, a new primary works out again from the
+//! world's state. Nothing leaves before a majority has attested the hashes of a state that holds it.
+
+mod calls;
+mod channel;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reprise_actor::{Effect, Mail, Progress, Proposal, ReplicatorEvent, ToReplicator};
+use reprise_auth::Seal;
+use reprise_limits::Retry;
+use reprise_replication::Group;
+use reprise_types::input::Input;
+use reprise_types::outside::{OutsideInput, Parcel, StreamId};
+use reprise_types::probe::reached;
+use reprise_types::{Epoch, Features, Moment, NodeId, Position, WorldId};
+use reprise_world::outside::Outside;
+
+use self::calls::Calls;
+use self::channel::Channel;
+use crate::commit::beginning::identification;
+use crate::commit::delivery::Delivery;
+use crate::commit::intake::Intake;
+use crate::host::context::Context;
+use crate::limits::{MAX_HELD_PARCELS, MAX_OWED_RECEIPTS, STRANGER_INTERVAL};
+use crate::peers::message::Message;
+
+/// A world that has nothing to do with the outside keeps this empty.
+#[derive(Default)]
+pub(crate) struct Courier {
+    /// The last epoch in which the world was seen to know its address, and to have its secrets well sealed.
+    prepared: Option<Epoch>,
+    preparation: Retry,
+    /// When the last parcel was taken from a world that is not accepted.
+    strangers: Retry,
+    traffic: Option<Box<Traffic>>,
+}
+
+#[derive(Default)]
+struct Traffic {
+    /// By the names of their receivers.
+    channels: BTreeMap<String, Channel>,
+    calls: Calls,
+    owed: BTreeMap<StreamId, OwedReceipt>,
+    /// The parcels that wait for the world's thread to have time.
+    parcels: Vec<Proposal>,
+    /// The latest and the agreed state, as they were at the last pass. Mail clears it.
+    seen: Option<(Arc<Outside>, Option<Position>)>,
+    /// When the next pass is due, if nothing changes.
+    alarm: Option<Moment>,
+}
+
+/// A sender that is to be told of its messages.
+struct OwedReceipt {
+    to: (NodeId, WorldId),
+    /// The last message that it has been told of, and the last that it has asked about.
+    told: u64,
+    asked: u64,
+    asked_at: Moment,
+}
+
+/// What one pass over the outbox works with.
+struct Pass<'a, 'b> {
+    latest: &'a Outside,
+    position: Position,
+    /// The requests up to this number are in a state that a majority has attested.
+    agreed_through: u64,
+    intake: &'a mut Intake,
+    context: &'a mut Context<'b>,
+}
+
+impl Pass<'_, '_> {
+    fn log(&mut self, input: OutsideInput) {
+        self.intake.add(vec![Input::from(input).into()], Vec::new());
+    }
+}
+
+/// An input that is logged again as soon as it has had some effect, or else after a while.
+#[derive(Default)]
+struct Repeated {
+    /// Tells whether it has had an effect.
+    mark: u64,
+    retry: Retry,
+}
+
+impl Repeated {
+    fn is_due(&mut self, mark: u64, context: &mut Context<'_>) -> bool {
+        if std::mem::replace(&mut self.mark, mark) != mark {
+            self.retry.reset();
+        }
+        self.retry.fire(context.tuning().input_retry, context)
+    }
+}
+
+/// The one way in which a world reaches another, wherever that is.
+fn post((node, world): (NodeId, WorldId), mail: Mail, context: &mut Context<'_>) {
+    if node == context.config().node {
+        let event = ReplicatorEvent::Local(world, ToReplicator::Outside(mail));
+        return context.effects.push(Effect::Replicator(event));
+    }
+    let body = crate::peers::message::Body::World(world, Message::Outside(mail));
+    context.host.peers.send(node, body, context.effects);
+}
+
+fn mail_of(input: OutsideInput) -> Mail {
+    Mail::Input(Box::new(Input::from(input).into()))
+}
+
+impl Courier {
+    pub(crate) fn on_mail(
+        &mut self,
+        from: NodeId,
+        mail: Mail,
+        (group, delivery): (&Group, &Delivery),
+        context: &mut Context<'_>,
+    ) {
+        let proposal = match mail {
+            Mail::Input(proposal) => *proposal,
+            Mail::Redirect(world, primary) => {
+                if let Some(traffic) = &mut self.traffic {
+                    (traffic.channels.values_mut())
+                        .for_each(|it| it.on_redirect((from, world), primary));
+                    traffic.seen = None;
+                }
+                return;
+            }
+        };
+        let (Input::Outside(input), true) =
+            (&proposal.input, proposal.write_intact(&mut Vec::new()))
+        else {
+            return;
+        };
+        match &**input {
+            OutsideInput::Parcel(parcel) if !group.is_primary() => {
+                reached("node: a parcel comes to a replica");
+                post(
+                    (from, parcel.from.id),
+                    Mail::Redirect(context.world, group.primary()),
+                    context,
+                );
+            }
+            OutsideInput::Parcel(parcel) => {
+                let (progress, now) = (delivery.progress(), context.now());
+                let is_stranger = !progress.outside.accepts(&parcel.from);
+                // Any tenant may send to any world, so refusing must take little of its time or its log.
+                if is_stranger && !self.strangers.fire(STRANGER_INTERVAL, context) {
+                    return;
+                }
+                let traffic = self.traffic.get_or_insert_default();
+                if traffic.on_parcel(from, parcel, progress, now) {
+                    let emptied = is_stranger
+                        .then(|| Input::from(OutsideInput::Parcel(parcel.emptied())).into());
+                    traffic.parcels.push(emptied.unwrap_or(proposal));
+                }
+            }
+            OutsideInput::Receipt(receipt) => {
+                if let Some(traffic) = &mut self.traffic
+                    && let Some(channel) = traffic.channels.get_mut(&receipt.from.name)
+                {
+                    channel.on_receipt(receipt, &proposal);
+                    traffic.seen = None;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// An HTTP call may have been answered.
+    pub(crate) fn on_wake(&mut self) {
+        self.traffic.iter_mut().for_each(|it| it.seen = None);
+    }
+
+    /// Whether the world has something to deliver, or a sender has yet to be told of its messages.
+    pub(crate) fn is_busy(&self, progress: &Progress) -> bool {
+        let is_at_work = |it: &Traffic| progress.has_outbox() || !it.owed.is_empty();
+        !progress.is_paused && self.traffic.as_deref().is_some_and(is_at_work)
+    }
+
+    /// While the world `is_behind`, it is given no more parcels.
+    #[inline]
+    pub(crate) fn advance(
+        &mut self,
+        (group, delivery): (&Group, &Delivery),
+        is_behind: bool,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
+        let progress = delivery.progress();
+        if !group.is_primary() || !delivery.is_running() || progress.checks.is_disputed {
+            self.traffic = None;
+            return;
+        }
+        if self.prepared != Some(group.epoch())
+            && Features::at(progress.revision).reaches_outside
+            && progress.index >= group.commit()
+        {
+            self.prepare(group.epoch(), progress, intake, context);
+        }
+        if self.traffic.is_some() || progress.has_outbox() {
+            let traffic = self.traffic.get_or_insert_default();
+            if !is_behind {
+                intake.add(std::mem::take(&mut traffic.parcels), Vec::new());
+            }
+            traffic.advance(progress, intake, context);
+            self.traffic.take_if(|it| it.is_idle());
+        }
+    }
+
+    /// Tells a world from before revision 6 who it is, and seals again what a rotation would make unreadable.
+    #[cold]
+    fn prepare(
+        &mut self,
+        epoch: Epoch,
+        progress: &Progress,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
+        let (outside, auth) = (&progress.outside, &context.config().auth);
+        let is_nameless = outside.address.name.is_empty() && context.world != WorldId::DIRECTORY;
+        let reseal = |name: &String| {
+            let (world, old) = (&outside.address.name, outside.sealed_secret(name)?.clone());
+            let (value, _) = auth
+                .open_secret(world, name, &old)
+                .filter(|it| it.1 == Seal::Dated)?;
+            let new = auth.seal_secret(world, name, &value).into();
+            Some(Input::from(OutsideInput::Reseal {
+                name: name.clone(),
+                old,
+                new,
+            }))
+        };
+        let mut inputs = Vec::from_iter(outside.secret_names().filter_map(reseal));
+        if !is_nameless && inputs.is_empty() {
+            self.prepared = Some(epoch);
+        } else if self.preparation.fire(context.tuning().input_retry, context) {
+            inputs.extend(identification(context).filter(|_| is_nameless));
+            intake.add(inputs.into_iter().map(Into::into).collect(), Vec::new());
+        }
+    }
+}
+
+impl Traffic {
+    fn is_idle(&self) -> bool {
+        self.channels.is_empty()
+            && self.calls.is_idle()
+            && self.owed.is_empty()
+            && self.parcels.is_empty()
+    }
+
+    /// Returns whether the parcel is to be logged.
+    fn on_parcel(
+        &mut self,
+        from: NodeId,
+        parcel: &Parcel,
+        progress: &Progress,
+        now: Moment,
+    ) -> bool {
+        let asked = parcel.messages.last().map_or(0, |it| it.number);
+        let has_room = self.owed.len() < MAX_OWED_RECEIPTS && self.parcels.len() < MAX_HELD_PARCELS;
+        if !has_room || !progress.is_published || progress.is_paused {
+            return false;
+        }
+        // A parcel that follows no other is a first attempt or a repeat, whose receipt may have been lost.
+        let earlier = self.owed.get(&parcel.stream);
+        let owed = OwedReceipt {
+            to: (from, parcel.from.id),
+            told: earlier
+                .filter(|_| parcel.after > 0)
+                .map_or(parcel.acknowledged, |it| it.told),
+            asked: earlier.map_or(asked, |it| it.asked.max(asked)),
+            asked_at: now,
+        };
+        self.owed.insert(parcel.stream, owed);
+        self.seen = None;
+        let taken = progress.outside.inboxes.outcomes(parcel.stream);
+        taken.is_none_or(|it| it.last < asked)
+    }
+
+    /// A busy world has thousands of turns a second, in most of which nothing here has changed.
+    fn advance(&mut self, progress: &Progress, intake: &mut Intake, context: &mut Context<'_>) {
+        let (latest, agreed) = (&progress.outside, progress.checks.agreed);
+        let is_same = self
+            .seen
+            .as_ref()
+            .is_some_and(|it| Arc::ptr_eq(&it.0, latest) && it.1 == agreed);
+        if !is_same || self.alarm.is_some_and(|it| it <= context.now()) {
+            let others = context.alarm.take();
+            self.answer_senders(progress, context);
+            self.send(progress, intake, context);
+            self.alarm = std::mem::replace(&mut context.alarm, others);
+            self.seen = (!progress.is_paused).then(|| (latest.clone(), agreed));
+        }
+        if self.alarm.is_some_and(|it| context.has_come(it)) {
+            context.again();
+        }
+    }
+
+    fn answer_senders(&mut self, progress: &Progress, context: &mut Context<'_>) {
+        let agreed = progress
+            .checks
+            .agreed_outside
+            .as_ref()
+            .zip(progress.checks.agreed);
+        self.owed.retain(|&stream, owed| {
+            let receipt = agreed.and_then(|(state, position)| state.receipt(stream, position));
+            if let Some(receipt) = receipt.filter(|it| it.outcomes.last > owed.told) {
+                owed.told = receipt.outcomes.last;
+                post(owed.to, mail_of(OutsideInput::Receipt(receipt)), context);
+            }
+            owed.told < owed.asked
+                && !context.has_come(owed.asked_at + context.tuning().request_timeout)
+        });
+    }
+
+    fn send(&mut self, progress: &Progress, intake: &mut Intake, context: &mut Context<'_>) {
+        let latest = &*progress.outside;
+        if latest.is_held || progress.is_paused || !progress.is_published {
+            (self.channels, self.calls) = Default::default();
+            return;
+        }
+        let agreed = progress.checks.agreed_outside.as_ref();
+        let mut pass = Pass {
+            latest,
+            position: progress.position,
+            agreed_through: agreed.map_or(0, |it| it.outbox.last_number()),
+            intake,
+            context,
+        };
+        for (destination, _) in latest.outbox.queues() {
+            if !destination.contains('/') && !self.channels.contains_key(destination) {
+                self.channels
+                    .insert(destination.clone(), Channel::default());
+            }
+        }
+        self.channels
+            .retain(|name, channel| channel.advance(name, &mut pass));
+        self.calls.advance(&mut pass);
+    }
+}

@@ -1,0 +1,133 @@
+//! A change feed: every committed change of some tables, in order and unmerged.
+//!
+//! It replays a recording as that grows. So it costs the live world nothing, and a failover is no more to
+//! it than a pause.
+
+use anyhow::{Result, ensure};
+use reprise_types::{Position, Table, TableId, TableKind, Timestamp};
+use reprise_world::{Output, World};
+use serde_json::{Value as Json, json};
+
+use crate::history_event::change_json;
+use crate::replay_cursor::ReplayCursor;
+use crate::{Past, Point};
+
+/// See the [module](self).
+pub struct Feed<'a> {
+    past: &'a Past,
+    cursor: ReplayCursor<'a>,
+    /// The names of the tables that are wanted. With none, all are.
+    tables: Vec<String>,
+    /// What the reader already has. Without this, it is first given the tables whole.
+    after: Option<Position>,
+}
+
+/// What one input did to the wanted tables. A reader that has stored all of it resumes from its position.
+pub struct Commit<'a> {
+    /// Where the world stood afterwards.
+    pub position: Position,
+    /// Its time there.
+    pub time: Timestamp,
+    /// Each is `{"table", "key", "before", "after", "op"}`. The `op` `reset` empties a table, and is followed
+    /// by its rows. It comes at the start, and after a publish, which may have converted any row.
+    pub changes: Box<dyn Iterator<Item = Json> + 'a>,
+}
+
+impl Past {
+    /// A feed that goes on from a position, or else begins with the tables as the latest snapshot has them.
+    pub fn feed(&self, tables: Vec<String>, after: Option<Position>) -> Result<Feed<'_>> {
+        let origin = self.origin_before(after.map_or(Point::End, Point::Position))?;
+        let cursor = self.play(&origin, Point::End)?;
+        Ok(Feed {
+            past: self,
+            cursor,
+            tables,
+            after,
+        })
+    }
+}
+
+impl Feed<'_> {
+    /// Shows `visit` all that the recording has gained since the last call.
+    pub fn catch_up(&mut self, mut visit: impl FnMut(Commit<'_>) -> Result<()>) -> Result<()> {
+        if self.after.is_none() {
+            visit(self.reset(&self.cursor.world))?;
+        }
+        let after = *self.after.get_or_insert(self.cursor.world.position());
+        self.cursor.read_on(&*self.past.recording)?;
+
+        let mut output = Output::default();
+        while self.cursor.run_next(Point::End, &mut output)? {
+            let world = &self.cursor.world;
+            match (world.position() > after, output.published) {
+                (false, _) => {}
+                (true, true) => visit(self.reset(world))?,
+                (true, false) => visit(self.changes(world, &output))?,
+            }
+        }
+        self.cursor.finish()?;
+
+        let world = &self.cursor.world;
+        for name in self.tables.iter().filter(|_| world.is_published()) {
+            let is_there = world
+                .tables()
+                .schema()
+                .tables
+                .iter()
+                .any(|it| it.name == *name && self.wants(it));
+            ensure!(
+                is_there,
+                "at position {} the world has no table `{name}`",
+                world.position()
+            );
+        }
+        Ok(())
+    }
+
+    fn wants(&self, table: &Table) -> bool {
+        table.kind != TableKind::Events
+            && (self.tables.is_empty() || self.tables.contains(&table.name))
+    }
+
+    fn changes<'a>(&'a self, world: &'a World, output: &'a Output) -> Commit<'a> {
+        let changes = output.changes.iter().filter_map(|it| {
+            let table = world.tables().schema().table(it.table);
+            self.wants(table)
+                .then(|| change(table, it.before.as_deref(), it.after.as_deref()))
+        });
+        commit(world, changes)
+    }
+
+    fn reset<'a>(&'a self, world: &'a World) -> Commit<'a> {
+        let tables = (0..).map(TableId).zip(&world.tables().schema().tables);
+        let changes = tables
+            .filter(|it| self.wants(it.1))
+            .flat_map(|(id, table)| {
+                let rows = world
+                    .tables()
+                    .rows(id)
+                    .map(|row| change(table, None, Some(row)));
+                [change(table, None, None)].into_iter().chain(rows)
+            });
+        commit(world, changes)
+    }
+}
+
+fn commit<'a>(world: &World, changes: impl Iterator<Item = Json> + 'a) -> Commit<'a> {
+    Commit {
+        position: world.position(),
+        time: world.time(),
+        changes: Box::new(changes),
+    }
+}
+
+fn change(table: &Table, before: Option<&[u8]>, after: Option<&[u8]>) -> Json {
+    let mut shown = change_json((table, before), (table, after));
+    shown["op"] = json!(match (before, after) {
+        (None, None) => "reset",
+        (None, Some(_)) => "insert",
+        (Some(_), Some(_)) => "update",
+        (Some(_), None) => "delete",
+    });
+    shown
+}

@@ -1,0 +1,185 @@
+//! Makes the HTTP calls that worlds ask for, on a thread of its own that starts with the first.
+//!
+//! It follows no redirect and uses no proxy, so a call reaches only the host that was allowed.
+
+mod addresses;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use reprise_node::{Effect, Fetch, Fetched};
+use reprise_types::outside::{Header, HttpRequest, MAX_BODY_BYTES, Payload, Response};
+use reqwest::header::{HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE};
+use reqwest::{Client, Url};
+use tokio::sync::Semaphore;
+
+use self::addresses::Resolver;
+
+/// How long one attempt may take, from looking up the host to the last byte.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The attempts that a node makes at once, for all its worlds.
+const MAX_ATTEMPTS: usize = 1024;
+/// These decide where a request goes or where it ends, so no module may set them.
+const RESERVED_HEADERS: [&str; 6] = [
+    "host",
+    "content-length",
+    "transfer-encoding",
+    "connection",
+    "upgrade",
+    "te",
+];
+
+struct Fetcher {
+    runtime: tokio::runtime::Runtime,
+    /// For hosts that a pattern allows, and for those that are named in full.
+    clients: [Client; 2],
+    attempts: Semaphore,
+}
+
+static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    Ok(Fetcher {
+        runtime: builder
+            .worker_threads(1)
+            .thread_name("fetch")
+            .enable_all()
+            .build()?,
+        clients: [
+            client(false, ATTEMPT_TIMEOUT)?,
+            client(true, ATTEMPT_TIMEOUT)?,
+        ],
+        attempts: Semaphore::new(MAX_ATTEMPTS),
+    })
+});
+
+/// Returns at once. `done` is given the effect that hands the result over.
+pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
+    let fetcher = match &*FETCHER {
+        Ok(fetcher) => fetcher,
+        Err(error) => return done(fetch.promise.keep(Fetched::Failed(format!("{error:#}")))),
+    };
+    fetcher.runtime.spawn(async move {
+        let _turn = fetcher.attempts.acquire().await;
+        let client = &fetcher.clients[usize::from(fetch.is_named)];
+        let fetched = attempt(
+            client,
+            &fetch.request,
+            &fetch.secrets,
+            &fetch.idempotency_key,
+        )
+        .await;
+        done(fetch.promise.keep(fetched));
+    });
+}
+
+fn client(allows_private: bool, timeout: Duration) -> reqwest::Result<Client> {
+    Client::builder()
+        .tls_backend_preconfigured(rustls::ClientConfig::clone(
+            &reprise_tls::Trust::default().for_sockets(),
+        ))
+        .dns_resolver(Arc::new(Resolver { allows_private }))
+        .redirect(reqwest::redirect::Policy::none())
+        .no_proxy()
+        .user_agent(concat!("reprise/", env!("CARGO_PKG_VERSION")))
+        .timeout(timeout)
+        .build()
+}
+
+async fn attempt(client: &Client, call: &HttpRequest, secrets: &[String], key: &str) -> Fetched {
+    let request = match build(call, secrets, key) {
+        Ok(request) => request,
+        Err(problem) => return Fetched::Invalid(format!("{problem:#}")),
+    };
+    // The URL may have a secret in its query.
+    let failed = |error: reqwest::Error| {
+        Fetched::Failed(format!("{:#}", anyhow::Error::new(error.without_url())))
+    };
+    exchange(client, request, secrets)
+        .await
+        .unwrap_or_else(failed)
+}
+
+fn build(call: &HttpRequest, secrets: &[String], key: &str) -> anyhow::Result<reqwest::Request> {
+    let (mut url, mut headers) = (Url::parse(&call.url)?, HeaderMap::new());
+    let mut add = |name: &str, value: &str| {
+        let name = HeaderName::try_from(name)?;
+        anyhow::ensure!(
+            !RESERVED_HEADERS.contains(&name.as_str()),
+            "a module may not set the header `{name}`"
+        );
+        anyhow::Ok(headers.try_append(name, HeaderValue::try_from(value)?)?)
+    };
+    for header in &call.headers {
+        add(&header.name, &header.value)?;
+    }
+    for (place, secret) in call.secrets.iter().zip(secrets) {
+        let value = format!("{}{secret}", place.prefix);
+        match place.is_query {
+            true => _ = url.query_pairs_mut().append_pair(&place.name, &value),
+            false => _ = add(&place.name, &value)?,
+        }
+    }
+    headers.entry("idempotency-key").or_insert(key.try_into()?);
+
+    let mut request = reqwest::Request::new(call.method.parse()?, url);
+    *request.headers_mut() = headers;
+    *request.body_mut() = Some(call.body.clone().into());
+    Ok(request)
+}
+
+async fn exchange(
+    client: &Client,
+    request: reqwest::Request,
+    secrets: &[String],
+) -> reqwest::Result<Fetched> {
+    let mut response = client.execute(request).await?;
+    let status = response.status().as_u16();
+    let headers = response.headers().iter().filter(|it| it.0 != SET_COOKIE);
+    let headers = Vec::from_iter(headers.map(|(name, value)| Header {
+        name: name.to_string(),
+        value: String::from_utf8_lossy(&redacted(value.as_bytes().into(), secrets)).into_owned(),
+    }));
+    let retry_after = response
+        .headers()
+        .get(RETRY_AFTER)
+        .and_then(|it| it.to_str().ok()?.parse().ok());
+
+    let (mut body, head_bytes) = (
+        Vec::new(),
+        headers
+            .iter()
+            .map(|it| it.name.len() + it.value.len())
+            .sum::<usize>(),
+    );
+    while head_bytes + body.len() <= MAX_BODY_BYTES {
+        let Some(chunk) = response.chunk().await? else {
+            let payload = Payload {
+                headers,
+                body: redacted(body, secrets).into(),
+            };
+            return Ok(Fetched::Answered(
+                Response { status, payload },
+                retry_after.map(Duration::from_secs),
+            ));
+        };
+        body.extend_from_slice(&chunk);
+    }
+    Ok(Fetched::Hopeless(format!(
+        "the service answered {status}, with more than {MAX_BODY_BYTES} bytes"
+    )))
+}
+
+/// A response goes into the log, and some services quote the key that they refuse.
+fn redacted(mut text: Vec<u8>, secrets: &[String]) -> Vec<u8> {
+    let in_query = secrets
+        .iter()
+        .map(|it| form_urlencoded::byte_serialize(it.as_bytes()).collect::<String>());
+    for secret in secrets.iter().cloned().chain(in_query) {
+        for start in Vec::from_iter(memchr::memmem::find_iter(&text, &secret)) {
+            text[start..start + secret.len()].fill(b'*');
+        }
+    }
+    text
+}

@@ -1,0 +1,110 @@
+//! Each test calls only a server that it has started on loopback.
+
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+
+use super::*;
+
+/// Calls a server that sends `answer` and then waits. Also returns the head of the request.
+async fn ask(
+    call: impl FnOnce(&str) -> HttpRequest,
+    answer: String,
+    timeout: Duration,
+) -> (Fetched, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let call = call(&format!(
+        "http://{}/pay?n=1",
+        listener.local_addr().unwrap()
+    ));
+    let (sender, heads) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        let (mut stream, mut head) = (
+            BufReader::new(listener.accept().await.unwrap().0),
+            String::new(),
+        );
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        _ = sender.send(head);
+        _ = stream.write_all(answer.as_bytes()).await;
+        _ = stream.read_to_end(&mut Vec::new()).await;
+    });
+    let secrets = ["top secret".to_owned(), "top secret".to_owned()];
+    let fetched = attempt(&client(true, timeout).unwrap(), &call, &secrets, "key-1").await;
+    (fetched, heads.try_recv().unwrap_or_default())
+}
+
+fn answer(head: &str, body: &str) -> String {
+    format!(
+        "HTTP/1.1 {head}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+#[tokio::test]
+async fn secrets_are_filled_in_on_the_way_out_and_blanked_on_the_way_back() {
+    let call = |url: &str| {
+        HttpRequest::get(url)
+            .secret_header("authorization", "Bearer ", "pay")
+            .secret_query("key", "pay")
+    };
+    let echo = answer("401 No", "top secret, top+secret");
+
+    let (Fetched::Answered(response, None), head) = ask(call, echo, ATTEMPT_TIMEOUT).await else {
+        panic!()
+    };
+
+    assert!(head.starts_with("GET /pay?n=1&key=top+secret "), "{head}");
+    assert!(
+        head.contains("authorization: Bearer top secret\r\n")
+            && head.contains("idempotency-key: key-1\r\n")
+    );
+    assert_eq!(
+        (response.status, &response.payload.body[..]),
+        (401, &b"**********, **********"[..])
+    );
+}
+
+#[tokio::test]
+async fn a_redirect_is_an_answer_and_is_not_followed() {
+    let (fetched, _) = ask(
+        HttpRequest::get,
+        answer("302 Found\r\nlocation: /other", ""),
+        ATTEMPT_TIMEOUT,
+    )
+    .await;
+
+    assert!(matches!(fetched, Fetched::Answered(it, _) if it.status == 302));
+}
+
+#[tokio::test]
+async fn too_long_an_answer_is_not_asked_for_again() {
+    let long = answer("200 OK", &"x".repeat(MAX_BODY_BYTES + 1));
+
+    assert!(matches!(
+        ask(HttpRequest::get, long, ATTEMPT_TIMEOUT).await.0,
+        Fetched::Hopeless(_)
+    ));
+}
+
+#[tokio::test]
+async fn a_host_that_hangs_fails_the_attempt_without_showing_its_query() {
+    let call = |url: &str| HttpRequest::get(url).secret_query("key", "pay");
+
+    let (fetched, _) = ask(call, String::new(), Duration::from_millis(100)).await;
+
+    assert!(
+        matches!(&fetched, Fetched::Failed(it) if it.contains("timed out") && !it.contains("secret")),
+        "{fetched:?}"
+    );
+}
+
+#[test]
+fn a_module_cannot_smuggle_a_header_or_choose_another_host() {
+    let call = || HttpRequest::get("http://pay.example/");
+    for bad in [
+        call().header("note", "a\r\nhost: b"),
+        call().header("Host", "b"),
+        HttpRequest::new("GET /x", "http://pay.example/"),
+    ] {
+        assert!(build(&bad, &[], "key").is_err(), "{bad:?}");
+    }
+}

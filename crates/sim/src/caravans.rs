@@ -1,0 +1,306 @@
+//! Three worlds that pass crates to each other and call an HTTP service, through whatever else a run does.
+//!
+//! They run `tests/modules/caravan` on its timers. The checks read only its tables, as the committed logs
+//! have them: a crate is never in two worlds, and once all is quiet every crate is in one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use reprise_node::{
+    Effect, Fetch, Fetched, GatewayEvent, GatewayId, OutsideRequest, Publication, Request,
+    RequestKind,
+};
+use reprise_types::outside::{Order, Response};
+use reprise_types::probe::reached;
+use reprise_types::{Data, NodeId, RequestId, Revision};
+use reprise_world::World;
+use serde_json::json;
+
+use crate::checks::{Checked, Promise, Realm, require};
+use crate::cluster::{Internal, Mail};
+use crate::settings::ADMIN_TOKEN;
+use crate::simulation::{Event, Simulation};
+use crate::workloads::modules;
+
+pub(crate) const NAMES: [&str; 3] = ["caravan-1", "caravan-2", "caravan-3"];
+/// The one host that the simulated nodes allow.
+pub(crate) const SHOP: &str = "https://shop.test";
+/// The trader reads no answer. It looks at the logs, and asks again.
+pub(crate) const TRADER: RequestId = RequestId(1 << 44);
+const CRATES: u64 = 20;
+const SECRET: &str = "the shop's key";
+const PAUSE: Duration = Duration::from_millis(100);
+/// A module is large, so it is sent again only at every so many turns.
+const TURNS_PER_PUBLISH: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct Caravans {
+    turns: u32,
+    /// What the shop has been sent, and under which key.
+    orders: BTreeMap<String, String>,
+    /// Whether an operator has deleted one of them, so that its crates are gone.
+    pub(crate) has_lost_one: bool,
+}
+
+fn rows<T: Data>(world: &World, table: &str) -> Vec<T> {
+    let table = world.tables().schema().table_id(table).into_iter();
+    let rows = table.flat_map(|it| world.tables().rows(it));
+    rows.map(|it| T::from_packed(it).expect("the row is of that table"))
+        .collect()
+}
+
+fn is_stocked(world: &World) -> bool {
+    rows::<(String, u64, u64)>(world, "route")
+        .iter()
+        .any(|it| it.0 == "(stocked)")
+}
+
+fn is_busy(world: &World) -> bool {
+    world.next_timer().is_some() || world.outside().outbox.waiting() > 0
+}
+
+impl Simulation {
+    pub(crate) fn begin_trade(&mut self, delay: Duration) {
+        self.settings.make_room_for(modules::named("caravan").len());
+        self.caravans = Some(Caravans::default());
+        self.agenda.after(delay, Event::Trade);
+    }
+
+    pub(crate) fn caravan(&self, name: &str) -> Option<(Realm, &World)> {
+        let realm = self
+            .checker
+            .histories
+            .iter()
+            .position(|it| it.name == name)?;
+        Some((realm, self.checker.histories[realm].world()))
+    }
+
+    fn caravan_worlds(&self) -> impl Iterator<Item = (Realm, &World)> {
+        NAMES
+            .iter()
+            .filter_map(|it| self.caravan(it))
+            .filter(|it| !self.is_deleted(it.0))
+    }
+
+    /// An accepted loss takes one world back alone, which may lose or double what had crossed.
+    fn has_trade_been_forfeited(&self) -> bool {
+        let mut worlds = self
+            .checker
+            .worlds()
+            .filter(|it| it.1 == 0 || NAMES.contains(&&*self.checker.histories[it.1].name));
+        worlds.any(|it| self.checker.ledger.is_forfeit(it.0))
+    }
+
+    /// Takes each world a step nearer to trading.
+    pub(crate) fn trade(&mut self) -> Checked {
+        self.agenda.after(PAUSE, Event::Trade);
+        if self.has_trade_been_forfeited()
+            || self.checker.histories[0].revision() < Revision::NEWEST
+        {
+            return Ok(());
+        }
+        let caravans = self.caravans.as_mut().expect("trade has begun");
+        let may_publish = caravans.turns.is_multiple_of(TURNS_PER_PUBLISH);
+        caravans.turns += 1;
+        for (place, name) in NAMES.into_iter().enumerate() {
+            if let Some(kind) = self
+                .next_request(place, may_publish)
+                .filter(|_| !self.is_calm())
+            {
+                let (world, token) = (name.into(), Some(ADMIN_TOKEN.into()));
+                let request = Box::new(Request {
+                    nonce: None,
+                    address: None,
+                    world,
+                    token,
+                    kind,
+                });
+                let node = self.settings.any_node(&mut self.dice);
+                self.deliver(
+                    node,
+                    Mail::Gateway(
+                        GatewayId(0),
+                        GatewayEvent::Request {
+                            id: TRADER,
+                            request,
+                        },
+                    ),
+                );
+            }
+        }
+        self.count_crates().map(drop)
+    }
+
+    fn next_request(&self, place: usize, may_publish: bool) -> Option<RequestKind> {
+        let order = |it| RequestKind::Outside {
+            request: OutsideRequest::Order(it),
+            key: None,
+        };
+        let call = |reducer: &str, arguments: serde_json::Value| RequestKind::Call {
+            reducer: reducer.into(),
+            arguments: arguments.to_string().into(),
+            key: None,
+        };
+        let Some((_, world)) = self.caravan(NAMES[place]).filter(|it| it.1.is_published()) else {
+            let module = modules::named("caravan");
+            return may_publish.then(|| {
+                RequestKind::Publish(Publication {
+                    module,
+                    ..Publication::default()
+                })
+            });
+        };
+        let outside = world.outside();
+        if outside.secret_names().next().is_none() {
+            return Some(order(Order::Secret("shop".into(), Some(SECRET.into()))));
+        }
+        if !is_stocked(world) {
+            return Some(call(
+                "stock",
+                json!({"first": place as u64 * CRATES, "count": CRATES}),
+            ));
+        }
+        if outside.outbox.last_number() == 0 && !is_busy(world) {
+            let peers = [&NAMES[..], &NAMES, &["nowhere", SHOP, "https://other.test"]].concat();
+            let are_all_ready =
+                self.caravan_worlds().filter(|it| is_stocked(it.1)).count() == NAMES.len();
+            return are_all_ready.then(|| {
+                call(
+                    "start",
+                    json!({"peers": peers, "every_ms": 30, "left": 200}),
+                )
+            });
+        }
+        // This comes last, so that some messages meet a refusal which a repeat of them would not.
+        outside
+            .accepted()
+            .next()
+            .is_none()
+            .then(|| order(Order::Accept("caravan-*".into(), true)))
+    }
+
+    /// Plays the shop, which is slow and often fails, before or after it has taken the order.
+    pub(crate) fn fetch(&mut self, node: NodeId, fetch: Fetch) -> Checked {
+        let (order, key) = (
+            String::from_utf8_lossy(&fetch.request.body).into_owned(),
+            fetch.idempotency_key,
+        );
+        let is_committed = order.split_once(' ').is_some_and(|(name, position)| {
+            self.caravan(name)
+                .is_some_and(|it| position.parse().is_ok_and(|at| it.1.position().0 >= at))
+        });
+        require!(
+            Promise::Messages,
+            is_committed || self.has_trade_been_forfeited(),
+            "`{order}` leaves before its commit"
+        );
+        require!(
+            Promise::Messages,
+            fetch.request.url == SHOP && fetch.secrets == [SECRET],
+            "`{order}` goes astray"
+        );
+
+        let orders = &mut self
+            .caravans
+            .as_mut()
+            .expect("only they call the shop")
+            .orders;
+        let is_one_to_one = orders.iter().all(|it| (*it.0 == order) == (*it.1 == key));
+        require!(
+            Promise::Messages,
+            is_one_to_one,
+            "`{order}` has two keys, or shares {key} with another"
+        );
+        if orders.insert(order, key).is_some() {
+            reached("sim: the shop is sent an order again");
+        }
+        let fetched = match self.dice.within(0..8) {
+            0 => Fetched::Failed("the connection was reset".into()),
+            1 => Fetched::Answered(Response::new(503, ""), None),
+            _ => Fetched::Answered(Response::new(200, "sold"), None),
+        };
+        if let Effect::Replicator(event) = fetch.promise.keep(fetched) {
+            let time = self.now() + self.dice.millis(1..=300);
+            self.schedule(node, time, Internal::Mail(Mail::Replicator(event)));
+        }
+        Ok(())
+    }
+
+    /// Returns the crates that are in some world, each of which must be in only one.
+    fn count_crates(&self) -> Checked<BTreeSet<u64>> {
+        let mut found = BTreeSet::new();
+        for (_, world) in self.caravan_worlds() {
+            for id in rows::<u64>(world, "cargo") {
+                require!(
+                    Promise::Messages,
+                    found.insert(id),
+                    "crate {id} is in two worlds"
+                );
+            }
+            for (_, is_wrong, text) in rows::<(u64, bool, String)>(world, "note") {
+                require!(Promise::Messages, !is_wrong, "{text}");
+            }
+        }
+        Ok(found)
+    }
+
+    pub(crate) fn owed_to_caravans(&self) -> Option<String> {
+        self.caravans.as_ref()?;
+        let is_healthy = self.caravan_worlds().all(|it| self.owes_service(it.0));
+        (is_healthy && !self.has_trade_been_forfeited() && !self.storm.has_felled_directory)
+            .then_some(())?;
+        let outside = self.caravan_worlds().find(|it| is_busy(it.1))?.1.outside();
+        Some(format!(
+            "{} still has {:?} in its outbox",
+            outside.address.name,
+            Vec::from_iter(outside.outbox.queues())
+        ))
+    }
+
+    /// The last check of a run.
+    pub(crate) fn audit_caravans(&self) -> Checked {
+        let is_settled =
+            !self.has_trade_been_forfeited() && self.caravan_worlds().all(|it| !is_busy(it.1));
+        let Some(caravans) = self.caravans.as_ref().filter(|_| is_settled) else {
+            return Ok(());
+        };
+        let (mut found, mut stocked, mut is_whole) =
+            (self.count_crates()?, 0, !caravans.has_lost_one);
+        for (realm, world) in self.caravan_worlds() {
+            stocked += CRATES * u64::from(is_stocked(world));
+            // After an accepted loss, even of nothing, a world cannot be sure what it had sent.
+            found.extend(
+                rows::<u64>(world, "doubt")
+                    .into_iter()
+                    .filter(|_| world.era() > 0),
+            );
+            // A world that has no room for a crate that comes back keeps the outcome for its operator.
+            is_whole &= world.outside().outbox.failed_count() == 0
+                || !self.checker.histories[realm].has_been_capped;
+        }
+        let found = found.len() as u64;
+        require!(
+            Promise::Messages,
+            found == stocked || !is_whole,
+            "{found} of {stocked} crates are left"
+        );
+
+        let notes = Vec::from_iter(
+            self.caravan_worlds()
+                .flat_map(|it| rows::<(u64, bool, String)>(it.1, "note")),
+        );
+        for order in caravans.orders.keys().filter(|_| is_whole) {
+            let answers = notes
+                .iter()
+                .filter(|it| it.2.starts_with(&format!("{order}: ")))
+                .count();
+            require!(
+                Promise::Messages,
+                answers == 1,
+                "`{order}` has {answers} outcomes"
+            );
+            reached("sim: crates and orders are counted across worlds");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! Messages between worlds that are on different nodes, while those fail and the worlds move.
+
+use reprise_directory as directory;
+use reprise_types::WorldId;
+
+use super::script::ms;
+use crate::caravans::NAMES;
+use crate::checks::Checked;
+use crate::faults::lasting::NEVER;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// Each primary in turn loses its power, and then a node is drained.
+    pub(super) fn crates_cross_failovers_and_moves(&mut self) -> Checked {
+        let worlds = self.open_trade()?;
+        for world in worlds {
+            let [primary, ..] = self.cast(world);
+            self.reboot(primary, ms(300));
+            self.run_for(ms(700))?;
+            self.until_settled()?;
+        }
+        self.drain(self.cast(worlds[0])[0])?;
+        self.finish()
+    }
+
+    /// What is on its way to it ends as unknown, and what is sent later comes back.
+    pub(super) fn receiver_is_deleted(&mut self) -> Checked {
+        let [doomed, ..] = self.open_trade()?;
+        self.caravans
+            .as_mut()
+            .expect("trade has begun")
+            .has_lost_one = true;
+        while directory::world(self.directory(), doomed).is_some() {
+            self.delete_by_name(NAMES[0]);
+            self.run_for(ms(500))?;
+        }
+        self.finish()
+    }
+
+    fn open_trade(&mut self) -> Checked<[WorldId; 3]> {
+        self.gather()?;
+        self.play()?;
+        let calm = std::mem::replace(&mut self.storm.ends, NEVER);
+        self.begin_trade(ms(0));
+        self.until("trade to begin", |it| {
+            NAMES.iter().all(|name| {
+                it.caravan(name)
+                    .is_some_and(|it| it.1.outside().accepted().count() > 0)
+            })
+        })?;
+        self.storm.ends = calm;
+        Ok(NAMES.map(|it| directory::find(self.directory(), it).expect("it trades").id))
+    }
+}

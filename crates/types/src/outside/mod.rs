@@ -1,0 +1,138 @@
+//! What passes between a world and everything beyond it: other worlds, and HTTP services.
+//!
+//! A reducer leaves a [`Request`] in its world's outbox. The primary delivers that after the commit,
+//! and the [`Outcome`] comes back through the log. All of this is stored, so add variants last.
+
+mod convert;
+mod http;
+mod log;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::http::*;
+pub use self::log::*;
+use crate::{Bytes, Data, Field, Malformed, Reader, Type};
+
+/// The most that one request may take, with its value, its type and any HTTP body.
+pub const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// The most that the body of an HTTP response or of a webhook may take.
+pub const MAX_BODY_BYTES: usize = 256 << 10;
+/// The longest name of a world or a host that a request may have.
+pub const MAX_DESTINATION_BYTES: usize = 300;
+
+/// The operations of the `outside` import.
+pub mod operation {
+    /// Gives the world's own name.
+    pub const WORLD_NAME: u32 = 0;
+    /// Gives the name of the world that sent the message, or that an outcome is from.
+    pub const SENDER: u32 = 1;
+    /// Gives the setting whose name is the argument.
+    pub const SETTING: u32 = 2;
+    /// Puts the argument, an encoded [`Request`](super::Request), in the outbox. It gives nothing, or why it cannot.
+    pub const SEND: u32 = 3;
+}
+
+/// What a reducer asks to have sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Where it goes.
+    pub target: Target,
+    /// The sender's reducer that gets the outcome, if any does.
+    pub then: Option<String>,
+    /// The message. For an HTTP call, it is only kept for the `then` reducer.
+    pub value: TypedValue,
+}
+
+/// Where a [`Request`] goes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// To a world of the same cluster.
+    World {
+        /// The world's name.
+        name: String,
+        /// Its message reducer.
+        reducer: String,
+    },
+    /// To an HTTP service.
+    Http(HttpRequest),
+}
+
+impl Target {
+    /// The queue that it waits in: a world's name, or a URL as far as its path.
+    pub fn destination(&self) -> &str {
+        match self {
+            Self::World { name, .. } => name,
+            Self::Http(HttpRequest { url, .. }) => {
+                let path = url.match_indices(['/', '?', '#']).nth(2);
+                &url[..path.map_or(url.len(), |(start, _)| start)]
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Target {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::World { reducer, .. } => write!(out, "{reducer:.64}"),
+            Self::Http(call) => write!(out, "{:.16} {:.200}", call.method, call.url),
+        }
+    }
+}
+
+/// A packed value with its type, so that it can be read by another module than the one that wrote it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TypedValue {
+    pub ty: Type,
+    pub packed: Bytes,
+}
+
+impl TypedValue {
+    /// Packs a value.
+    pub fn of<T: Data>(value: &T) -> Self {
+        let (ty, packed) = (T::ty(), value.to_packed().into());
+        Self { ty, packed }
+    }
+}
+
+/// What became of a message, or with a [`Response`], of an HTTP call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome<T = ()> {
+    /// The receiver's reducer committed, or the service answered, with whatever status.
+    Delivered(T),
+    /// It certainly had no effect and never will, so what it carried may be given back.
+    Refused(String),
+    /// It may or may not have had its effect.
+    Unknown(String),
+}
+
+impl<T: Data> Data for Outcome<T> {
+    fn ty() -> Type {
+        Type::Enum(vec![
+            Field::new("Delivered", T::ty()),
+            Field::new("Refused", Type::String),
+            Field::new("Unknown", Type::String),
+        ])
+    }
+
+    fn pack(&self, out: &mut Vec<u8>) {
+        out.push(match self {
+            Self::Delivered(_) => 0,
+            Self::Refused(_) => 1,
+            Self::Unknown(_) => 2,
+        });
+        match self {
+            Self::Delivered(value) => value.pack(out),
+            Self::Refused(reason) | Self::Unknown(reason) => reason.pack(out),
+        }
+    }
+
+    fn unpack(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        match reader.byte()? {
+            0 => T::unpack(reader).map(Self::Delivered),
+            1 => String::unpack(reader).map(Self::Refused),
+            2 => String::unpack(reader).map(Self::Unknown),
+            _ => Err(Malformed("an enum has no such variant")),
+        }
+    }
+}

@@ -1,0 +1,458 @@
+//! The transactions that the outside causes: messages, outcomes and webhooks. Also how what a
+//! transaction asks for gets into the outbox.
+
+use std::sync::Arc;
+
+use reprise_sandbox::{HostFault, Module};
+use reprise_types::outside::{
+    Address, Message, Order, Outcome, OutsideInput, Parcel, Payload, Receipt, Response, StreamId,
+    Target,
+};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{
+    Answer, Bytes, Data, ErrorCode, Failure, Identity, LogLevel, LogLine, Position, ReducerId,
+    Trigger, wire,
+};
+
+use super::{Game, Live, Rules, never_runs};
+use crate::Output;
+use crate::clock::Clock;
+use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_OUTCOMES_PER_INPUT, MAX_REASON_BYTES};
+use crate::outside::{Correspondent, FailedOutcome, Outgoing, Outside};
+
+type Done = Result<(), HostFault>;
+
+impl Live {
+    /// Readies the next call of a module that can send, and says whether this is one.
+    #[inline(always)]
+    pub(super) fn show_outside(&mut self, outside: &Arc<Outside>) -> bool {
+        let call = self.instance.outside();
+        call.map(|it| it.surroundings = Some(outside.clone()))
+            .is_some()
+    }
+}
+
+impl Game {
+    pub(crate) fn can_reach_outside(&self) -> bool {
+        matches!(&self.rules, Rules::Module(live) if live.instance.can_reach_outside())
+    }
+
+    pub(crate) fn outside_mut(&mut self) -> &mut Outside {
+        Arc::make_mut(&mut self.outside)
+    }
+
+    /// Ends a call of a module that can send. If it has committed, its requests go in the outbox.
+    pub(super) fn collect_requests(&mut self, has_committed: bool, clock: &Clock) {
+        let Rules::Module(live) = &mut self.rules else {
+            return;
+        };
+        let call = live.instance.outside().map(std::mem::take);
+        let requests = call.filter(|_| has_committed);
+        for request in requests.into_iter().flat_map(|it| it.requests) {
+            let destination = request.target.destination();
+            if self.outside.is_held && self.outside.outbox.queue(destination).is_none() {
+                let advice =
+                    format!("nothing goes to {destination} until `reprise outbox release`");
+                self.emitted.logs.push(warning(advice, clock));
+            }
+            let Outside {
+                outbox, address, ..
+            } = self.outside_mut();
+            let stream = *outbox.stream.get_or_insert_with(|| {
+                let hash = Module::hash_of(&wire::encode(&(clock.seed, clock.position, address)));
+                StreamId(*hash.first_chunk().expect("a hash is 32 bytes"))
+            });
+            outbox.push(Outgoing {
+                stream,
+                number: outbox.last_number() + 1,
+                sent_at: clock.time,
+                bound_to: None,
+                request: Arc::new(request),
+            });
+        }
+    }
+
+    /// While no reducer can run these do nothing, and so are repeated.
+    #[cold]
+    pub(crate) fn hear_outside(
+        &mut self,
+        input: &OutsideInput,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        match input {
+            OutsideInput::Identify(address) => self.outside_mut().address = address.clone(),
+            OutsideInput::Reseal { name, old, new } => {
+                if self.outside.sealed_secret(name) == Some(old) {
+                    self.obey(&Order::Secret(name.clone(), Some(new.clone())), clock, out)?;
+                }
+            }
+            _ if self.check_running().is_err() => {}
+            OutsideInput::Bind {
+                name,
+                through,
+                to: Some(to),
+            } => {
+                self.outside_mut().outbox.bind(name, *through, to);
+            }
+            OutsideInput::Bind {
+                name,
+                through,
+                to: None,
+            } => self.turn_back(name, *through, clock, out)?,
+            OutsideInput::Gone(address) => {
+                let unknown =
+                    Outcome::Unknown(format!("`{}` was deleted before it answered", address.name));
+                // No position of the deleted history is consistent with having given up on it.
+                self.settle_bound(
+                    (address, Position(u64::MAX)),
+                    |_| Some(unknown.clone()),
+                    clock,
+                    out,
+                )?;
+            }
+            OutsideInput::Parcel(parcel) => self.take_parcel(parcel, clock, out)?,
+            OutsideInput::Receipt(Receipt {
+                from,
+                position,
+                stream,
+                outcomes,
+            }) => {
+                let outcome =
+                    |it: &Outgoing| outcomes.of(it.number).filter(|_| it.stream == *stream);
+                self.settle_bound((from, *position), outcome, clock, out)?;
+            }
+            OutsideInput::Fetched {
+                destination,
+                number,
+                outcome,
+            } => {
+                if let Some(outgoing) = self.outside.outbox.get(destination, *number).cloned() {
+                    self.settle_request(outgoing, outcome, clock, out)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_parcel(&mut self, parcel: &Parcel, clock: &mut Clock, out: &mut Output) -> Done {
+        let mut inbox = self.outside.inboxes.open(parcel.stream);
+        inbox.outcomes.acknowledge(parcel.acknowledged);
+        let last = inbox.outcomes.last;
+        let has_overtaken = parcel.after > last && !planted("messages-out-of-order");
+        if parcel.to != self.outside.address.nonce || has_overtaken {
+            return Ok(());
+        }
+
+        let (is_accepted, mut received) = (self.outside.accepts(&parcel.from), 0);
+        if !is_accepted && !self.outside_mut().inboxes.admit_stranger(parcel.stream) {
+            return Ok(());
+        }
+        let is_new = |it: &&Message| it.number > last || planted("messages-run-again");
+        for message in parcel.messages.iter().filter(is_new) {
+            if inbox.outcomes.exceptions.len() >= MAX_EXCEPTIONS {
+                break;
+            }
+            let outcome = if Some(message.sent_at) <= inbox.doubtful_through {
+                Outcome::Unknown("it is too old for the receiver to know whether it has run".into())
+            } else if is_accepted && !message.reducer.is_empty() {
+                self.run_message(&parcel.from.name, message, clock, out)?
+            } else {
+                let (own, sender) = (&self.outside.address.name, &parcel.from.name);
+                Outcome::Refused(format!(
+                    "`{own}` takes no messages from `{sender}`; allow them with `reprise messages accept`"
+                ))
+            };
+            received += u64::from(outcome == Outcome::Delivered(()));
+            inbox.outcomes.push(message.number, outcome);
+            inbox.sent_at = message.sent_at;
+            self.outside_mut().totals.received += 1;
+        }
+        if inbox.outcomes.last != last {
+            self.outside_mut().inboxes.put(parcel.stream, inbox);
+            self.depend_on((&parcel.from, parcel.position), (received, 0), clock);
+        }
+        Ok(())
+    }
+
+    fn run_message(
+        &mut self,
+        sender: &str,
+        message: &Message,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Outcome, HostFault> {
+        let schema = self.tables().schema();
+        let call = schema
+            .triggered(&message.reducer, Trigger::Message)
+            .and_then(|id| {
+                let packed = message
+                    .value
+                    .packed_as(&schema.reducer(id).parameters[0].ty);
+                Ok((
+                    id,
+                    packed.map_err(|it| format!("it does not fit `{}`: {it}", message.reducer))?,
+                ))
+            });
+        let result = match call {
+            Ok((id, packed)) => self
+                .run_for(Some(sender), (id, &packed), clock, out)?
+                .map_err(|it| it.message),
+            Err(problem) => Err(problem),
+        };
+        Ok(result.map_or_else(|it| Outcome::Refused(shortened(it)), Outcome::Delivered))
+    }
+
+    fn run_for(
+        &mut self,
+        sender: Option<&str>,
+        (reducer, arguments): (ReducerId, &[u8]),
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Result<(), Failure>, HostFault> {
+        if let Rules::Module(live) = &mut self.rules
+            && let Some(call) = live.instance.outside()
+        {
+            call.sender = sender.map(str::to_owned);
+        }
+        let finished = self.run(reducer, arguments, (Identity::WORLD, None), clock, out)?;
+        Ok(finished.result.map(drop))
+    }
+
+    /// Notes that an input has brought news of another history.
+    fn depend_on(
+        &mut self,
+        (from, position): (&Address, Position),
+        (received, delivered): (u64, u64),
+        clock: &Clock,
+    ) {
+        let (name, heard_at) = (from.name.clone(), clock.time);
+        self.outside_mut().hear(
+            from.nonce,
+            Correspondent {
+                name,
+                position,
+                heard_at,
+                received,
+                delivered,
+            },
+        );
+    }
+
+    /// Settles the unbound requests for a destination that does not exist or is not allowed.
+    fn turn_back(&mut self, name: &str, through: u64, clock: &mut Clock, out: &mut Output) -> Done {
+        let unbound = self
+            .outside
+            .outbox
+            .unbound(name, through)
+            .take(MAX_OUTCOMES_PER_INPUT);
+        for outgoing in Vec::from_iter(unbound.cloned()) {
+            let reason = match outgoing.request.target {
+                Target::World { .. } => format!("there is no world `{name}`"),
+                Target::Http(_) => {
+                    format!("{name} is not allowed; start the nodes with `--allow-http {name}`")
+                }
+            };
+            // The history that wrote a request of another stream went on, and may have sent it.
+            let outcome: Outcome = match Some(outgoing.stream) == self.outside.outbox.stream {
+                true => Outcome::Refused(reason),
+                false => Outcome::Unknown(reason),
+            };
+            self.settle_request(outgoing, &outcome, clock, out)?;
+        }
+        Ok(())
+    }
+
+    /// Settles the first requests of a queue, for as long as they are bound to a history and have outcomes.
+    fn settle_bound(
+        &mut self,
+        (from, position): (&Address, Position),
+        outcome: impl Fn(&Outgoing) -> Option<Outcome>,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        let queue = self
+            .outside
+            .outbox
+            .after(&from.name, 0)
+            .take(MAX_OUTCOMES_PER_INPUT);
+        let bound = queue.take_while(|it| {
+            it.bound_to
+                .as_ref()
+                .is_some_and(|it| it.nonce == from.nonce)
+        });
+        let settled = Vec::from_iter(bound.map_while(|it| Some((outcome(it)?, it.clone()))));
+        if !settled.is_empty() {
+            let delivered = settled
+                .iter()
+                .filter(|it| it.0 == Outcome::Delivered(()))
+                .count();
+            self.depend_on((from, position), (0, delivered as u64), clock);
+        }
+        settled
+            .into_iter()
+            .try_for_each(|(outcome, it)| self.settle_request(it, &outcome, clock, out))
+    }
+
+    fn settle_request<T: Data>(
+        &mut self,
+        outgoing: Outgoing,
+        outcome: &Outcome<T>,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        let Outside { outbox, totals, .. } = self.outside_mut();
+        outbox.remove(&outgoing);
+        let (count, problem) = match outcome {
+            Outcome::Delivered(_) => (&mut totals.delivered, None),
+            Outcome::Refused(reason) => (&mut totals.refused, Some(("was refused", reason))),
+            Outcome::Unknown(reason) => {
+                (&mut totals.unknown, Some(("may not have arrived", reason)))
+            }
+        };
+        *count += 1;
+        if outgoing.request.then.is_some() {
+            return self.run_outcome(outgoing, outcome.to_packed().into(), clock, out);
+        }
+        let destination = outgoing.request.target.destination();
+        let words = problem
+            .map(|(fate, reason)| format!("what was sent to {destination} {fate}: {reason}"));
+        out.logs.extend(words.map(|it| warning(it, clock)));
+        Ok(())
+    }
+
+    /// Runs a request's `then` reducer, and keeps the outcome if that fails.
+    fn run_outcome(
+        &mut self,
+        outgoing: Outgoing,
+        mut outcome: Bytes,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Done {
+        let sender = Some(outgoing.request.target.destination());
+        let error = match self.outcome_call(&outgoing, &outcome) {
+            Ok((id, arguments)) => match self.run_for(sender, (id, &arguments), clock, out)? {
+                Ok(()) => return Ok(()),
+                Err(failure) => failure.message,
+            },
+            Err(problem) => problem,
+        };
+        reached("world: an outcome's reducer failed");
+        if outcome.len() > 2 * MAX_REASON_BYTES && self.outside.outbox.bytes() > MAX_OUTBOX_BYTES {
+            let reason = "the service answered, but the outbox had no room to keep the response";
+            outcome = <Outcome>::Unknown(reason.into()).to_packed().into();
+        }
+        let error = shortened(error);
+        self.outside_mut().outbox.keep_failed(FailedOutcome {
+            outgoing,
+            outcome,
+            error,
+        });
+        Ok(())
+    }
+
+    /// An upgrade may have changed the reducer since the request was made.
+    fn outcome_call(
+        &self,
+        outgoing: &Outgoing,
+        outcome: &[u8],
+    ) -> Result<(ReducerId, Vec<u8>), String> {
+        let (schema, request) = (self.tables().schema(), &outgoing.request);
+        let name = request.then.as_deref().unwrap_or_default();
+        let id = schema.triggered(name, Trigger::Outcome)?;
+        let parameters = &schema.reducer(id).parameters;
+        let is_http = matches!(request.target, Target::Http(_));
+        if is_http != (parameters[1].ty == Outcome::<Response>::ty()) {
+            return Err(format!("`{name}` takes another kind of outcome"));
+        }
+        let value = request.value.packed_as(&parameters[0].ty);
+        let value = value.map_err(|it| format!("the value does not fit `{name}`: {it}"))?;
+        let arguments = [&value[..], outcome].concat();
+        reprise_types::row::check(parameters, &arguments).map_err(|it| it.to_string())?;
+        Ok((id, arguments))
+    }
+
+    #[cold]
+    pub(crate) fn obey(
+        &mut self,
+        order: &Order,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Answer, HostFault> {
+        if matches!(order, Order::RetryFailed(_) | Order::Deliver(..))
+            && let Err(error) = self.check_running()
+        {
+            return Ok(never_runs(error));
+        }
+        match order {
+            Order::Deliver(reducer, id, payload) => {
+                return self.take_webhook(reducer, *id, payload, clock, out);
+            }
+            Order::RetryFailed(numbers) => {
+                for &number in numbers.iter().take(MAX_OUTCOMES_PER_INPUT) {
+                    if let Some(failed) = self.outside_mut().outbox.take_failed(number) {
+                        self.run_outcome(failed.outgoing, failed.outcome, clock, out)?;
+                    }
+                }
+            }
+            Order::DropFailed(numbers) => {
+                numbers
+                    .iter()
+                    .for_each(|&it| _ = self.outside_mut().outbox.take_failed(it));
+            }
+            order => match self.outside.configured(order) {
+                Ok(next) => self.outside = Arc::new(next),
+                Err(problem) => return Ok(never_runs(ErrorCode::TooLarge.because(problem))),
+            },
+        }
+        Ok(ran(Ok(()), clock))
+    }
+
+    /// A delivery whose reducer fails is not remembered, so the provider's retry runs it again.
+    fn take_webhook(
+        &mut self,
+        reducer: &str,
+        id: [u8; 16],
+        payload: &Payload,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Answer, HostFault> {
+        if self.outside.deliveries.has(&id) {
+            return Ok(ran(Ok(()), clock));
+        }
+        let reducer = match self.tables().schema().triggered(reducer, Trigger::Webhook) {
+            Ok(reducer) => reducer,
+            Err(problem) => return Ok(never_runs(ErrorCode::UnknownReducer.because(problem))),
+        };
+        if !self.outside_mut().deliveries.make_room(clock.time) {
+            let problem = "the world remembers as many recent webhooks as it can";
+            return Ok(never_runs(ErrorCode::Overloaded.because(problem)));
+        }
+        let result = self.run_for(None, (reducer, &payload.to_packed()), clock, out)?;
+        if result.is_ok() {
+            self.outside_mut().deliveries.add(clock.time, id);
+            self.outside_mut().totals.webhooks += 1;
+        }
+        Ok(ran(result, clock))
+    }
+}
+
+fn ran(result: Result<(), Failure>, clock: &Clock) -> Answer {
+    let (position, result) = (clock.position, result.map(|()| Bytes::new()));
+    Answer::Ran(reprise_types::Outcome { position, result })
+}
+
+fn shortened(mut reason: String) -> String {
+    reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+    reason
+}
+
+fn warning(message: String, clock: &Clock) -> LogLine {
+    LogLine {
+        position: clock.position,
+        time: clock.time,
+        level: LogLevel::Warn,
+        reducer: "(outbox)".into(),
+        message,
+    }
+}

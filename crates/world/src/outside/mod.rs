@@ -1,0 +1,218 @@
+//! A world's dealings with everything beyond it: its outbox, what it has taken from other worlds, and
+//! its settings. All of it is replicated and hashed, and a copy of it costs a few pointers.
+
+mod hashed_map;
+mod inbox;
+mod outbox;
+mod parcels;
+mod restoring;
+mod webhooks;
+
+use reprise_sandbox::Surroundings;
+use reprise_types::outside::{Address, Order, Webhook};
+use reprise_types::{Bytes, Position, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::hashed_map::HashedMap;
+pub use self::inbox::Inboxes;
+pub use self::outbox::{FailedOutcome, Outbox, Outgoing, Queue};
+use self::webhooks::Deliveries;
+use crate::limits::{MAX_CORRESPONDENTS, MAX_SETTING_BYTES, MAX_SETTINGS};
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outside {
+    /// Who this world is. It is the default until a primary has said.
+    pub address: Address,
+    /// Whether nothing may leave, as after a restore.
+    pub is_held: bool,
+    /// What waits to be sent, or for its outcome.
+    pub outbox: Outbox,
+    /// How far the messages of each sender have been taken.
+    pub inboxes: Inboxes,
+    /// Counts since the world began.
+    pub totals: Totals,
+    accepted: HashedMap<String, ()>,
+    settings: HashedMap<String, String>,
+    secrets: HashedMap<String, Bytes>,
+    webhooks: HashedMap<String, Webhook>,
+    pub(crate) deliveries: Deliveries,
+    /// By the nonces of their histories.
+    correspondents: HashedMap<u64, Correspondent>,
+}
+
+/// How much has passed between a world and the outside.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Totals {
+    pub delivered: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    /// The messages of other worlds that have been run or refused here.
+    pub received: u64,
+    pub webhooks: u64,
+}
+
+/// Another world's history, on which this world's state depends.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Correspondent {
+    /// That world's name.
+    pub name: String,
+    /// This state is consistent with that history only from this position on.
+    pub position: Position,
+    /// When it was last heard from.
+    pub heard_at: Timestamp,
+    /// How many of its messages have committed here.
+    pub received: u64,
+    /// How many of this world's messages are known to have committed there.
+    pub delivered: u64,
+}
+
+impl Outside {
+    /// It is 0 until anything has been set.
+    pub(crate) fn hash(&self) -> u128 {
+        let maps = [
+            self.outbox.hash(),
+            self.inboxes.hash(),
+            self.accepted.hash(),
+            self.settings.hash(),
+            self.secrets.hash(),
+            self.webhooks.hash(),
+            self.deliveries.hash(),
+            self.correspondents.hash(),
+        ];
+        let rest = (&self.address, self.is_held, self.totals);
+        match maps == [0; 8] && rest == (&Address::default(), false, Totals::default()) {
+            true => 0,
+            false => xxh3_128(&wire::encode(&(maps, rest))),
+        }
+    }
+
+    /// Whether everything is still what was hashed.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.outbox.is_sound()
+            && self.inboxes.is_sound()
+            && self.accepted.is_sound()
+            && self.settings.is_sound()
+            && self.secrets.is_sound()
+            && self.webhooks.is_sound()
+            && self.deliveries.is_sound()
+            && self.correspondents.is_sound()
+    }
+
+    /// Rises whenever the world has something new to tell the outside. It is 0 for a world that never had.
+    pub fn news(&self) -> u64 {
+        self.outbox
+            .last_number()
+            .saturating_add(self.totals.received)
+    }
+
+    /// The names and patterns of the worlds that may send messages here.
+    pub fn accepted(&self) -> impl Iterator<Item = &String> {
+        self.accepted.iter().map(|it| it.0)
+    }
+
+    /// Whether messages from this world may run here.
+    pub fn accepts(&self, sender: &Address) -> bool {
+        *sender == self.address
+            || self
+                .accepted()
+                .any(|it| reprise_directory::covers(std::slice::from_ref(it), &sender.name))
+    }
+
+    /// The settings, by name.
+    pub fn settings(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.settings.iter()
+    }
+
+    /// The names of the secrets.
+    pub fn secret_names(&self) -> impl Iterator<Item = &String> {
+        self.secrets.iter().map(|it| it.0)
+    }
+
+    /// A secret, sealed.
+    pub fn sealed_secret(&self, name: &str) -> Option<&Bytes> {
+        self.secrets.get(name)
+    }
+
+    /// The open webhooks, by the names of their reducers.
+    pub fn webhooks(&self) -> impl Iterator<Item = (&String, &Webhook)> {
+        self.webhooks.iter()
+    }
+
+    /// Whether the webhook delivery with this id has run.
+    pub fn has_taken(&self, delivery: &[u8; 16]) -> bool {
+        self.deliveries.has(delivery)
+    }
+
+    /// The histories that this one has heard from, by their nonces.
+    pub fn correspondents(&self) -> impl Iterator<Item = (&u64, &Correspondent)> {
+        self.correspondents.iter()
+    }
+
+    /// One of them.
+    pub fn correspondent(&self, nonce: u64) -> Option<&Correspondent> {
+        self.correspondents.get(&nonce)
+    }
+
+    /// Adds what one input has brought from a history.
+    pub(crate) fn hear(&mut self, nonce: u64, mut news: Correspondent) {
+        if let Some(earlier) = self.correspondent(nonce) {
+            news.position = news.position.max(earlier.position);
+            news.received += earlier.received;
+            news.delivered += earlier.delivered;
+        }
+        self.correspondents.insert(nonce, news);
+        self.correspondents
+            .evict(MAX_CORRESPONDENTS, |it| it.heard_at);
+    }
+
+    /// The state after an order that runs no reducer.
+    pub(crate) fn configured(&self, order: &Order) -> Result<Self, String> {
+        let mut next = self.clone();
+        match order.clone() {
+            Order::Accept(pattern, is_on) => next.accepted.set(pattern, is_on.then_some(())),
+            Order::Setting(name, value) => next.settings.set(name, value),
+            Order::Secret(name, sealed) => {
+                next.secrets
+                    .set(name, sealed.as_deref().map(Bytes::copy_from_slice));
+            }
+            Order::Webhook(reducer, webhook) => next.webhooks.set(reducer, webhook),
+            Order::Hold(is_held) => next.is_held = is_held,
+            Order::RetryFailed(_) | Order::DropFailed(_) | Order::Deliver(..) => {}
+        }
+        let count =
+            next.accepted.len() + next.settings.len() + next.secrets.len() + next.webhooks.len();
+        if count > MAX_SETTINGS {
+            return Err(format!(
+                "a world has at most {MAX_SETTINGS} settings, secrets, senders and webhooks"
+            ));
+        }
+        if wire::Size::of(order).bytes > MAX_SETTING_BYTES {
+            return Err(format!(
+                "a setting or a secret takes at most {MAX_SETTING_BYTES} bytes"
+            ));
+        }
+        Ok(next)
+    }
+}
+
+impl Surroundings for Outside {
+    fn name(&self) -> &str {
+        &self.address.name
+    }
+
+    fn setting(&self, name: &str) -> Option<&str> {
+        self.settings.get(name).map(String::as_str)
+    }
+
+    fn has_secret(&self, name: &str) -> bool {
+        self.secrets.get(name).is_some()
+    }
+
+    fn check_room(&self, destination: &str, count: usize, bytes: usize) -> Result<(), String> {
+        self.outbox
+            .check_room(destination, count as u64, bytes as u64)
+    }
+}

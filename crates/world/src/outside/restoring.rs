@@ -1,0 +1,127 @@
+//! Carrying a world's dealings with the outside into a restored world, whose outbox is then held.
+
+use reprise_types::input::Restoration;
+use reprise_types::outside::{Address, Order, StreamId};
+use reprise_types::{Bytes, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+
+use super::inbox::Inbox;
+use super::webhooks::DeliveryId;
+use super::{FailedOutcome, Outgoing, Outside};
+use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_REASON_BYTES};
+
+/// One piece of the state. These are in logs, so add variants last.
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Order(Order),
+    Outgoing(Outgoing),
+    Failed(FailedOutcome),
+    Inbox(StreamId, Inbox),
+    Forgotten(Timestamp),
+    Delivery(Timestamp, DeliveryId),
+}
+
+impl Outside {
+    /// The steps that give a new world all this. A request keeps its stream and number, and so its key.
+    pub(crate) fn restoration(&self, step_bytes: usize) -> Vec<Restoration> {
+        let accepted = self.accepted().map(|it| Order::Accept(it.clone(), true));
+        let settings = self
+            .settings()
+            .map(|it| Order::Setting(it.0.clone(), Some(it.1.clone())));
+        let secrets = self
+            .secrets
+            .iter()
+            .map(|it| Order::Secret(it.0.clone(), Some(it.1.clone())));
+        let webhooks = self
+            .webhooks()
+            .map(|it| Order::Webhook(it.0.clone(), Some(it.1.clone())));
+        let pieces = (accepted
+            .chain(settings)
+            .chain(secrets)
+            .chain(webhooks)
+            .map(Piece::Order))
+        .chain(
+            self.outbox
+                .entries
+                .iter()
+                .map(|it| Piece::Outgoing(it.1.clone())),
+        )
+        .chain(self.outbox.failed().cloned().map(Piece::Failed))
+        .chain(
+            self.inboxes
+                .by_stream
+                .iter()
+                .map(|it| Piece::Inbox(*it.0, it.1.clone())),
+        )
+        .chain(self.inboxes.forgotten_through.map(Piece::Forgotten))
+        .chain(
+            self.deliveries
+                .by_time
+                .iter()
+                .map(|(it, ())| Piece::Delivery(it.0, it.1)),
+        );
+        let pieces = Vec::from_iter(pieces.map(|it| wire::encode(&it)));
+        let steps = crate::game::in_steps(pieces.iter().map(Vec::as_slice), step_bytes);
+        steps.map(Restoration::Outside).collect()
+    }
+
+    /// Takes one of those steps. It is its sender's word, so it is held to the usual bounds.
+    pub(crate) fn put_back(&mut self, pieces: &[Bytes]) -> Result<(), String> {
+        for piece in pieces {
+            match wire::decode(piece).map_err(|it| it.to_string())? {
+                Piece::Order(order) => *self = self.configured(&order)?,
+                Piece::Outgoing(outgoing) => {
+                    self.check(&outgoing)?;
+                    let queue = self.outbox.queue(outgoing.request.target.destination());
+                    if queue.is_none_or(|it| it.last < outgoing.number) {
+                        self.outbox.push(outgoing);
+                    }
+                }
+                Piece::Failed(failed) => {
+                    self.check(&failed.outgoing)?;
+                    self.outbox.keep_failed(failed);
+                }
+                Piece::Inbox(..) if piece.len() > 2 * MAX_EXCEPTIONS * MAX_REASON_BYTES => {
+                    return Err("an inbox is larger than any world's".into());
+                }
+                Piece::Inbox(stream, inbox) => {
+                    self.totals.received += 1;
+                    self.inboxes.put(stream, inbox);
+                }
+                Piece::Forgotten(time) => self.inboxes.forgotten_through = Some(time),
+                Piece::Delivery(time, id) => self.deliveries.add(time, id),
+            }
+        }
+        Ok(())
+    }
+
+    fn check(&self, outgoing: &Outgoing) -> Result<(), String> {
+        if self.outbox.bytes() > 2 * MAX_OUTBOX_BYTES || !(1..1 << 62).contains(&outgoing.number) {
+            return Err("the outbox is larger than any world's".into());
+        }
+        outgoing.request.value.check()
+    }
+
+    /// Binds the requests for one history to the one that is restored from it.
+    pub(crate) fn rebind(&mut self, old_nonce: u64, new: &Address) {
+        let is_bound =
+            |it: &&Outgoing| it.bound_to.as_ref().is_some_and(|it| it.nonce == old_nonce);
+        for mut outgoing in
+            Vec::from_iter(self.outbox.after(&new.name, 0).filter(is_bound).cloned())
+        {
+            outgoing.bound_to = Some(new.clone());
+            self.outbox
+                .entries
+                .insert((new.name.clone(), outgoing.number), outgoing);
+        }
+    }
+
+    /// A state with nothing but the same address.
+    pub(crate) fn cleared(&self, is_held: bool) -> Self {
+        Self {
+            address: self.address.clone(),
+            is_held,
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Messages between worlds when their inputs come late or twice, and across snapshots and restores.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use reprise_types::input::{Action, Beginning, Input};
+use reprise_types::outside::{Address, Order, OutsideInput, Parcel, Payload};
+use reprise_types::{Bytes, Revision, WorldId};
+use reprise_world::World;
+
+use crate::stage::*;
+
+static CARAVAN: LazyLock<Bytes> =
+    LazyLock::new(|| reprise_builder::bundled_module("caravan").unwrap().into());
+
+fn empty(name: &str, nonce: u64) -> Stage {
+    let mut stage = Stage::over(World::new(runtime()).at_newest_revision());
+    let address = Address {
+        name: name.into(),
+        id: WorldId(nonce),
+        nonce,
+    };
+    stage.apply([OutsideInput::Identify(address).into()]);
+    stage
+}
+
+/// The west has five crates, and the east takes its messages.
+fn pair() -> (Stage, Stage) {
+    let (mut west, mut east) = (empty("west", 1), empty("east", 2));
+    for stage in [&mut west, &mut east] {
+        value(stage.ask(publish(CARAVAN.clone(), None)));
+    }
+    value(west.ask(invoke("stock", (1u64, 5u64))));
+    value(east.ask(Action::Outside(Order::Accept("west".into(), true))));
+    (west, east)
+}
+
+fn restored(old: &Stage, nonce: u64) -> Stage {
+    let mut new = empty(&old.world.outside().address.name, nonce);
+    for step in old.world.restoration(50).unwrap() {
+        let key = u128::from(nonce) << 100 | u128::from(new.world.position().0);
+        value(new.answer(keyed(
+            reprise_types::Identity::OWNER,
+            key,
+            Action::Restore(step),
+        )));
+    }
+    new
+}
+
+fn ship(from: &mut Stage) {
+    value(from.ask(invoke("ship", "east".to_owned())));
+}
+
+/// The messages after a number, as a primary would send them.
+fn parcel(from: &mut Stage, to: &Stage, after: u64) -> Parcel {
+    let to = Some(to.world.outside().address.clone());
+    from.apply([OutsideInput::Bind {
+        name: "east".into(),
+        through: u64::MAX,
+        to,
+    }
+    .into()]);
+    from.world
+        .outside()
+        .parcel("east", (after, u64::MAX), from.world.position())
+        .unwrap()
+}
+
+fn exchange(from: &mut Stage, to: &mut Stage) -> [Input; 2] {
+    let parcel = parcel(from, to, 0);
+    let (stream, parcel) = (parcel.stream, Input::from(OutsideInput::Parcel(parcel)));
+    to.apply([parcel.clone()]);
+    let receipt = Input::from(OutsideInput::Receipt(
+        to.world
+            .outside()
+            .receipt(stream, to.world.position())
+            .unwrap(),
+    ));
+    from.apply([receipt.clone()]);
+    [parcel, receipt]
+}
+
+fn ids(stage: &Stage, table: &str) -> Vec<u64> {
+    stage.rows(stage.world.tables().schema().table_id(table).unwrap())
+}
+
+fn notes(stage: &Stage) -> u64 {
+    stage
+        .world
+        .tables()
+        .len(stage.world.tables().schema().table_id("note").unwrap())
+        - 1
+}
+
+#[test]
+fn a_parcel_that_overtakes_or_repeats_another_runs_nothing_even_after_a_snapshot() {
+    let (mut west, mut east) = pair();
+    (0..2).for_each(|_| ship(&mut west));
+
+    let second = parcel(&mut west, &east, 1);
+    east.apply([OutsideInput::Parcel(second).into()]);
+    assert!(ids(&east, "cargo").is_empty());
+
+    let [parcel, _] = exchange(&mut west, &mut east);
+    let mut frozen = east.world.freeze();
+    frozen.header = reprise_world::Header::decode(&frozen.header.encode()).unwrap();
+    east.world = World::restore(runtime(), frozen).unwrap();
+    east.wait(Duration::from_hours(10_000));
+    east.apply([parcel]);
+
+    assert_eq!((ids(&east, "cargo"), notes(&east)), (vec![1, 2], 0));
+    east.world.audit().finish().unwrap();
+}
+
+#[test]
+fn a_refusal_stands_though_a_repeat_of_the_parcel_would_now_be_taken() {
+    let (mut west, mut east) = pair();
+    value(east.ask(Action::Outside(Order::Accept("west".into(), false))));
+    ship(&mut west);
+    let [parcel, receipt] = exchange(&mut west, &mut east);
+
+    value(east.ask(Action::Outside(Order::Accept("west".into(), true))));
+    east.apply([parcel]);
+    west.apply([receipt]);
+
+    assert_eq!(
+        (
+            ids(&west, "cargo").len(),
+            ids(&east, "cargo").len(),
+            notes(&west)
+        ),
+        (5, 0, 0)
+    );
+}
+
+#[test]
+fn only_a_message_that_never_left_is_refused_when_its_receiver_is_deleted() {
+    let (mut west, east) = pair();
+    ship(&mut west);
+    let late = parcel(&mut west, &east, 0);
+    ship(&mut west);
+
+    let nowhere = OutsideInput::Bind {
+        name: "east".into(),
+        through: u64::MAX,
+        to: None,
+    };
+    west.apply([
+        nowhere.into(),
+        OutsideInput::Gone(east.world.outside().address.clone()).into(),
+    ]);
+    let mut namesake = restored(&east, 3);
+    namesake.apply([OutsideInput::Parcel(late).into()]);
+
+    assert_eq!(
+        (ids(&west, "doubt"), ids(&west, "cargo")),
+        (vec![1], vec![2, 3, 4, 5])
+    );
+    assert!(ids(&namesake, "cargo").is_empty());
+}
+
+#[test]
+fn a_restored_sender_is_held_repeats_nothing_and_has_its_new_messages_taken() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    let mut again = restored(&west, 3);
+    let key = |it: &Stage| {
+        it.world
+            .outside()
+            .outbox
+            .after("east", 0)
+            .last()
+            .unwrap()
+            .idempotency_key()
+    };
+    assert!(again.world.outside().is_held && key(&again) == key(&west));
+
+    value(west.ask(invoke(
+        "send_blob",
+        ("east".to_owned(), "none".to_owned(), 0u32),
+    )));
+    ship(&mut again);
+    assert_ne!(key(&again), key(&west));
+    exchange(&mut west, &mut east);
+    (0..2).for_each(|_| _ = exchange(&mut again, &mut east));
+
+    assert_eq!((ids(&east, "cargo"), notes(&east)), (vec![1, 2], 0));
+}
+
+#[test]
+fn a_sender_that_has_lost_some_of_its_past_does_not_use_its_numbers_again() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    exchange(&mut west, &mut east);
+    let mut survivor = Stage::over(World::restore(runtime(), west.world.freeze()).unwrap());
+    value(west.ask(invoke(
+        "send_blob",
+        ("east".to_owned(), "none".to_owned(), 0u32),
+    )));
+    exchange(&mut west, &mut east);
+
+    survivor.apply([Input::Begin(Beginning {
+        era: 1,
+        revision: Revision::NEWEST,
+        predecessors: None,
+    })]);
+    ship(&mut survivor);
+    exchange(&mut survivor, &mut east);
+
+    assert_eq!(ids(&east, "cargo"), [1, 2]);
+}
+
+#[test]
+fn a_webhook_runs_once_over_three_days_and_a_restore_unless_it_failed() {
+    let (mut west, _) = pair();
+    let delivery = || Action::Outside(Order::Deliver("paid".into(), [9; 16], Payload::default()));
+    let broken = |value: Option<&str>| {
+        Action::Outside(Order::Setting("broken".into(), value.map(String::from)))
+    };
+    value(west.ask(broken(Some("yes"))));
+    assert!(result(west.ask(delivery())).is_err());
+    value(west.ask(broken(None)));
+
+    value(west.ask(delivery()));
+    west.wait(Duration::from_hours(72));
+    let mut again = restored(&west, 3);
+    value(again.ask(delivery()));
+
+    assert_eq!(notes(&again), 1);
+}
