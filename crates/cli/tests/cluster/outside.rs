@@ -208,7 +208,8 @@ fn an_http_call_keeps_its_key_across_a_failover_and_its_secret_is_in_no_file() {
 
 #[test]
 fn a_webhook_needs_its_signature_and_runs_once_whichever_node_is_asked() {
-    let stage = Stage::start("caravan", &["west"], &[]);
+    // One of the four nodes does not hold the world.
+    let stage = Stage::of_size(4, "caravan", &["west"], &[]);
     // The harness can set this header, so it stands for a provider's own.
     let deliver = |node, body: &str| {
         let signed = (
@@ -228,14 +229,12 @@ fn a_webhook_needs_its_signature_and_runs_once_whichever_node_is_asked() {
         "webhook set paid --scheme hmac-sha256:Idempotency-Key --secret signing --world west",
     );
 
-    assert_eq!(
-        [
-            deliver(0, "order 8"),
-            deliver(1, "order 7"),
-            deliver(2, "order 7")
-        ],
-        [401, 200, 200]
-    );
+    for node in 0..4 {
+        assert_eq!(
+            [deliver(node, "order 8"), deliver(node, "order 7")],
+            [401, 200]
+        );
+    }
     assert_eq!(notes(&stage).matches("paid order").count(), 1);
 }
 

@@ -67,11 +67,29 @@ pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
             client,
             &fetch.request,
             &fetch.secrets,
-            &fetch.idempotency_key,
+            Some(&fetch.idempotency_key),
         )
         .await;
         done(fetch.promise.keep(fetched));
     });
+}
+
+/// Posts a provider's request to another node of the cluster, and returns its answer.
+pub(crate) async fn pass_on(url: &str, Payload { mut headers, body }: Payload) -> Option<Response> {
+    headers.retain(|it| !RESERVED_HEADERS.contains(&it.name.as_str()));
+    let call = HttpRequest {
+        headers,
+        body,
+        ..HttpRequest::post(url)
+    };
+    let fetcher = FETCHER.as_ref().ok()?;
+    let passed = fetcher
+        .runtime
+        .spawn(async move { attempt(&fetcher.clients[1], &call, &[], None).await });
+    match passed.await {
+        Ok(Fetched::Answered(response, _)) => Some(response),
+        _ => None,
+    }
 }
 
 fn client(allows_private: bool, timeout: Duration) -> reqwest::Result<Client> {
@@ -87,7 +105,12 @@ fn client(allows_private: bool, timeout: Duration) -> reqwest::Result<Client> {
         .build()
 }
 
-async fn attempt(client: &Client, call: &HttpRequest, secrets: &[String], key: &str) -> Fetched {
+async fn attempt(
+    client: &Client,
+    call: &HttpRequest,
+    secrets: &[String],
+    key: Option<&str>,
+) -> Fetched {
     let request = match build(call, secrets, key) {
         Ok(request) => request,
         Err(problem) => return Fetched::Invalid(format!("{problem:#}")),
@@ -101,7 +124,11 @@ async fn attempt(client: &Client, call: &HttpRequest, secrets: &[String], key: &
         .unwrap_or_else(failed)
 }
 
-fn build(call: &HttpRequest, secrets: &[String], key: &str) -> anyhow::Result<reqwest::Request> {
+fn build(
+    call: &HttpRequest,
+    secrets: &[String],
+    key: Option<&str>,
+) -> anyhow::Result<reqwest::Request> {
     let (mut url, mut headers) = (Url::parse(&call.url)?, HeaderMap::new());
     let mut add = |name: &str, value: &str| {
         let name = HeaderName::try_from(name)?;
@@ -121,7 +148,9 @@ fn build(call: &HttpRequest, secrets: &[String], key: &str) -> anyhow::Result<re
             false => _ = add(&place.name, &value)?,
         }
     }
-    headers.entry("idempotency-key").or_insert(key.try_into()?);
+    if let Some(key) = key {
+        headers.entry("idempotency-key").or_insert(key.try_into()?);
+    }
 
     let mut request = reqwest::Request::new(call.method.parse()?, url);
     *request.headers_mut() = headers;

@@ -28,7 +28,13 @@ async fn ask(
         _ = stream.read_to_end(&mut Vec::new()).await;
     });
     let secrets = ["top secret".to_owned(), "top secret".to_owned()];
-    let fetched = attempt(&client(true, timeout).unwrap(), &call, &secrets, "key-1").await;
+    let fetched = attempt(
+        &client(true, timeout).unwrap(),
+        &call,
+        &secrets,
+        Some("key-1"),
+    )
+    .await;
     (fetched, heads.try_recv().unwrap_or_default())
 }
 
@@ -105,6 +111,6 @@ fn a_module_cannot_smuggle_a_header_or_choose_another_host() {
         call().header("Host", "b"),
         HttpRequest::new("GET /x", "http://pay.example/"),
     ] {
-        assert!(build(&bad, &[], "key").is_err(), "{bad:?}");
+        assert!(build(&bad, &[], None).is_err(), "{bad:?}");
     }
 }

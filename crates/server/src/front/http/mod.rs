@@ -270,6 +270,7 @@ impl Front {
             body.as_ref().map_or(Identity::guest(0), |it| it.caller()),
             visit,
         );
+        let webhook = outside::Forward::of(&asked.kind, body.as_ref());
         let answer = match body.filter(|it| it.is_large()) {
             Some(body) => self.ask_with_large(body, asked).await?,
             None if routes::is_export(request) => self.export(caller.0, asked).await?,
@@ -279,7 +280,16 @@ impl Front {
         // A call has run by now, so its caller must not be told that it did not.
         let body = match answer {
             Answer::Json(json) => hold(json.to_string().into())?,
-            Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
+            Answer::Elsewhere(node) => {
+                return match webhook {
+                    Some(webhook) => {
+                        webhook
+                            .send(&format!("{node}{}", request.uri().path()))
+                            .await
+                    }
+                    None => Ok(redirect(&node, request.uri())),
+                };
+            }
             Answer::Rows(rows) => self.write_rows(caller, &rows).await?,
             Answer::Value(at, ty, value) if value.len() <= limits::MAX_INLINE_VALUE_BYTES => {
                 hold(write_result(at, &ty, &value, limits::JSON_VALUE_BYTES))?
