@@ -12,7 +12,7 @@ use reprise_node::{
 };
 use reprise_types::outside::{Order, Response};
 use reprise_types::probe::reached;
-use reprise_types::{Data, NodeId, RequestId, Revision};
+use reprise_types::{Data, NodeId, Position, RequestId, Revision};
 use reprise_world::World;
 use serde_json::json;
 
@@ -185,14 +185,16 @@ impl Simulation {
             String::from_utf8_lossy(&fetch.request.body).into_owned(),
             fetch.idempotency_key,
         );
-        let is_committed = order.split_once(' ').is_some_and(|(name, position)| {
-            self.caravan(name)
-                .is_some_and(|it| position.parse().is_ok_and(|at| it.1.position().0 >= at))
-        });
+        let (name, position) = order.split_once(' ').expect("an order names its world");
+        let position = Position(position.parse().expect("and its position"));
+        let history = &self.checker.histories[self.caravan(name).expect("it trades").0];
+        // A world of a cluster that is still growing may have only one voter.
+        let is_committed = history.is_attested_from(position)
+            || self.settings.founders < 3 && history.position() >= position;
         require!(
             Promise::Messages,
             is_committed || self.has_trade_been_forfeited(),
-            "`{order}` leaves before its commit"
+            "`{order}` leaves before two copies have attested it"
         );
         require!(
             Promise::Messages,

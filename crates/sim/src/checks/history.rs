@@ -184,6 +184,11 @@ impl History {
         attesters.is_some_and(|nodes| nodes.len() >= 2)
     }
 
+    /// Whether it has that for this position or a later one.
+    pub(crate) fn is_attested_from(&self, position: Position) -> bool {
+        self.attesters.range(position..).any(|it| it.1.len() >= 2)
+    }
+
     fn note_attestation(&mut self, it: &Attestation) {
         let (position, state, receipts) = (self.position_after(it.round), it.state, it.receipts);
         if self.hashes_at(position) == Some(Hashes { state, receipts }) {

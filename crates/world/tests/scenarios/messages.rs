@@ -114,6 +114,22 @@ fn a_parcel_that_overtakes_or_repeats_another_runs_nothing_even_after_a_snapshot
 }
 
 #[test]
+fn what_is_on_its_way_outlasts_an_upgrade_of_both_sides() {
+    let (mut west, mut east) = pair();
+    ship(&mut west);
+    let first = parcel(&mut west, &east, 0);
+    east.apply([OutsideInput::Parcel(first).into()]);
+    ship(&mut west);
+
+    west.upgrade(CARAVAN.clone(), Some(20_000)).unwrap();
+    east.upgrade(CARAVAN.clone(), Some(20_000)).unwrap();
+    exchange(&mut west, &mut east);
+
+    assert_eq!((ids(&east, "cargo"), notes(&east)), (vec![1, 2], 0));
+    assert_eq!(west.world.outside().totals.delivered, 2);
+}
+
+#[test]
 fn a_refusal_stands_though_a_repeat_of_the_parcel_would_now_be_taken() {
     let (mut west, mut east) = pair();
     value(east.ask(Action::Outside(Order::Accept("west".into(), false))));
