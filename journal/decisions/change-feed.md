@@ -9,3 +9,5 @@ for more than the few seconds that views keep. It would also be on the world's m
 The price is a lag of one `--archive-interval`, and memory for one more copy of the world.
 
 An upgrade converts rows without changes, so the feed sends the tables whole after each publish. The SQL form writes a quote as JSON's `\u0027`, so that no dialect's rules for escapes matter.
+
+On a busy machine, 2,271 changes took 0.75 s, most of it compiling the module, and 300,006 took 1.8 s of processor time. DuckDB, given the first feed twice, held 2,271 rows.

@@ -19,6 +19,8 @@ since a wrong copy can be rebuilt and its message cannot be recalled. Through th
 | **Persistent maps (`rpds`) with a running hash** | A copy is a few pointers. The executor hands the latest and the attested state to the replicator in its ordinary progress report, so there is no queue to keep in step |
 
 The primary therefore keeps nothing that matters. A module that does not import `outside` pays one branch and two pointer swaps in a call.
+That is below what a busy machine can show. One run of the busy world with 2,500 players took 4.11 cores and 14.6 µs of its thread for each action, against 4.00 and 13.3 before.
+Replaying one log took 1.48 and 1.57 s, against 1.43 and 1.93. It needs a quiet machine.
 
 ## Once and in order
 

@@ -51,7 +51,7 @@ pub struct Castaway {
 /// Takes the caller off the map, and sends their gold and lanterns to another region.
 #[reducer]
 pub fn cross(tx: &mut Tx, region: String) -> Result {
-    let routes = tx.setting("routes").unwrap_or_default();
+    let routes = tx.read_setting("routes").unwrap_or_default();
     ensure!(
         routes.split(',').any(|it| it == region),
         "no ferry goes there"

@@ -27,7 +27,7 @@ pub struct Purchase {
 /// `card` is the token that the service's own form gave to the client.
 #[reducer]
 pub fn buy_gold(tx: &mut Tx, card: String) -> Result<u64> {
-    let url = tx.setting("shop_url").ok_or("the shop is closed")?;
+    let url = tx.read_setting("shop_url").ok_or("the shop is closed")?;
     let (id, buyer) = (tx.log_position().0, tx.caller());
     ensure!(tx.purse().get(buyer).is_some(), "no such player");
     ensure!(card.len() <= 200, "bad card");
@@ -41,7 +41,7 @@ pub fn buy_gold(tx: &mut Tx, card: String) -> Result<u64> {
     let call = HttpRequest::post(&url)
         .secret_header("authorization", "Bearer ", "shop_key")
         .body("application/json", charge.to_string());
-    tx.fetch_then(call, &id, "charged").map(|()| id)
+    tx.call_http_then(call, &id, "charged").map(|()| id)
 }
 
 #[reducer(outcome)]

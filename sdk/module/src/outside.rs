@@ -1,4 +1,6 @@
 //! Reaching beyond the world: messages to other worlds, HTTP calls and settings.
+//!
+//! Each table adds a method of its own name to [`Tx`], so these avoid the names that tables are likely to have.
 
 use reprise_types::outside::{HttpRequest, Request, Target, TypedValue, operation};
 use reprise_types::{Data, wire};
@@ -13,12 +15,12 @@ impl Tx {
 
     /// In a `message` reducer, the world that sent it. In an `outcome` reducer, the world or the host
     /// that it was sent to.
-    pub fn sender(&self) -> Option<String> {
+    pub fn sent_by(&self) -> Option<String> {
         host::outside(operation::SENDER, &[])
     }
 
     /// What `reprise setting set` has given this name.
-    pub fn setting(&self, name: &str) -> Option<String> {
+    pub fn read_setting(&self, name: &str) -> Option<String> {
         host::outside(operation::SETTING, name.as_bytes())
     }
 
@@ -40,13 +42,13 @@ impl Tx {
 
     /// Has an HTTP call made at least once, if the transaction commits. Every attempt has the same
     /// `Idempotency-Key` header.
-    pub fn fetch(&self, call: HttpRequest) -> Result {
+    pub fn call_http(&self, call: HttpRequest) -> Result {
         request(Target::Http(call), TypedValue::of(&()), None)
     }
 
     /// The same, and this module's `outcome` reducer `then` is later given `context` and an
     /// `Outcome<Response>`.
-    pub fn fetch_then(&self, call: HttpRequest, context: &impl Data, then: &str) -> Result {
+    pub fn call_http_then(&self, call: HttpRequest, context: &impl Data, then: &str) -> Result {
         request(Target::Http(call), TypedValue::of(context), Some(then))
     }
 }

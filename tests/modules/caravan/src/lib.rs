@@ -150,7 +150,7 @@ pub fn send_blob(tx: &mut Tx, to: String, reducer: String, bytes: u32) -> Result
 pub fn arrive(tx: &mut Tx, shipment: Shipment) -> Result {
     let Shipment { id, number } = shipment;
     ensure!(!number.is_multiple_of(UNLUCKY), "that number is unlucky");
-    let mut route = route_to(tx, tx.sender().ok_or("a message has a sender")?);
+    let mut route = route_to(tx, tx.sent_by().ok_or("a message has a sender")?);
     if std::mem::replace(&mut route.received, number) >= number {
         note(
             tx,
@@ -164,7 +164,7 @@ pub fn arrive(tx: &mut Tx, shipment: Shipment) -> Result {
 
 #[reducer(outcome)]
 pub fn shipped(tx: &mut Tx, shipment: Shipment, outcome: Outcome) -> Result {
-    ensure!(tx.setting("broken").is_none(), "the books are closed");
+    ensure!(tx.read_setting("broken").is_none(), "the books are closed");
     match outcome {
         Outcome::Delivered(()) => Ok(()),
         Outcome::Refused(_) => store(tx, shipment.id),
@@ -177,7 +177,7 @@ pub fn shipped(tx: &mut Tx, shipment: Shipment, outcome: Outcome) -> Result {
 pub fn buy(tx: &mut Tx, url: String) -> Result {
     let order = format!("{} {}", tx.world_name(), tx.log_position());
     let call = HttpRequest::post(&url).secret_header("authorization", "Bearer ", "shop");
-    tx.fetch_then(call.body("text/plain", order.clone()), &order, "bought")
+    tx.call_http_then(call.body("text/plain", order.clone()), &order, "bought")
 }
 
 #[reducer(outcome)]
@@ -196,7 +196,7 @@ pub fn bought(tx: &mut Tx, order: String, outcome: Outcome<Response>) -> Result 
 
 #[reducer(webhook)]
 pub fn paid(tx: &mut Tx, request: Payload) -> Result {
-    ensure!(tx.setting("broken").is_none(), "the books are closed");
+    ensure!(tx.read_setting("broken").is_none(), "the books are closed");
     note(
         tx,
         false,
