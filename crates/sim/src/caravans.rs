@@ -42,6 +42,21 @@ pub(crate) struct Caravans {
     pub(crate) has_lost_one: bool,
 }
 
+pub(crate) fn order(order: Order) -> RequestKind {
+    RequestKind::Outside {
+        request: OutsideRequest::Order(order),
+        key: None,
+    }
+}
+
+pub(crate) fn call(reducer: &str, arguments: &serde_json::Value) -> RequestKind {
+    RequestKind::Call {
+        reducer: reducer.into(),
+        arguments: arguments.to_string().into(),
+        key: None,
+    }
+}
+
 fn rows<T: Data>(world: &World, table: &str) -> Vec<T> {
     let table = world.tables().schema().table_id(table).into_iter();
     let rows = table.flat_map(|it| world.tables().rows(it));
@@ -107,40 +122,35 @@ impl Simulation {
                 .next_request(place, may_publish)
                 .filter(|_| !self.is_calm())
             {
-                let (world, token) = (name.into(), Some(ADMIN_TOKEN.into()));
-                let request = Box::new(Request {
-                    nonce: None,
-                    address: None,
-                    world,
-                    token,
-                    kind,
-                });
-                let node = self.settings.any_node(&mut self.dice);
-                self.deliver(
-                    node,
-                    Mail::Gateway(
-                        GatewayId(0),
-                        GatewayEvent::Request {
-                            id: TRADER,
-                            request,
-                        },
-                    ),
-                );
+                self.ask_caravan(name, kind);
             }
         }
         self.count_crates().map(drop)
     }
 
+    pub(crate) fn ask_caravan(&mut self, name: &str, kind: RequestKind) {
+        let (world, token) = (name.into(), Some(ADMIN_TOKEN.into()));
+        let request = Box::new(Request {
+            nonce: None,
+            address: None,
+            world,
+            token,
+            kind,
+        });
+        let node = self.settings.any_node(&mut self.dice);
+        self.deliver(
+            node,
+            Mail::Gateway(
+                GatewayId(0),
+                GatewayEvent::Request {
+                    id: TRADER,
+                    request,
+                },
+            ),
+        );
+    }
+
     fn next_request(&self, place: usize, may_publish: bool) -> Option<RequestKind> {
-        let order = |it| RequestKind::Outside {
-            request: OutsideRequest::Order(it),
-            key: None,
-        };
-        let call = |reducer: &str, arguments: serde_json::Value| RequestKind::Call {
-            reducer: reducer.into(),
-            arguments: arguments.to_string().into(),
-            key: None,
-        };
         let Some((_, world)) = self.caravan(NAMES[place]).filter(|it| it.1.is_published()) else {
             let module = modules::named("caravan");
             return may_publish.then(|| {
@@ -157,7 +167,7 @@ impl Simulation {
         if !is_stocked(world) {
             return Some(call(
                 "stock",
-                json!({"first": place as u64 * CRATES, "count": CRATES}),
+                &json!({"first": place as u64 * CRATES, "count": CRATES}),
             ));
         }
         if outside.outbox.last_number() == 0 && !is_busy(world) {
@@ -167,7 +177,7 @@ impl Simulation {
             return are_all_ready.then(|| {
                 call(
                     "start",
-                    json!({"peers": peers, "every_ms": 30, "left": 200}),
+                    &json!({"peers": peers, "every_ms": 30, "left": 200}),
                 )
             });
         }

@@ -5,7 +5,7 @@ use witness::{Deed, Ending, Plan};
 
 use crate::check::model::Model;
 use crate::check::{Report, check_faults, check_world};
-use crate::record::{Answer, Line, Log, Note, Read, Restored, Role, Status, Time, View};
+use crate::record::{Answer, Census, Line, Log, Note, Read, Restored, Role, Status, Time, View};
 use crate::watch::Watch;
 
 pub(super) const ADA: Identity = Identity(77);
@@ -201,6 +201,12 @@ impl Story {
             node: 0,
             was_accepted: false,
         });
+        self.note(Note::Census(Census {
+            stocked: 1,
+            crates: vec![0],
+            delivered: 1,
+            ..Census::default()
+        }));
     }
 
     /// Before all else, a node was seen to be the primary.

@@ -176,7 +176,8 @@ impl Courier {
     /// Whether the world has something to deliver, or a sender has yet to be told of its messages.
     pub(crate) fn is_busy(&self, progress: &Progress) -> bool {
         let is_at_work = |it: &Traffic| progress.has_outbox() || !it.owed.is_empty();
-        !progress.is_paused && self.traffic.as_deref().is_some_and(is_at_work)
+        let may_send = !progress.is_paused && !progress.outside.is_held;
+        may_send && self.traffic.as_deref().is_some_and(is_at_work)
     }
 
     /// While the world `is_behind`, it is given no more parcels.

@@ -2,9 +2,11 @@
 
 use reprise_directory as directory;
 use reprise_types::WorldId;
+use reprise_types::outside::Order;
+use serde_json::json;
 
 use super::script::ms;
-use crate::caravans::NAMES;
+use crate::caravans::{NAMES, call, order};
 use crate::checks::Checked;
 use crate::faults::lasting::NEVER;
 use crate::simulation::Simulation;
@@ -30,6 +32,15 @@ impl Simulation {
             .as_mut()
             .expect("trade has begun")
             .has_lost_one = true;
+        // It refuses every crate from now on, so its neighbour always has one to send it.
+        let flood = json!({"peers": [NAMES[0]], "every_ms": 5, "left": 800});
+        for _ in 0..20 {
+            self.ask_caravan(NAMES[0], order(Order::Hold(true)));
+            self.ask_caravan(NAMES[0], order(Order::Accept("caravan-*".into(), false)));
+            self.run_for(ms(10))?;
+        }
+        (0..20).for_each(|_| self.ask_caravan(NAMES[1], call("start", &flood)));
+        self.run_for(ms(500))?;
         while directory::world(self.directory(), doomed).is_some() {
             self.delete_by_name(NAMES[0]);
             self.run_for(ms(500))?;
