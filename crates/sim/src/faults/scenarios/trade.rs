@@ -27,6 +27,8 @@ impl Simulation {
 
     /// What is on its way to it ends as unknown, and what is sent later comes back.
     pub(super) fn receiver_is_deleted(&mut self) -> Checked {
+        // A deletion takes a few flushes, in which several messages must be bound.
+        self.settings.sync = ms(15);
         let [doomed, ..] = self.open_trade()?;
         self.caravans
             .as_mut()
