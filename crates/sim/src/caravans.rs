@@ -115,6 +115,9 @@ impl Simulation {
             return Ok(());
         }
         let caravans = self.caravans.as_mut().expect("trade has begun");
+        if caravans.has_lost_one {
+            return self.count_crates().map(drop);
+        }
         let may_publish = caravans.turns.is_multiple_of(TURNS_PER_PUBLISH);
         caravans.turns += 1;
         for (place, name) in NAMES.into_iter().enumerate() {
