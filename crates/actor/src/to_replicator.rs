@@ -154,6 +154,8 @@ pub struct Progress {
     pub is_published: bool,
     pub is_paused: bool,
     pub checks: CheckProgress,
+    /// It gives the budgets of the messages that come. Every report has one.
+    pub schema: Option<Arc<reprise_types::Schema>>,
     /// Its outbox, inboxes and settings.
     pub outside: Arc<Outside>,
     /// What the directory said when a majority last had its hashes.

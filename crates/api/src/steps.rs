@@ -14,6 +14,7 @@ use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
 use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
+use reprise_types::outside::Order;
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
 use serde_json::json;
@@ -372,22 +373,24 @@ impl Api<'_> {
         *last.insert(last.map_or_else(|| self.random.random(), |it| it.wrapping_add(1)))
     }
 
-    /// Only calls to a module's reducers wait for a turn.
+    /// Only calls to a module's reducers wait for a turn. A world's webhooks share one account.
     fn payer(
         &mut self,
         world: WorldId,
         pending: &PendingRequest,
         action: &Action,
     ) -> Option<Payer> {
-        let (RequestKind::Call { .. }, Requester::Http(.., address)) =
-            (&pending.kind, pending.requester)
-        else {
-            return None;
+        let (name, address) = match (action, &pending.kind, pending.requester) {
+            (Action::Outside(Order::Deliver(reducer, ..)), ..) => (Some(reducer.as_str()), None),
+            (_, RequestKind::Call { .. }, Requester::Http(.., address)) => {
+                (action.invocation().map(|call| call.name()), address)
+            }
+            _ => return None,
         };
         let catalog = self.host.route(world).catalog();
         let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
         let payer = Payer::new(pending.caller, address);
-        let reducer = (action.invocation()).and_then(|call| schema.reducer_id(call.name()));
+        let reducer = name.and_then(|it| schema.reducer_id(it));
         Some(reducer.map_or(payer, |it| payer.running(it, schema)))
     }
 

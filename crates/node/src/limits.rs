@@ -200,8 +200,10 @@ pub(crate) const LEAST_BORROWING_BYTES: u64 = 16 << 20;
 
 /// The parcels for one world that may await their receipts.
 pub(crate) const MAX_PARCELS_IN_FLIGHT: usize = 16;
-/// The parcels that a primary keeps while its world is behind. Their senders repeat the rest.
-pub(crate) const MAX_HELD_PARCELS: usize = 256;
+/// The worlds and hosts that one pass over an outbox attends to.
+pub(crate) const MAX_PASS_DESTINATIONS: usize = 128;
+/// The time between passes while there are more.
+pub(crate) const CROWDED_PASS_GAP: Duration = Duration::from_millis(4);
 /// The senders that a primary may owe a receipt.
 pub(crate) const MAX_OWED_RECEIPTS: usize = 4096;
 /// How long a node keeps its links to a receiver, and remembers its primary, after the last message.

@@ -43,6 +43,8 @@ pub struct Settings {
 pub struct Defences {
     /// If this is given, clients must speak TLS.
     pub public_tls: Option<Arc<ServerConfig>>,
+    /// Who vouches for the other nodes' public ports.
+    pub public_trust: reprise_tls::Trust,
     /// If this is given, peers must, and must show a certificate.
     pub peer_tls: Option<PeerTls>,
     /// When the first of their certificates expires, since 1970.

@@ -127,6 +127,7 @@ impl Security {
             expiry: own.iter().chain(&public).map(|it| it.expiry).min(),
             peer_tls: peers.transpose()?,
             public_tls: public.or(own).map(|it| it.for_clients()).transpose()?,
+            public_trust: reprise_tls::Trust::new(self.public_authority().as_deref())?,
             addresses: AddressLimits {
                 connections: self.connections_per_address,
                 arrivals_per_s: self.arrivals_per_second,

@@ -208,8 +208,8 @@ fn an_http_call_keeps_its_key_across_a_failover_and_its_secret_is_in_no_file() {
 
 #[test]
 fn a_webhook_needs_its_signature_and_runs_once_whichever_node_is_asked() {
-    // One of the four nodes does not hold the world.
-    let stage = Stage::of_size(4, "caravan", &["west"], &[]);
+    // One of the four nodes does not hold the world, and must trust the cluster's own authority to pass it on.
+    let stage = Stage::of_size(4, "caravan", &["west"], &["--tls"]);
     // The harness can set this header, so it stands for a provider's own.
     let deliver = |node, body: &str| {
         let signed = (

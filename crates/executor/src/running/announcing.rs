@@ -85,6 +85,7 @@ impl Running {
             is_published: self.world.is_published(),
             is_paused: self.world.is_paused(),
             checks: self.checks.progress(),
+            schema: Some(self.world.tables().schema().clone()),
             outside: self.world.outside().clone(),
             agreed_directory: self.agreed_directory.clone(),
         }));

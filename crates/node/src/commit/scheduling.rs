@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reprise_actor::{CatalogVersion, Payer, Progress, Proposal, Report};
 use reprise_types::input::{Action, Attempt, Input, Throttled};
+use reprise_types::outside::Order;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment};
 use reprise_world::attempt_of;
@@ -65,7 +66,11 @@ impl Scheduling {
         if let Some(alarm) = self.scheduler.poll(is_thread_behind(delivery, now), now) {
             context.wake_after(alarm.since(now));
         }
-        ready.extend(self.scheduler.decisions().map(|decision| match decision {
+        // A message that gets no turn is not refused. Its sender repeats it.
+        let decisions = self.scheduler.decisions().filter(
+            |it| !matches!(it, Decision::Refuse(proposal, ..) if matches!(proposal.input, Input::Outside(_))),
+        );
+        ready.extend(decisions.map(|decision| match decision {
             Decision::Admit(input, grant) => (input, Some(grant)),
             Decision::Refuse(input, payer, wait) => {
                 (input.map(|it| refusal(it, &payer, wait)), None)
@@ -148,6 +153,7 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
                 let reducer = keyed.action.invocation().map_or("", |it| it.name());
                 (attempt_of(keyed), reducer.to_owned())
             }
+            Action::Outside(Order::Deliver(reducer, ..)) => (attempt_of(keyed), reducer.clone()),
             _ => return input,
         },
         Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),

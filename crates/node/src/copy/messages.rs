@@ -89,8 +89,13 @@ impl WorldCopy {
     }
 
     pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
-        self.courier
-            .on_mail(from, mail, (&self.group, &self.delivery), context);
+        self.courier.on_mail(
+            from,
+            mail,
+            (&self.group, &self.delivery),
+            &mut self.intake,
+            context,
+        );
     }
 
     fn on_replication(

@@ -16,11 +16,13 @@ use crate::limits::{
 
 #[derive(Default)]
 pub(super) struct Calls {
-    hosts: BTreeMap<String, HostCalls>,
+    pub(super) hosts: BTreeMap<String, HostCalls>,
+    /// How many of all their calls hold a socket or a response.
+    busy: usize,
 }
 
 #[derive(Default)]
-struct HostCalls {
+pub(super) struct HostCalls {
     binding: Repeated,
     /// By their numbers.
     calls: BTreeMap<u64, Call>,
@@ -46,14 +48,14 @@ impl Calls {
         self.hosts.is_empty()
     }
 
-    pub(super) fn advance(&mut self, pass: &mut Pass<'_, '_>) {
-        let outbox = &pass.latest.outbox;
-        self.hosts.retain(|it, _| outbox.queue(it).is_some());
-        let mut room =
-            MAX_CALLS_PER_WORLD.saturating_sub(self.hosts.values().map(HostCalls::busy).sum());
-        for (destination, _) in outbox.queues().filter(|it| it.0.contains('/')) {
-            let host = self.hosts.entry(destination.clone()).or_default();
+    pub(super) fn advance(&mut self, destination: &str, pass: &mut Pass<'_, '_>) {
+        let mut host = self.hosts.remove(destination).unwrap_or_default();
+        let mut room = MAX_CALLS_PER_WORLD.saturating_sub(self.busy);
+        self.busy -= host.busy();
+        if pass.latest.outbox.queue(destination).is_some() {
             host.advance(destination, &mut room, pass);
+            self.busy += host.busy();
+            self.hosts.insert(destination.to_owned(), host);
         }
     }
 }

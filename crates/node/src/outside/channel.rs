@@ -64,11 +64,16 @@ impl Channel {
     }
 
     /// Returns whether the channel is worth keeping. An empty one still knows where the primary is.
-    pub(super) fn advance(&mut self, name: &str, pass: &mut Pass<'_, '_>) -> bool {
+    pub(super) fn advance(
+        &mut self,
+        name: &str,
+        may_linger: bool,
+        pass: &mut Pass<'_, '_>,
+    ) -> bool {
         let Some(head) = pass.latest.outbox.after(name, 0).next() else {
             self.nameless_since = None;
             let since = *self.empty_since.get_or_insert(pass.context.now());
-            return !pass.context.has_come(since + CHANNEL_LINGER);
+            return may_linger && !pass.context.has_come(since + CHANNEL_LINGER);
         };
         self.empty_since = None;
         self.bind(name, pass);

@@ -5,11 +5,13 @@
 
 mod calls;
 mod channel;
+mod shares;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 
-use reprise_actor::{Effect, Mail, Progress, Proposal, ReplicatorEvent, ToReplicator};
+use reprise_actor::{Effect, Mail, Progress, ReplicatorEvent, ToReplicator};
 use reprise_auth::Seal;
 use reprise_limits::Retry;
 use reprise_replication::Group;
@@ -25,7 +27,9 @@ use crate::commit::beginning::identification;
 use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
 use crate::host::context::Context;
-use crate::limits::{MAX_HELD_PARCELS, MAX_OWED_RECEIPTS, STRANGER_INTERVAL};
+use crate::limits::{
+    CROWDED_PASS_GAP, MAX_OWED_RECEIPTS, MAX_PASS_DESTINATIONS, STRANGER_INTERVAL,
+};
 use crate::peers::message::Message;
 
 /// A world that has nothing to do with the outside keeps this empty.
@@ -45,8 +49,8 @@ struct Traffic {
     channels: BTreeMap<String, Channel>,
     calls: Calls,
     owed: BTreeMap<StreamId, OwedReceipt>,
-    /// The parcels that wait for the world's thread to have time.
-    parcels: Vec<Proposal>,
+    /// If the last pass left some destinations for the next: the last that it took, and when the next is due.
+    unfinished: Option<(String, Moment)>,
     /// The latest and the agreed state, as they were at the last pass. Mail clears it.
     seen: Option<(Arc<Outside>, Option<Position>)>,
     /// When the next pass is due, if nothing changes.
@@ -115,6 +119,7 @@ impl Courier {
         from: NodeId,
         mail: Mail,
         (group, delivery): (&Group, &Delivery),
+        intake: &mut Intake,
         context: &mut Context<'_>,
     ) {
         let proposal = match mail {
@@ -150,11 +155,14 @@ impl Courier {
                     return;
                 }
                 let traffic = self.traffic.get_or_insert_default();
-                if traffic.on_parcel(from, parcel, progress, now) {
-                    let emptied = is_stranger
-                        .then(|| Input::from(OutsideInput::Parcel(parcel.emptied())).into());
-                    traffic.parcels.push(emptied.unwrap_or(proposal));
-                }
+                let Some(taken) = traffic.on_parcel(from, parcel, progress, now) else {
+                    return;
+                };
+                let inputs = match progress.schema.as_ref().filter(|_| !is_stranger) {
+                    Some(schema) => shares::singly(parcel, taken, schema),
+                    None => vec![Input::from(OutsideInput::Parcel(parcel.emptied())).into()],
+                };
+                intake.add(inputs, Vec::new());
             }
             OutsideInput::Receipt(receipt) => {
                 if let Some(traffic) = &mut self.traffic
@@ -180,7 +188,7 @@ impl Courier {
         may_send && self.traffic.as_deref().is_some_and(is_at_work)
     }
 
-    /// While the world `is_behind`, it is given no more parcels.
+    /// While the world `is_behind`, a crowded outbox is gone through more slowly.
     #[inline]
     pub(crate) fn advance(
         &mut self,
@@ -202,10 +210,7 @@ impl Courier {
         }
         if self.traffic.is_some() || progress.has_outbox() {
             let traffic = self.traffic.get_or_insert_default();
-            if !is_behind {
-                intake.add(std::mem::take(&mut traffic.parcels), Vec::new());
-            }
-            traffic.advance(progress, intake, context);
+            traffic.advance(progress, is_behind, intake, context);
             self.traffic.take_if(|it| it.is_idle());
         }
     }
@@ -248,21 +253,21 @@ impl Traffic {
         self.channels.is_empty()
             && self.calls.is_idle()
             && self.owed.is_empty()
-            && self.parcels.is_empty()
+            && self.unfinished.is_none()
     }
 
-    /// Returns whether the parcel is to be logged.
+    /// If the parcel is to be logged, returns the last number of its stream that has been taken.
     fn on_parcel(
         &mut self,
         from: NodeId,
         parcel: &Parcel,
         progress: &Progress,
         now: Moment,
-    ) -> bool {
+    ) -> Option<u64> {
         let asked = parcel.messages.last().map_or(0, |it| it.number);
-        let has_room = self.owed.len() < MAX_OWED_RECEIPTS && self.parcels.len() < MAX_HELD_PARCELS;
+        let has_room = self.owed.len() < MAX_OWED_RECEIPTS;
         if !has_room || !progress.is_published || progress.is_paused {
-            return false;
+            return None;
         }
         // A parcel that follows no other is a first attempt or a repeat, whose receipt may have been lost.
         let earlier = self.owed.get(&parcel.stream);
@@ -277,20 +282,34 @@ impl Traffic {
         self.owed.insert(parcel.stream, owed);
         self.seen = None;
         let taken = progress.outside.inboxes.outcomes(parcel.stream);
-        taken.is_none_or(|it| it.last < asked)
+        Some(taken.map_or(0, |it| it.last)).filter(|&it| it < asked)
     }
 
     /// A busy world has thousands of turns a second, in most of which nothing here has changed.
-    fn advance(&mut self, progress: &Progress, intake: &mut Intake, context: &mut Context<'_>) {
+    fn advance(
+        &mut self,
+        progress: &Progress,
+        is_behind: bool,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
+        if self
+            .unfinished
+            .as_ref()
+            .is_some_and(|it| !context.has_come(it.1))
+        {
+            return;
+        }
         let (latest, agreed) = (&progress.outside, progress.checks.agreed);
         let is_same = self
             .seen
             .as_ref()
             .is_some_and(|it| Arc::ptr_eq(&it.0, latest) && it.1 == agreed);
-        if !is_same || self.alarm.is_some_and(|it| it <= context.now()) {
+        if !is_same || self.unfinished.is_some() || self.alarm.is_some_and(|it| it <= context.now())
+        {
             let others = context.alarm.take();
             self.answer_senders(progress, context);
-            self.send(progress, intake, context);
+            self.send(progress, is_behind, intake, context);
             self.alarm = std::mem::replace(&mut context.alarm, others);
             self.seen = (!progress.is_paused).then(|| (latest.clone(), agreed));
         }
@@ -316,8 +335,15 @@ impl Traffic {
         });
     }
 
-    fn send(&mut self, progress: &Progress, intake: &mut Intake, context: &mut Context<'_>) {
+    fn send(
+        &mut self,
+        progress: &Progress,
+        is_behind: bool,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
         let latest = &*progress.outside;
+        let start = self.unfinished.take().map(|it| it.0).unwrap_or_default();
         if latest.is_held || progress.is_paused || !progress.is_published {
             (self.channels, self.calls) = Default::default();
             return;
@@ -330,14 +356,40 @@ impl Traffic {
             intake,
             context,
         };
-        for (destination, _) in latest.outbox.queues() {
-            if !destination.contains('/') && !self.channels.contains_key(destination) {
-                self.channels
-                    .insert(destination.clone(), Channel::default());
+        let later = (Bound::Excluded(start.as_str()), Bound::Unbounded);
+        let names = first_destinations([
+            &mut latest.outbox.destinations_after(&start),
+            &mut self.channels.range::<str, _>(later).map(|it| it.0),
+            &mut self.calls.hosts.range::<str, _>(later).map(|it| it.0),
+        ]);
+        for name in &names {
+            if name.contains('/') {
+                self.calls.advance(name, &mut pass);
+                continue;
+            }
+            let may_linger = self.channels.len() < MAX_PASS_DESTINATIONS;
+            let channel = self.channels.entry(name.clone()).or_default();
+            if !channel.advance(name, may_linger, &mut pass) {
+                self.channels.remove(name);
             }
         }
-        self.channels
-            .retain(|name, channel| channel.advance(name, &mut pass));
-        self.calls.advance(&mut pass);
+        // One that began in the middle is followed by another, since the first destinations may have had news.
+        let last = names.into_iter().nth(MAX_PASS_DESTINATIONS - 1);
+        if last.is_some() || !start.is_empty() {
+            reached("node: an outbox takes several passes");
+            let gap = CROWDED_PASS_GAP * if is_behind { 10 } else { 1 };
+            self.unfinished = Some((last.unwrap_or_default(), context.now() + gap));
+            context.wake_after(gap);
+        }
     }
+}
+
+/// As many as one pass takes, from lists that are each in order. A player's text may name a destination, so
+/// there may be tens of thousands, and all the node's worlds wait during a pass.
+fn first_destinations(lists: [&mut dyn Iterator<Item = &String>; 3]) -> Vec<String> {
+    let firsts = lists
+        .into_iter()
+        .flat_map(|it| it.take(MAX_PASS_DESTINATIONS));
+    let merged = BTreeSet::from_iter(firsts).into_iter();
+    merged.take(MAX_PASS_DESTINATIONS).cloned().collect()
 }

@@ -145,7 +145,7 @@ impl OutsideCall {
 
 /// An outcome that no reducer could take is a mistake that must show before anything is sent.
 fn check(request: Request, schema: &Schema) -> Result<Request, String> {
-    request.value.check()?;
+    request.check()?;
     let Some(name) = &request.then else {
         return Ok(request);
     };

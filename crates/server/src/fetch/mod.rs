@@ -3,19 +3,22 @@
 //! It follows no redirect and uses no proxy, so a call reaches only the host that was allowed.
 
 mod addresses;
+mod redaction;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use reprise_node::{Effect, Fetch, Fetched};
+use reprise_tls::Trust;
 use reprise_types::outside::{Header, HttpRequest, MAX_BODY_BYTES, Payload, Response};
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue, RETRY_AFTER, SET_COOKIE};
 use reqwest::{Client, Url};
 use tokio::sync::Semaphore;
 
 use self::addresses::Resolver;
+use self::redaction::redacted;
 
 /// How long one attempt may take, from looking up the host to the last byte.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -47,8 +50,8 @@ static FETCHER: LazyLock<anyhow::Result<Fetcher>> = LazyLock::new(|| {
             .enable_all()
             .build()?,
         clients: [
-            client(false, ATTEMPT_TIMEOUT)?,
-            client(true, ATTEMPT_TIMEOUT)?,
+            client(&Trust::default(), false, ATTEMPT_TIMEOUT)?,
+            client(&Trust::default(), true, ATTEMPT_TIMEOUT)?,
         ],
         attempts: Semaphore::new(MAX_ATTEMPTS),
     })
@@ -74,29 +77,41 @@ pub(crate) fn start(fetch: Fetch, done: impl FnOnce(Effect) + Send + 'static) {
     });
 }
 
-/// Posts a provider's request to another node of the cluster, and returns its answer.
-pub(crate) async fn pass_on(url: &str, Payload { mut headers, body }: Payload) -> Option<Response> {
-    headers.retain(|it| !RESERVED_HEADERS.contains(&it.name.as_str()));
-    let call = HttpRequest {
-        headers,
-        body,
-        ..HttpRequest::post(url)
-    };
-    let fetcher = FETCHER.as_ref().ok()?;
-    let passed = fetcher
-        .runtime
-        .spawn(async move { attempt(&fetcher.clients[1], &call, &[], None).await });
-    match passed.await {
-        Ok(Fetched::Answered(response, _)) => Some(response),
-        _ => None,
+/// Posts providers' requests to the other nodes of the cluster, which may have an authority of their own.
+pub(crate) struct Relay {
+    trust: Trust,
+    client: OnceLock<Option<Client>>,
+}
+
+impl Relay {
+    pub(crate) fn new(trust: Trust) -> Self {
+        let client = OnceLock::new();
+        Self { trust, client }
+    }
+
+    /// Returns that node's answer.
+    pub(crate) async fn pass_on(&self, url: &str, payload: Payload) -> Option<Response> {
+        let Payload { mut headers, body } = payload;
+        headers.retain(|it| !RESERVED_HEADERS.contains(&it.name.as_str()));
+        let call = HttpRequest {
+            headers,
+            body,
+            ..HttpRequest::post(url)
+        };
+        let made = || client(&self.trust, true, ATTEMPT_TIMEOUT).ok();
+        let client = self.client.get_or_init(made).clone()?;
+        let runtime = &FETCHER.as_ref().ok()?.runtime;
+        let passed = runtime.spawn(async move { attempt(&client, &call, &[], None).await });
+        match passed.await {
+            Ok(Fetched::Answered(response, _)) => Some(response),
+            _ => None,
+        }
     }
 }
 
-fn client(allows_private: bool, timeout: Duration) -> reqwest::Result<Client> {
+fn client(trust: &Trust, allows_private: bool, timeout: Duration) -> reqwest::Result<Client> {
     Client::builder()
-        .tls_backend_preconfigured(rustls::ClientConfig::clone(
-            &reprise_tls::Trust::default().for_sockets(),
-        ))
+        .tls_backend_preconfigured(rustls::ClientConfig::clone(&trust.for_sockets()))
         .dns_resolver(Arc::new(Resolver { allows_private }))
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy()
@@ -198,17 +213,4 @@ async fn exchange(
     Ok(Fetched::Hopeless(format!(
         "the service answered {status}, with more than {MAX_BODY_BYTES} bytes"
     )))
-}
-
-/// A response goes into the log, and some services quote the key that they refuse.
-fn redacted(mut text: Vec<u8>, secrets: &[String]) -> Vec<u8> {
-    let in_query = secrets
-        .iter()
-        .map(|it| form_urlencoded::byte_serialize(it.as_bytes()).collect::<String>());
-    for secret in secrets.iter().cloned().chain(in_query) {
-        for start in Vec::from_iter(memchr::memmem::find_iter(&text, &secret)) {
-            text[start..start + secret.len()].fill(b'*');
-        }
-    }
-    text
 }

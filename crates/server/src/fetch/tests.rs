@@ -29,7 +29,7 @@ async fn ask(
     });
     let secrets = ["top secret".to_owned(), "top secret".to_owned()];
     let fetched = attempt(
-        &client(true, timeout).unwrap(),
+        &client(&Trust::default(), true, timeout).unwrap(),
         &call,
         &secrets,
         Some("key-1"),

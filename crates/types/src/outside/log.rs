@@ -14,8 +14,8 @@ pub struct Address {
     pub nonce: u64,
 }
 
-/// A random name for one run of request numbers. A world draws a new one after a restore or an accepted
-/// loss, since its numbers may then have gone back. So no two requests share a stream and a number.
+/// A random name for one run of requests to one destination. A world draws new ones after a restore or an
+/// accepted loss, since its numbers may then have gone back. So no two requests share a stream and a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId(pub [u8; 16]);
 

@@ -17,6 +17,8 @@ use crate::{Bytes, Data, Field, Malformed, Reader, Type};
 pub const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// The most that the body of an HTTP response or of a webhook may take.
 pub const MAX_BODY_BYTES: usize = 256 << 10;
+/// The most secrets that one HTTP call may name. Each is opened for every attempt, and may be far longer than its name.
+pub const MAX_CALL_SECRETS: usize = 8;
 /// The longest name of a world or a host that a request may have.
 pub const MAX_DESTINATION_BYTES: usize = 300;
 
@@ -41,6 +43,18 @@ pub struct Request {
     pub then: Option<String>,
     /// The message. For an HTTP call, it is only kept for the `then` reducer.
     pub value: TypedValue,
+}
+
+impl Request {
+    /// Fails if it is one that no node should be asked to deliver.
+    pub fn check(&self) -> Result<(), String> {
+        match &self.target {
+            Target::Http(call) if call.secrets.len() > MAX_CALL_SECRETS => Err(format!(
+                "a call may name at most {MAX_CALL_SECRETS} secrets"
+            )),
+            _ => self.value.check(),
+        }
+    }
 }
 
 /// Where a [`Request`] goes.
@@ -134,5 +148,28 @@ impl<T: Data> Data for Outcome<T> {
             2 => String::unpack(reader).map(Self::Unknown),
             _ => Err(Malformed("an enum has no such variant")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_names_only_a_few_secrets() {
+        let passes = |count| {
+            let call = HttpRequest::get("https://pay.example");
+            let target = Target::Http((0..count).fold(call, |it, _| it.secret_query("a", "b")));
+            let (then, value) = (None, TypedValue::of(&0u8));
+            Request {
+                target,
+                then,
+                value,
+            }
+            .check()
+            .is_ok()
+        };
+
+        assert!(passes(MAX_CALL_SECRETS) && !passes(MAX_CALL_SECRETS + 1));
     }
 }

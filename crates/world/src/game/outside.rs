@@ -58,10 +58,8 @@ impl Game {
             let Outside {
                 outbox, address, ..
             } = self.outside_mut();
-            let stream = *outbox.stream.get_or_insert_with(|| {
-                let hash = Module::hash_of(&wire::encode(&(clock.seed, clock.position, address)));
-                StreamId(*hash.first_chunk().expect("a hash is 32 bytes"))
-            });
+            let drawn = || draw_stream(&(clock.seed, clock.position, address));
+            let stream = stream_to(*outbox.stream.get_or_insert_with(drawn), destination);
             outbox.push(Outgoing {
                 stream,
                 number: outbox.last_number() + 1,
@@ -253,8 +251,9 @@ impl Game {
                     format!("{name} is not allowed; start the nodes with `--allow-http {name}`")
                 }
             };
+            let own = self.outside.outbox.stream.map(|it| stream_to(it, name));
             // The history that wrote a request of another stream went on, and may have sent it.
-            let outcome: Outcome = match Some(outgoing.stream) == self.outside.outbox.stream {
+            let outcome: Outcome = match Some(outgoing.stream) == own {
                 true => Outcome::Refused(reason),
                 false => Outcome::Unknown(reason),
             };
@@ -435,6 +434,16 @@ impl Game {
         }
         Ok(ran(result, clock))
     }
+}
+
+fn draw_stream(from: &impl serde::Serialize) -> StreamId {
+    let hash = Module::hash_of(&wire::encode(from));
+    StreamId(*hash.first_chunk().expect("a hash is 32 bytes"))
+}
+
+/// Whoever knows a stream can speak for it. So each destination has its own, which tells nothing of another's.
+fn stream_to(root: StreamId, destination: &str) -> StreamId {
+    draw_stream(&(root, destination))
 }
 
 fn ran(result: Result<(), Failure>, clock: &Clock) -> Answer {

@@ -1,7 +1,7 @@
 //! An ordered map that keeps its hash current, and that is copied by copying a pointer.
 
 use std::borrow::Borrow;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 
 use reprise_types::wire;
 use rpds::RedBlackTreeMapSync;
@@ -53,6 +53,11 @@ impl<K: Ord + Clone + Serialize, V: Clone + Serialize> HashedMap<K, V> {
         range: R,
     ) -> impl Iterator<Item = &V> + use<'_, K, V, R> {
         self.entries.range(range).map(|(_, it)| &it.0)
+    }
+
+    pub(crate) fn keys_after(&self, key: K) -> impl Iterator<Item = &K> {
+        let later = (Bound::Excluded(key), Bound::Unbounded);
+        self.entries.range(later).map(|it| it.0)
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {

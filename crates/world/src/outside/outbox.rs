@@ -13,7 +13,7 @@ use crate::limits::{MAX_OUTBOX_BYTES, MAX_QUEUE_BYTES, OUTGOING_OVERHEAD_BYTES};
 /// See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outbox {
-    /// That of new requests. It is drawn with the first.
+    /// The streams of new requests follow from it. It is drawn with the first.
     pub(crate) stream: Option<StreamId>,
     last_number: u64,
     /// What the entries and the failed outcomes weigh.
@@ -115,6 +115,11 @@ impl Outbox {
     /// The destinations that have anything waiting.
     pub fn queues(&self) -> impl Iterator<Item = (&String, &Queue)> {
         self.queues.iter()
+    }
+
+    /// Those that come after a name, in order.
+    pub fn destinations_after(&self, name: &str) -> impl Iterator<Item = &String> {
+        self.queues.keys_after(name.to_owned())
     }
 
     /// What waits for one.

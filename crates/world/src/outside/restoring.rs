@@ -99,7 +99,7 @@ impl Outside {
         if self.outbox.bytes() > 2 * MAX_OUTBOX_BYTES || !(1..1 << 62).contains(&outgoing.number) {
             return Err("the outbox is larger than any world's".into());
         }
-        outgoing.request.value.check()
+        outgoing.request.check()
     }
 
     /// Binds the requests for one history to the one that is restored from it.

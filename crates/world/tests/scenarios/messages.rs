@@ -245,3 +245,22 @@ fn a_webhook_runs_once_over_three_days_and_a_restore_unless_it_failed() {
 
     assert_eq!(notes(&again), 1);
 }
+
+#[test]
+fn a_receiver_learns_nothing_with_which_to_speak_for_its_sender_elsewhere() {
+    let (mut west, mut east) = pair();
+    value(west.ask(invoke("ship", "north".to_owned())));
+    ship(&mut west);
+    let mut forged = parcel(&mut west, &east, 0);
+    let heard_in_the_north = west.world.outside().outbox.after("north", 0).next();
+    (forged.from.name, forged.stream) = ("north".into(), heard_in_the_north.unwrap().stream);
+    forged.acknowledged = 1000;
+
+    east.apply([OutsideInput::Parcel(forged).into()]);
+    exchange(&mut west, &mut east);
+
+    assert_eq!(
+        (ids(&east, "cargo"), ids(&west, "doubt")),
+        (vec![2], vec![])
+    );
+}

@@ -81,6 +81,7 @@ pub(crate) struct Front {
     seats: Seats,
     config: Config,
     tls: Option<Arc<ServerConfig>>,
+    relay: crate::fetch::Relay,
     address_limiter: AddressLimiter,
     metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
@@ -107,6 +108,7 @@ impl Front {
             requests: AtomicUsize::new(0),
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
+            relay: crate::fetch::Relay::new(settings.defences.public_trust.clone()),
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
             metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
@@ -284,7 +286,7 @@ impl Front {
                 return match webhook {
                     Some(webhook) => {
                         webhook
-                            .send(&format!("{node}{}", request.uri().path()))
+                            .send(&self.relay, &format!("{node}{}", request.uri().path()))
                             .await
                     }
                     None => Ok(redirect(&node, request.uri())),

@@ -12,6 +12,7 @@ use super::bodies::Body;
 use super::options::{json_body, malformed, text_body};
 use super::routes::{body, idempotency_key, unknown_path};
 use super::{HttpRequest, HttpResponse, respond_with_text};
+use crate::fetch::Relay;
 
 /// A webhook's headers go into the log, so those that may hold credentials are left out.
 const PRIVATE_HEADERS: [&str; 3] = ["authorization", "proxy-authorization", "cookie"];
@@ -97,10 +98,10 @@ impl Forward {
         })
     }
 
-    pub(super) async fn send(mut self, url: &str) -> Result<HttpResponse, Error> {
+    pub(super) async fn send(mut self, relay: &Relay, url: &str) -> Result<HttpResponse, Error> {
         let (name, value) = (Self::HEADER.into(), "1".into());
         self.payload.headers.push(Header { name, value });
-        let answer = crate::fetch::pass_on(url, self.payload).await;
+        let answer = relay.pass_on(url, self.payload).await;
         let silence = || ErrorCode::Unknown.because("the node that holds the world did not answer");
         answer
             .map(|it| respond_with_text(it.status, it.payload.body))

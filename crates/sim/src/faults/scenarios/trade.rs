@@ -50,6 +50,20 @@ impl Simulation {
         self.finish()
     }
 
+    /// They are more than one pass takes, and come before and after the real ones. Each must get its outcome.
+    pub(super) fn outbox_has_many_destinations(&mut self) -> Checked {
+        let [crowded, ..] = self.open_trade()?;
+        for number in 0..400 {
+            let to = format!("{}-{number}", ["a", "z"][number % 2]);
+            let blob = json!({"to": to, "reducer": "none", "bytes": 0});
+            self.ask_caravan(NAMES[0], call("send_blob", &blob));
+            self.run_for(ms(u64::from(number % 2 == 0)))?;
+        }
+        self.run_for(ms(100))?;
+        self.reboot(self.cast(crowded)[0], ms(300));
+        self.finish()
+    }
+
     fn open_trade(&mut self) -> Checked<[WorldId; 3]> {
         self.gather()?;
         self.play()?;
