@@ -17,6 +17,7 @@ export {
 } from "./outside.js";
 export type { Bounds, Index, Rows } from "./ranges.js";
 export {
+  type Account,
   invariant,
   migration,
   onConnect,
@@ -30,7 +31,7 @@ export {
   type Tx,
   WORLD,
 } from "./reducers.js";
-export { ensure, fail, Refusal, WriteError } from "./refusals.js";
+export { ensure, fail, Refusal, refusals, WriteError } from "./refusals.js";
 export { type AnyTable, type Event, event, type Table, table } from "./tables.js";
 export {
   type Duration,

@@ -403,12 +403,8 @@ impl History {
             let detail = format!("at position {position} of {name}, {}", problem.detail);
             problem.promise.broken(detail)
         })?;
-        if !matches!(
-            input,
-            Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
-        ) && !output.published
-            && !is_about_timers
-        {
+        let is_exempt = is_tick(input) || output.published || is_about_timers;
+        if !is_exempt && !has_written(input, &step.told, position) {
             self.failure_leaves_no_trace(&step.runs)?;
         }
         step.runs.into_iter().for_each(|run| self.record(run));
@@ -470,6 +466,25 @@ fn without_wording(notice: &Notice) -> (Origin, Told) {
         NoticeBody::Detached(_) => Told::Detached,
     };
     (notice.to, told)
+}
+
+/// Whether an administrator's SQL has just written rows. One that matches none, or is refused or repeated, must
+/// leave no trace.
+fn has_written(input: &Input, told: &[(Origin, Told)], position: Position) -> bool {
+    let [(_, Told::Answered(Fate::Ran(at, Ok(counts))))] = told else {
+        return false;
+    };
+    *at == position
+        && input.keyed().is_some_and(|it| it.action.write().is_some())
+        && reprise_types::Data::from_packed(counts)
+            .is_ok_and(|it: Vec<u64>| it.iter().any(|&rows| rows > 0))
+}
+
+fn is_tick(input: &Input) -> bool {
+    matches!(
+        input,
+        Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
+    )
 }
 
 fn is_about_timers(input: &Input) -> bool {

@@ -18,6 +18,7 @@ mod signatures;
 pub(crate) mod timers;
 mod trace;
 mod upgrade;
+mod writes;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -68,6 +69,8 @@ pub(crate) struct Game {
     firing: Option<Firing>,
     /// The largest result that the present input may have. It is taken if one is undone for being larger.
     pub(crate) result_room: Option<usize>,
+    /// The packed `Option<Account>` that the present input has brought.
+    pub(crate) account: Option<Bytes>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) relapses: Relapses,
@@ -148,6 +151,7 @@ impl Game {
             scratch: Cell::default(),
             firing: None,
             result_room: None,
+            account: None,
             limits: Limits::default(),
             relapses: Relapses::default(),
             failed_timers: Arc::default(),

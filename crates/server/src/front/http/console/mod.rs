@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = files![
     "outage.js",
     "plot.js",
     "pulse.js",
+    "views/change.js",
     "views/grid.js",
     "views/history.js",
     "views/logs.js",
@@ -49,8 +50,11 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     let builder = hyper::Response::builder();
     let response = match (request.method(), request.uri().path()) {
         (&Method::OPTIONS, _) => (builder.status(204))
-            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET")
-            .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization")
+            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+            .header(
+                header::ACCESS_CONTROL_ALLOW_HEADERS,
+                "Authorization, Idempotency-Key, Reprise-Nonce",
+            )
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
         // The location is relative, since a proxy may serve the node under a path.
@@ -78,8 +82,15 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
 }
 
 /// Lets the page of one node read from the others. Any page may, since a browser adds no token by itself.
-pub(super) fn share(method: &Method, mut response: HttpResponse) -> HttpResponse {
-    if matches!(*method, Method::GET | Method::OPTIONS) {
+/// A page may see what came of a `POST` only if it has a token, so that it cannot get one as a guest.
+pub(super) fn is_shared(request: &HttpRequest) -> bool {
+    let has_token = request.headers().contains_key(header::AUTHORIZATION)
+        && request.uri().path().starts_with("/v1/worlds/");
+    matches!(*request.method(), Method::GET | Method::OPTIONS) || has_token
+}
+
+pub(super) fn share(is_shared: bool, mut response: HttpResponse) -> HttpResponse {
+    if is_shared {
         let anyone = HeaderValue::from_static("*");
         (response.headers_mut()).insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, anyone);
     }
