@@ -15,6 +15,19 @@ tests:
             exp_annotations: { summary: a had to rebuild its copy of ember }
       - { eval_time: 25m, alertname: CopyRebuilt }
 
+  - name: an outbox rings once its oldest request has waited ten minutes, and an empty one never does
+    interval: 1m
+    input_series:
+      - { series: 'reprise_world_outbox_oldest_timestamp_seconds{world="ember"}', values: 60x20 }
+      - { series: 'reprise_world_outbox_oldest_timestamp_seconds{world="frost"}', values: 0x20 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: OutboxStalled }
+      - eval_time: 15m
+        alertname: OutboxStalled
+        exp_alerts:
+          - exp_labels: { severity: warning, world: ember }
+            exp_annotations: { summary: "Something has waited for ten minutes in the outbox of ember" }
+
   - name: discarded timers ring for a while, and a copy that replays its log does not ring again
     interval: 1m
     input_series:

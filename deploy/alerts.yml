@@ -105,6 +105,16 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has dropped log of {{ $labels.world }} that may not be archived" }
 
+      - alert: OutcomesFailed
+        expr: max by (world) (reprise_world_failed_outcomes) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.world }} keeps {{ $value }} outcomes whose reducers failed" }
+
+      - alert: OutboxStalled
+        expr: time() - max by (world) (reprise_world_outbox_oldest_timestamp_seconds > 0) > 600
+        labels: { severity: warning }
+        annotations: { summary: "Something has waited for ten minutes in the outbox of {{ $labels.world }}" }
+
       - alert: TimersFailed
         expr: max by (world) (reprise_world_failed_timers) > 0
         labels: { severity: warning }

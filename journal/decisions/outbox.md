@@ -63,3 +63,16 @@ In one run 116 requests were in the restored outboxes, and no lantern was lost o
 - After an accepted loss of nothing, a message to no world ends as unknown, since the stream has changed. That is the design, so the simulator's count takes such crates from worlds with a later era only.
 - The fault test's first run timed out with all 600 crates in place. Its shop had been opened outside the nodes' network namespace. The shop moved, and no limit changed.
 - The input that tells a world its name reshuffled the seeds, and one then found an older fault: a lone voter campaigned with entries that it had not written, and Raft panicked.
+
+## What a second reading found
+
+- **A flood of messages stopped the game.** Parcels were logged at once, up to 512 messages from one sender. A world whose message reducer does a millisecond or so of work and sends itself two more
+  answered a trivial call in 370 ms at the median (debug build, three nodes, a busy machine). Each message is now an input of its own, which waits in the scheduler under its sender's account: 3 ms, and 20 at worst.
+  The flood then ran a third as many messages. One that gets no turn is dropped and repeated, never refused. Webhooks share one account. Outcomes still take no turns. `crossing` has not been timed since.
+- **A pass went through every destination,** on the thread that all of a node's worlds share. It now takes 128. Sending to 40,000 names took 1.5 s, against 3.8.
+  We expected a neighbour to suffer before, and it did not: its worst reply was 28 ms, and is 29.
+- **The clients' protocol has no such triggers,** so by its list of them the TypeScript client, like the last release's Rust one, could not read the schema of a world that has one. Clients are now shown them as `Owner`.
+- **One stream served all destinations.** A receiver could read it in its own log, restore a forged outbox, and acknowledge it at a third world, which then ran none of the sender's messages. Each destination's is now a hash of the world's.
+- **The simulator's shop never recovered.** One order failed again and again after the storm, and its backoff outlasted the 20 s that progress is given. The shop now fails an order at most four times, and that limit is unchanged.
+
+Both planted bugs were caught within two seeds.

@@ -14,3 +14,7 @@ A payment needed a service with a token that could also publish code. None of th
 | How long that is remembered | Four days, in state of its own | Keyed receipts, which last a day at most and would also keep a failure |
 | A node without the world | Passes the webhook on, once | A redirect, which providers do not follow |
 | A token's reducers | Among the worlds in its row, after a mark | A new table of the directory, for one short list |
+
+A second reading, against an HTTPS server and four nodes with TLS, found two faults. A secret that the service quoted as `ab\/cd`, `\u003d` or with only some characters
+percent-encoded went into a public table. Listing spellings cannot cover every mixture, so the response is now unescaped in four ways, and searched in each.
+And a webhook could not be passed on in a cluster with its own authority, since the node trusted only the system's. A call may also now name only eight secrets, since each is opened for every attempt.

@@ -29,6 +29,8 @@ pub(crate) const SHOP: &str = "https://shop.test";
 pub(crate) const TRADER: RequestId = RequestId(1 << 44);
 const CRATES: u64 = 20;
 const SECRET: &str = "the shop's key";
+/// The wait doubles with each failure, so a shop that could fail for ever would outlast any bound on progress.
+const MAX_SHOP_FAILURES: u32 = 4;
 const PAUSE: Duration = Duration::from_millis(100);
 /// A module is large, so it is sent again only at every so many turns.
 const TURNS_PER_PUBLISH: u32 = 10;
@@ -38,6 +40,8 @@ pub(crate) struct Caravans {
     turns: u32,
     /// What the shop has been sent, and under which key.
     orders: BTreeMap<String, String>,
+    /// How often each has come.
+    attempts: BTreeMap<String, u32>,
     /// Whether an operator has deleted one of them, so that its crates are gone.
     pub(crate) has_lost_one: bool,
 }
@@ -215,11 +219,12 @@ impl Simulation {
             "`{order}` goes astray"
         );
 
-        let orders = &mut self
-            .caravans
-            .as_mut()
-            .expect("only they call the shop")
-            .orders;
+        let Caravans {
+            orders, attempts, ..
+        } = self.caravans.as_mut().expect("only they call the shop");
+        let attempts = attempts.entry(order.clone()).or_default();
+        *attempts += 1;
+        let may_fail = *attempts <= MAX_SHOP_FAILURES;
         let is_one_to_one = orders.iter().all(|it| (*it.0 == order) == (*it.1 == key));
         require!(
             Promise::Messages,
@@ -230,8 +235,8 @@ impl Simulation {
             reached("sim: the shop is sent an order again");
         }
         let fetched = match self.dice.within(0..8) {
-            0 => Fetched::Failed("the connection was reset".into()),
-            1 => Fetched::Answered(Response::new(503, ""), None),
+            0 if may_fail => Fetched::Failed("the connection was reset".into()),
+            1 if may_fail => Fetched::Answered(Response::new(503, ""), None),
             _ => Fetched::Answered(Response::new(200, "sold"), None),
         };
         if let Effect::Replicator(event) = fetch.promise.keep(fetched) {

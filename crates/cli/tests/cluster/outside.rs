@@ -8,7 +8,7 @@ use reprise_harness::Shop;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
-use crate::rig::{NODES, Stage, assert_says, find, json_lines, output, wait_until};
+use crate::rig::{NODES, Player, Stage, assert_says, find, finish, json_lines, output, wait_until};
 
 /// Two worlds of `caravan` that are archived. The west has six crates.
 fn trading_pair() -> (Stage, TempDir, String) {
@@ -92,6 +92,18 @@ fn messages_outlast_a_failover_and_an_outcome_that_fails_is_kept() {
         stage.metrics(primary, &stage.token).unwrap(),
         r#"reprise_world_outcomes_total{world="west",outcome="refused"} 1"#,
     );
+}
+
+#[test]
+fn a_player_is_shown_only_triggers_that_every_client_can_read() {
+    let stage = Stage::start("caravan", &["west"], &[]);
+    let player = Player::starting_at(&stage, 0);
+
+    let schema = finish(player.client.read(|core| core.schema().clone())).unwrap();
+
+    let last = schema.reducers.iter().map(|it| it.trigger as u8).max();
+    assert!(last <= Some(reprise_types::Trigger::Background as u8));
+    assert_says(player.call("arrive", &(1u64, 1u64)), "forbidden");
 }
 
 #[test]
