@@ -144,6 +144,12 @@ impl WorldCopy {
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
+            ToReplicator::StandingWait(wait) => self.system_inputs.on_standing_wait(
+                wait,
+                self.group.primary(),
+                &mut self.intake,
+                context,
+            ),
             ToReplicator::Failover => self.group.transfer(None, context),
             ToReplicator::Executed(progress) => {
                 if self.is_serving() && progress.position != self.delivery.progress().position {

@@ -4,7 +4,7 @@
 //! together they cannot starve calls. What is left over keeps [`World::next_due`] in the past.
 
 use reprise_sandbox::HostFault;
-use reprise_types::{Features, SessionId, Timestamp, Trigger, probe};
+use reprise_types::{Features, SessionId, TableId, Timestamp, Trigger, probe};
 
 use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US, TIMER_BYTES_PER_US};
 use crate::sessions::Presence;
@@ -18,11 +18,17 @@ type Stepped = Result<Option<u32>, HostFault>;
 pub(crate) struct Spent {
     steps: u32,
     work_us: u32,
+    /// The tables whose timers come last, until half of it is used. The other half is theirs if they are older.
+    bursts: Vec<TableId>,
 }
 
 impl Spent {
     fn add(&mut self, work_us: u32) {
         (self.steps, self.work_us) = (self.steps + 1, self.work_us + work_us);
+        let is_half_used = self.steps >= MAX_TICK_STEPS / 2 || self.work_us >= MAX_TICK_WORK_US / 2;
+        if is_half_used && !std::mem::take(&mut self.bursts).is_empty() {
+            self.work_us = self.work_us.min(MAX_TICK_WORK_US / 2);
+        }
         if !self.is_within_allowance() {
             probe::reached("world: a tick used its whole allowance");
         }
@@ -57,13 +63,16 @@ impl World {
         kinds: &[Trigger],
         out: &mut Output,
     ) -> Result<(), HostFault> {
-        let mut spent = self.clock.unfinished_tick.take().unwrap_or_default();
+        let mut spent = self.clock.unfinished_tick.take().unwrap_or_else(|| Spent {
+            bursts: self.game.timer_bursts(kinds, &self.clock),
+            ..Spent::default()
+        });
         while spent.is_within_allowance() {
             if out.is_full() {
                 self.clock.unfinished_tick = Some(spent);
                 break;
             }
-            match self.fire_timer(kinds, out)? {
+            match self.fire_timer(kinds, &spent.bursts, out)? {
                 Some(work_us) => spent.add(work_us),
                 None => break,
             }
@@ -81,12 +90,12 @@ impl World {
         Ok(())
     }
 
-    fn fire_timer(&mut self, kinds: &[Trigger], out: &mut Output) -> Stepped {
+    fn fire_timer(&mut self, kinds: &[Trigger], bursts: &[TableId], out: &mut Output) -> Stepped {
         if self.clock.has_halted() {
             return Ok(None);
         }
         let bytes_before = out.part_bytes;
-        let ran = self.game.fire_timer(kinds, &mut self.clock, out)?;
+        let ran = self.game.fire_timer(kinds, bursts, &mut self.clock, out)?;
         out.timers_fired += u32::from(ran.is_some());
 
         // No budget pays for deleting or advancing the timer's own row.
