@@ -11,6 +11,7 @@ pub(crate) mod delivery;
 pub(crate) mod in_flight_inputs;
 pub(crate) mod intake;
 mod pace;
+mod prompt_rounds;
 pub(crate) mod reads;
 pub(crate) mod receipt_limit;
 pub(crate) mod revisions;

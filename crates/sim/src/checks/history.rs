@@ -136,6 +136,10 @@ impl History {
         self.replay.position()
     }
 
+    pub(crate) fn world(&self) -> &World {
+        &self.replay
+    }
+
     pub(crate) fn is_open(&self) -> bool {
         self.replay.is_published()
     }
@@ -178,6 +182,11 @@ impl History {
     pub(crate) fn is_attested(&self, index: LogIndex) -> bool {
         let attesters = self.attesters.get(&self.position_after(index));
         attesters.is_some_and(|nodes| nodes.len() >= 2)
+    }
+
+    /// Whether it has that for this position or a later one.
+    pub(crate) fn is_attested_from(&self, position: Position) -> bool {
+        self.attesters.range(position..).any(|it| it.1.len() >= 2)
     }
 
     fn note_attestation(&mut self, it: &Attestation) {
