@@ -6,6 +6,7 @@
 mod account;
 mod keys;
 mod need;
+mod sealing;
 mod token;
 
 use std::sync::Arc;

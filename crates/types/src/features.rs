@@ -50,6 +50,8 @@ features! {
     declared_resources: 6,
     /// A table may have over 64 columns.
     wide_tables: 6,
+    /// A world knows its name, and has an outbox, inboxes, settings and webhooks. A restore holds the outbox.
+    reaches_outside: 6,
 
     // Visibility rules and the quota.
 
@@ -157,6 +159,8 @@ features! {
     drain_keeps_all_seats: 5,
     /// A world may be closed to players.
     closed_worlds: 6,
+    /// A token may be limited to named reducers.
+    tokens_name_reducers: 6,
 
     // World time and the state audit.
 

@@ -29,6 +29,7 @@ mod guest;
 mod host;
 mod index;
 mod key;
+mod outside;
 mod resources;
 mod rows;
 mod sweep;
@@ -45,6 +46,7 @@ pub use rand;
 pub use reprise_macros::{
     ModuleData as Data, Refusal, event, migration, precomputed, reducer, table,
 };
+pub use reprise_types::outside::{Header, HttpRequest, Outcome, Payload, Response};
 pub use reprise_types::{Account, Blob, Data, Identity, Position, Timestamp};
 pub use rows::Rows;
 pub use sweep::{Cursor, Job};

@@ -28,7 +28,7 @@ use habits::Habits;
 use presence::Presence;
 
 /// So that 0.2% of players leave each second.
-const MEAN_STAY: Duration = Duration::from_secs(500);
+pub(super) const MEAN_STAY: Duration = Duration::from_secs(500);
 /// If only some guests keep their whole view, each is checked that much more often.
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
 /// The wait before a player who was turned away tries again.
@@ -46,6 +46,8 @@ pub(super) struct Player {
     stage: Stage,
     due: Option<Moment>,
     guest: Guest,
+    /// Whether any of its guests has had a view.
+    has_entered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,6 +145,7 @@ impl Player {
             home,
             stage: Stage::Arriving,
             due: Some(arrival),
+            has_entered: false,
         }
     }
 
@@ -239,6 +242,9 @@ impl Player {
             Ok(position) => {
                 if std::mem::replace(&mut guest.centre, centre).is_none() {
                     self.commons.present.fetch_add(1, Ordering::Relaxed);
+                    if !std::mem::replace(&mut self.has_entered, true) {
+                        self.commons.entered.fetch_add(1, Ordering::Relaxed);
+                    }
                 }
                 notes.turns.push(guest.turn(position, centre, now));
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reprise_actor::{CatalogVersion, Payer, Progress, Proposal, Report};
 use reprise_types::input::{Action, Attempt, Input, Throttled};
+use reprise_types::outside::Order;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment};
 use reprise_world::attempt_of;
@@ -13,7 +14,7 @@ use reprise_world::attempt_of;
 use super::delivery::Delivery;
 use crate::commit::scheduler::{Decision, Grant, Scheduler};
 use crate::host::context::Context;
-use crate::limits::MAX_SCHEDULED_LAG;
+use crate::limits::{CALL_ENVELOPE_BYTES, MAX_SCHEDULED_LAG};
 
 /// An input that is ready for the log.
 pub(crate) type Ready = (Proposal, Option<Grant>);
@@ -45,11 +46,14 @@ impl Scheduling {
         bytes: usize,
         now: Moment,
     ) -> Option<Proposal> {
-        let payer = match proposal.input {
-            Input::Keyed(_) | Input::Dated(..) | Input::KeyedAs(..) => payer,
+        let payer = match proposal.decoded() {
+            Some(Input::Keyed(_) | Input::Dated(..) | Input::KeyedAs(..)) => payer,
             _ => self.scheduler.recognise(payer, now),
         };
-        if matches!(proposal.input, Input::Attach(_) | Input::AttachAs(..)) {
+        if matches!(
+            proposal.decoded(),
+            Some(Input::Attach(_) | Input::AttachAs(..))
+        ) {
             return self.scheduler.add_arrival(proposal, payer, bytes, now);
         }
         self.scheduler.add(proposal, payer, bytes, now)
@@ -66,7 +70,11 @@ impl Scheduling {
         if let Some(alarm) = self.scheduler.poll(lag, now) {
             context.wake_after(alarm.since(now));
         }
-        ready.extend(self.scheduler.decisions().map(|decision| match decision {
+        // A message that gets no turn is not refused. Its sender repeats it.
+        let decisions = self.scheduler.decisions().filter(
+            |it| !matches!(it, Decision::Refuse(proposal, ..) if matches!(proposal.decoded(), Some(Input::Outside(_)))),
+        );
+        ready.extend(decisions.map(|decision| match decision {
             Decision::Admit(input, grant) => (input, Some(grant)),
             Decision::Refuse(input, payer, wait) => {
                 (input.map(|it| refusal(it, &payer, wait)), None)
@@ -77,10 +85,11 @@ impl Scheduling {
     /// Encodes the inputs, but for any that has been corrupted. Returns the grants of those that are left.
     pub(crate) fn encode(
         &mut self,
-        ready: impl Iterator<Item = Ready>,
+        ready: impl ExactSizeIterator<Item = Ready>,
         context: &mut Context<'_>,
     ) -> (Vec<u8>, Vec<Option<Grant>>) {
-        let (mut encoded, mut grants) = (Vec::new(), Vec::new());
+        let mut encoded = Vec::with_capacity(ready.len() * CALL_ENVELOPE_BYTES);
+        let mut grants = Vec::with_capacity(ready.len());
         for (proposal, grant) in ready {
             if proposal.write_intact(&mut encoded) {
                 grants.push(grant);
@@ -149,6 +158,9 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
                 Action::Invoke(_) | Action::Sent { .. } => {
                     let reducer = keyed.action.invocation().map_or("", |it| it.name());
                     (attempt_of(keyed), reducer.to_owned())
+                }
+                Action::Outside(Order::Deliver(reducer, ..)) => {
+                    (attempt_of(keyed), reducer.clone())
                 }
                 _ => return input,
             }
