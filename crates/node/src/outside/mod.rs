@@ -133,9 +133,7 @@ impl Courier {
                 return;
             }
         };
-        let (Input::Outside(input), true) =
-            (&proposal.input, proposal.write_intact(&mut Vec::new()))
-        else {
+        let (Some(Input::Outside(input)), true) = (proposal.decoded(), proposal.is_intact()) else {
             return;
         };
         match &**input {
