@@ -13,7 +13,7 @@ use reprise_actor::{Progress, Proposal, Tuning};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{NodeId, WorldId, wire};
+use reprise_types::{Moment, NodeId, WorldId, wire};
 
 use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
