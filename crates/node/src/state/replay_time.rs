@@ -15,9 +15,13 @@ pub(super) struct Reading {
     pub at: Moment,
 }
 
-/// A reading from when the state was loaded, and from when each recent snapshot was begun, the oldest first.
 #[derive(Default)]
-pub(super) struct ReplayTime(VecDeque<Reading>);
+pub(super) struct ReplayTime {
+    /// From when the state was loaded, and from when each recent snapshot was begun, the oldest first.
+    readings: VecDeque<Reading>,
+    /// Until then, measured time calls for no snapshot. So it keeps a copy saving for at most half of its time.
+    rest_until: Option<Moment>,
+}
 
 impl Reading {
     /// The world goes on during a replay. If it keeps its thread half busy, the replay takes twice as long.
@@ -34,18 +38,31 @@ impl Reading {
 
 impl ReplayTime {
     pub(super) fn note(&mut self, reading: Reading) {
-        if self.0.len() == REPLAY_READINGS {
-            self.0.pop_front();
+        if self.readings.len() == REPLAY_READINGS {
+            self.readings.pop_front();
         }
-        self.0.push_back(reading);
+        self.readings.push_back(reading);
+    }
+
+    /// The snapshot that was last begun has been written and checked.
+    pub(super) fn on_saved(&mut self, now: Moment) {
+        self.rest_until = self.readings.back().map(|began| now + now.since(began.at));
+    }
+
+    /// What catching up may take by the time that another snapshot is ready, which is about twice what it takes now.
+    pub(super) fn by_next_snapshot(&mut self, now: Reading) -> Duration {
+        match self.rest_until > Some(now.at) {
+            true => Duration::ZERO,
+            false => self.since_snapshot(now) * 2,
+        }
     }
 
     /// From the last snapshot. The first reading that it is given stands for the one that was loaded.
-    pub(super) fn since_snapshot(&mut self, now: Reading) -> Duration {
-        if self.0.is_empty() {
+    fn since_snapshot(&mut self, now: Reading) -> Duration {
+        if self.readings.is_empty() {
             self.note(now);
         }
-        self.0
+        self.readings
             .back()
             .map_or(Duration::ZERO, |last| last.time_to_reach(now))
     }
@@ -57,7 +74,7 @@ impl ReplayTime {
         snapshot: LogIndex,
         snapshot_bytes: u64,
     ) -> Duration {
-        let pairs = self.0.iter().zip(self.0.iter().skip(1));
+        let pairs = self.readings.iter().zip(self.readings.iter().skip(1));
         let parts = pairs.map(|(first, last)| {
             let missed = last
                 .index
@@ -98,6 +115,17 @@ mod tests {
         };
 
         assert_eq!([0, 20, 50, 100].map(after_40_s), [0, 10, 40, 80]);
+    }
+
+    #[test]
+    fn a_copy_rests_for_as_long_as_its_snapshot_took() {
+        let mut time = ReplayTime::default();
+        time.note(reading(0, 50));
+        time.on_saved(reading(30, 50).at);
+
+        let reckoned = [59, 60].map(|it| time.by_next_snapshot(reading(it, 50)).as_secs());
+
+        assert_eq!(reckoned, [0, 120]);
     }
 
     #[test]

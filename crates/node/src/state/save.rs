@@ -225,6 +225,7 @@ impl Saver {
                     self.wanted.take_if(is_met);
                     self.wanted_unproven.take_if(is_met);
                     self.previous = Some(snapshot.clone());
+                    self.replay_time.on_saved(context.now());
                     snapshot_store.add(snapshot.clone(), self.is_confirmed);
                     context.again();
                     Step::Idle
@@ -272,7 +273,7 @@ impl Saver {
             measured: progress.effort.measured,
             at: context.now(),
         };
-        let catch_up = self.replay_time.since_snapshot(reading);
+        let catch_up = self.replay_time.by_next_snapshot(reading);
         let is_owed = is_new && (is_wanted || self.is_due(progress.effort, catch_up, context));
         // One that is not proven never will be, so another must follow it.
         if !is_owed && snapshot_store.unproven().is_none() {
@@ -303,7 +304,7 @@ impl Saver {
 
         let saved = self.saved.unwrap_or_default();
         let replay_us = config.tuning.snapshot_replay.as_micros() as u64;
-        // The estimate is a floor, since a copy that has just loaded its rows runs slower than this one did.
+        // The estimate is a floor, which holds even while the copy rests from its last snapshot.
         let catch_up_us = (effort.replay_us - saved.replay_us).max(catch_up.as_micros() as u64);
         catch_up_us * 3 >= replay_us * thirds
             || (effort.log_bytes - saved.log_bytes) * 3
