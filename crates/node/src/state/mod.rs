@@ -411,12 +411,16 @@ impl StateManager {
         // A peer that is a little behind would rather have entries than a whole snapshot.
         // So would one that is within reach and still behind, since its link is what is slow.
         let is_slow_to_replay = |index| {
-            context
+            let is_slow = context
                 .other_voters()
                 .any(|it| !context.host.peers.is_up(it))
                 && self
                     .saver
-                    .is_quicker_to_fetch(held_by_all, index, context.tuning())
+                    .is_quicker_to_fetch(held_by_all, index, context.tuning());
+            if is_slow {
+                reached("node: the log is not kept for a peer, since a snapshot is quicker");
+            }
+            is_slow
         };
         let is_unwanted =
             |&index: &_| is_too_long || index <= held_by_all || is_slow_to_replay(index);

@@ -77,12 +77,12 @@ fn start(wasm: &[u8]) -> Machine {
 /// Returns whether the call wrote to memory.
 fn check(wasm: &[u8], argument: u32) -> bool {
     let mut machine = start(wasm);
-    let image = machine.capture();
+    let image = machine.capture(0);
 
     let ran = machine
         .run_reducer(argument, 100 * price::MICROSECOND)
         .unwrap();
-    let after = machine.capture();
+    let after = machine.capture(0);
     let kind = ran.0.as_ref().err().map(|failure| failure.kind);
     if matches!(kind, None | Some(FailureKind::Trap)) {
         assert!(run_plain(wasm, argument) == (kind.is_none(), after.memory.to_vec()));
@@ -90,12 +90,12 @@ fn check(wasm: &[u8], argument: u32) -> bool {
 
     if !machine.has_grown(&image) {
         machine.reset(&image, ran.0.is_err()).unwrap();
-        assert!(machine.capture().memory == image.memory);
+        assert!(machine.capture(0).memory == image.memory);
         assert_eq!(
             machine.run_reducer(argument, 100 * price::MICROSECOND),
             Ok(ran)
         );
-        assert!(machine.capture().memory == after.memory);
+        assert!(machine.capture(0).memory == after.memory);
     }
     after.memory != image.memory
 }

@@ -1,0 +1,44 @@
+# Large modules
+
+## The problem
+
+A studio's trial found that 6 to 7 MB of code sat on the compiler's bound of 20 s of processor time. The same module was accepted and then
+refused. We had assumed that processor time does not depend on how busy a machine is. It does, through shared caches and sibling threads.
+The yardstick has 429 tables, 776 reducers, 11.9 MB of code, and one table of 102 columns, where we allowed 64.
+
+## The verdict
+
+| Option | |
+|---|---|
+| Raise the bound | Moves the edge, and keeps it |
+| Count the compiler's instructions | Needs counters that virtual machines often lack. Not built |
+| Count the module's branches, and make time no verdict | Chosen |
+
+The one shape that we know to be worse than linear is a function of many branches: [95,000 took 23 s](tenants.md), or 2.5 ns for each branch squared.
+So an offered module may have 16 billion squared branches, about 40 s. The bound on time stays for shapes that we do not know, at about ten times
+an honest module's need, and gives `unavailable`. Peak memory depends on which functions are compiled together, so a compiler that runs out tries again on one thread, and only that counts.
+
+The cost: a hostile token can hold one of a node's two compilers for up to 600 s of processor time at once, where it had 20.
+
+Three waits were also too short: the node's 60 s for a publish, the command's 60 s, and the 10 s after which an upgrade went ahead without a copy, which would then
+stall its players. All grow by `time_to_compile`.
+
+`large-module` repeats Lanternfall's functions up to 12 MB. Three nodes shared 16 cores of a busy machine, one run each:
+
+| Compiler's threads | Publish | Upgrade | Restart |
+|---|---|---|---|
+| 4 | 21.4 s | 23.9 s | 23.1 s |
+| One for each MiB, on up to half the cores (8) | 16.0 s | 13.5 s | 12.0 s |
+
+The restart is nearly all compiling. Its floor is reading the machine code from disk, well under a second, and we keep none there yet.
+
+## 256 columns
+
+Three things were a 64-bit mask. The planner's sets and an import's edits are now one `ColumnSet` of four words. The third is the protocol's patch.
+A longer mask would change three clients, and released C# clients would apply bit 1 to column 65 as well, with no error. So a table of over 64 columns
+is never patched: its changed rows are sent whole, which every client understands. That costs bandwidth for a wide table that is also hot.
+
+## The quick build
+
+It keeps the optimisation level, so that budgets mean nearly the same, and gives up whole-program optimisation for incremental compilation.
+After one edit to a module of 60 tables and 120 reducers (0.9 MB), `reprise build` took 27.4 s, and `--quick` 1.4 s, checks included.

@@ -1,0 +1,35 @@
+# Replay by measured time
+
+## The problem
+
+With 3 GB of rows and costly calls, a restarted copy was not serving after 65 s. A snapshot was due after ten seconds of *estimated* replay, at 4 µs for each
+transaction and the metered work of the costly ones. That left out two things. A lookup in cold rows takes several times its price. And the world goes on during
+a replay: if its thread is busy for a share `u` of the time, work `w` takes `w / (1 - u)` to catch up with. That is the roofline, so only a smaller `w` helps.
+
+## What was tried
+
+`heavy-calls --gb 0.5 --players 2500 --seconds 20`, with three nodes and the players on 16 cores of a busy machine. An action took 34 to 43 µs, and the thread was 51 to 65% busy.
+With 5,000 players it was full. Each figure is one run, and depends on how old the snapshot happened to be.
+
+| | Restart | Back after 20 s | Rebuild | Cold start | Memory over rows: in play, at the peak |
+|---|---|---|---|---|---|
+| Before | 4.9 s | 19.1 s | 5.2 s | 6.2 s | 2.50, 2.90 |
+| Measured time over `1 - u` | 1.6 | 14.4 | 7.2 | 6.0 | 2.46, 2.79 |
+| And shards of 8 MiB, and the absent copy's replay interpolated | 12.3, 10.4 | 17.9, 13.5 | 4.2, 6.9 | 6.0, 5.7 | 2.34, 2.73; 2.14, 2.64 |
+| And half the target, by its option | 2.2 | 4.9 | 5.3 | 2.9 | 2.33, 2.84 |
+FINAL
+
+We expected a target of 10 s to give restarts of at most 10 s. But a snapshot is already old when it is ready, and older when it has been loaded. So measured time counts twice.
+That costs snapshots: the nodes used 5.3 cores in that run, against 4.4 to 5.0 in the others. Two bounds keep it from running away. `1 / (1 - u)` counts for at most 2,
+and measured time calls for no snapshot until the copy has rested for as long as the last one took. The effect on `capacity` has not been measured.
+
+Peers used to keep the log for an absent voter until it was large in bytes, which with costly calls is minutes of work. They now let it go once
+fetching their snapshot, at 50 MB/s, would save 5 s. They do so only while a voter is out of reach: one that lags within reach has a slow link, and a snapshot would be worse.
+
+Not built: a copy that finds its own replay slow could ask for a new snapshot. It would have to give up a sound state first, and in a cold start all three would.
+
+## Memory: a miss
+
+The target is twice the rows. Eight jobs that each held a shard of 32 MiB looked like the cause, but shards of 8 MiB gained only about 0.1 to 0.2.
+With 0.12 GB of rows a node took 0.67 GB in play and 0.89 GB at the peak; with 0.52 GB, about 1.2 and 1.4. So each byte of rows costs 1.3, and 0.5 to 0.7 GB does not depend on them:
+the process, pages kept ready, players, history, and what the allocator keeps for five minutes. That line gives 1.7 at the scenario's own 2 GB, which we have not run.
