@@ -68,7 +68,8 @@ In one run 116 requests were in the restored outboxes, and no lantern was lost o
 
 - **A flood of messages stopped the game.** Parcels were logged at once, up to 512 messages from one sender. A world whose message reducer does a millisecond or so of work and sends itself two more
   answered a trivial call in 370 ms at the median (debug build, three nodes, a busy machine). Each message is now an input of its own, which waits in the scheduler under its sender's account: 3 ms, and 20 at worst.
-  The flood then ran a third as many messages. One that gets no turn is dropped and repeated, never refused. Webhooks share one account. Outcomes still take no turns. `crossing` has not been timed since.
+  The flood then ran a third as many messages. That was the scheduler of debts. With fair queueing, the median was 9 to 33 ms over seven samples and the worst 180, against 532 and 1,094 with no account.
+  One that gets no turn is dropped and repeated, never refused. Webhooks share one account. Outcomes still take no turns. `crossing` has not been timed since.
 - **A pass went through every destination,** on the thread that all of a node's worlds share. It now takes 128. Sending to 40,000 names took 1.5 s, against 3.8.
   We expected a neighbour to suffer before, and it did not: its worst reply was 28 ms, and is 29.
 - **The clients' protocol has no such triggers,** so by its list of them the TypeScript client, like the last release's Rust one, could not read the schema of a world that has one. Clients are now shown them as `Owner`.
