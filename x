@@ -11,6 +11,8 @@ usage() {
 Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
+  package [K]   Leave what a user installs in target/packages, or only the kinds named:
+                archive, deb, npm, crates, nuget, unity
   check [BASE]  In about a minute, check what has changed since main, or since BASE
   test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
   nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, slow, model,
@@ -132,18 +134,30 @@ prepare_script_lints() {
     [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
 }
 
-# A real object store, from conda-forge. Rattler is that channel's installer as a Python library.
-prepare_seaweedfs() {
-    [ -x "$target/seaweedfs/bin/weed" ] && return
+# Usage: install_from_conda_forge FOLDER PACKAGE. Rattler is that channel's installer as a Python library.
+install_from_conda_forge() {
     prepare_python "$target/s3" 'py-rattler>=0.20,<1'
-    "$target/s3/bin/python" - "$target/seaweedfs" <<'END'
+    "$target/s3/bin/python" - "$@" <<'END'
 import asyncio, os, sys, rattler
 system = rattler.VirtualPackage.detect()
-packages = asyncio.run(rattler.solve(["conda-forge"], ["seaweedfs>=4,<5"], virtual_packages=system))
+packages = asyncio.run(rattler.solve(["conda-forge"], [sys.argv[2]], virtual_packages=system))
 asyncio.run(rattler.install(packages, sys.argv[1], show_progress=False))
 # Rattler's threads can abort an interpreter that is shutting down.
 os._exit(0)
 END
+}
+
+# A real object store.
+prepare_seaweedfs() {
+    [ -x "$target/seaweedfs/bin/weed" ] || install_from_conda_forge "$target/seaweedfs" 'seaweedfs>=4,<5'
+}
+
+# What packaging/package.sh runs, for these kinds of package or for all.
+prepare_packaging() {
+    have git jq strip dpkg-shlibdeps || install_packages git jq binutils dpkg-dev
+    [[ ${*:-npm} != *npm* ]] || prepare_npm
+    [[ ${*:-nuget} != *nuget* || -x $tools/dotnet/lib/dotnet/dotnet ]] ||
+        install_from_conda_forge "$tools/dotnet" 'dotnet-sdk>=10,<11'
 }
 
 # What the scripts of the open bugs run, beside the clients' tools and promtool.
@@ -215,7 +229,7 @@ check() {
     checked_targets+=(--locked --workspace --lib --bins)
 
     cargo fmt --all --check
-    if grep -qE '\.(ts|js|css|html)$|^sdk/typescript-module/|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
+    if grep -qE '\.(tsx?|js|css|html)$|^sdk/typescript-module/|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
         prepare_npm
         npm run --silent check
     fi
@@ -243,6 +257,7 @@ prepare_test_tools() {
     prepare_clients
     prepare_s3
     prepare_seaweedfs
+    prepare_packaging
     prepare_known_bugs
     prepare_script_lints
 }
@@ -390,6 +405,14 @@ build() {
     cargo build --locked --release --bin reprise "$@"
 }
 
+package() {
+    prepare_packaging "$@"
+    build
+    rm -rf "$target/packages"
+    packaging/package.sh "$target/release/reprise" "$target/packages" "$@"
+    du -h "$target/packages"/*
+}
+
 bench() {
     build --bin reprise-bench
     exec "$target/release/reprise-bench" "$@"
@@ -449,6 +472,7 @@ command=${1:-help}
 shift || true
 case $command in
     build) prepare; build "$@" ;;
+    package) prepare; package "$@" ;;
     check) prepare; check "$@" ;;
     test) prepare; test_all "$@" ;;
     nightly) prepare; nightly "$@" ;;

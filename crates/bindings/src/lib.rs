@@ -7,6 +7,7 @@
 mod csharp;
 mod model;
 mod names;
+mod packaged;
 mod rust;
 mod typescript;
 
@@ -16,6 +17,7 @@ use serde::Serialize;
 
 use crate::model::Model;
 use crate::names::TypeNames;
+pub use crate::packaged::use_package;
 
 /// The first line of each file of the C# client, as releases wrote it before those files had a header.
 const HEADERLESS: &str = include_str!("headerless.txt");

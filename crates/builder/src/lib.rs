@@ -123,8 +123,9 @@ fn build_command(toolchain: &Toolchain, package: &Package) -> Command {
     let mut flags = vec![format!("-Clink-arg=-zstack-size={STACK_BYTES}")];
 
     // Panics name their source file. The module's bytes must not depend on where that was.
-    let registry = system::cargo_home().map(|home| (home.join("registry/src"), "registry".into()));
-    for (folder, name) in registry.iter().chain(&package.sources) {
+    let fetched = [("registry/src", "registry"), ("git/checkouts", "git")]
+        .map(|(folder, name)| Some((system::cargo_home()?.join(folder), name.to_owned())));
+    for (folder, name) in fetched.iter().flatten().chain(&package.sources) {
         flags.push(format!("--remap-path-prefix={}={name}", folder.display()));
     }
 

@@ -35,6 +35,9 @@ pub(crate) struct Generate {
     /// For C#, where the bindings are declared
     #[arg(long, default_value = USUAL_NAMESPACE)]
     namespace: String,
+    /// Use the client that the game has installed from npm, NuGet or Unity, and write no copy of it
+    #[arg(long)]
+    use_package: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -68,7 +71,7 @@ impl Generate {
             false => Audience::Players,
         };
         let module = read_module(&self.path, output)?;
-        let files = write_bindings(&module, language, audience, &self.out)?;
+        let files = write_bindings(&module, language, audience, self.use_package, &self.out)?;
         output.show(&json!({ "files": files }), || {
             format!("wrote the bindings to {}", self.out.display())
         })
@@ -81,6 +84,7 @@ pub(crate) fn write_bindings(
     module: &[u8],
     language: Language<'_>,
     audience: Audience,
+    use_package: bool,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
     let module = crate::project::runtime()?.load(module, METERING_VERSION)?;
@@ -88,7 +92,10 @@ pub(crate) fn write_bindings(
         let path = folder.join(file.path);
         write_if_changed(&path, &file.text).map(|()| path)
     };
-    let files = reprise_bindings::generate(module.schema(), language, audience);
+    let mut files = reprise_bindings::generate(module.schema(), language, audience);
+    if use_package {
+        reprise_bindings::use_package(&mut files);
+    }
     (files.iter()).try_for_each(|file| check_replaceable(file, &folder.join(&file.path)))?;
     files.into_iter().map(write).collect()
 }

@@ -51,6 +51,9 @@ pub(crate) struct Dev {
     /// The folder to write them to [default: web/bindings, if there is a folder `web`]
     #[arg(long, short)]
     out: Option<PathBuf>,
+    /// Use the client that the game has installed from npm, NuGet or Unity, and write no copy of it
+    #[arg(long)]
+    use_package: bool,
 }
 
 impl Dev {
@@ -121,6 +124,7 @@ impl Dev {
                 &release.module,
                 self.language.in_namespace(USUAL_NAMESPACE),
                 Audience::Players,
+                self.use_package,
                 out,
             )?;
         }

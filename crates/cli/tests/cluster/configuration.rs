@@ -29,6 +29,24 @@ fn the_example_is_read_and_a_flag_comes_before_it() {
 }
 
 #[test]
+fn each_pod_reads_its_file_and_finds_a_volume_under_every_path_in_it() {
+    let file = include_str!("../../../../deploy/kubernetes/node.toml");
+    let pods = include_str!("../../../../deploy/kubernetes/nodes.yaml");
+    for pod in 0..3 {
+        let complaint = complaint(file, &[&format!("--name=reprise-{pod}")]);
+        assert_says(complaint, "secrets in /etc/reprise/secrets/secrets.json");
+    }
+
+    let mounts = pods.split("mountPath: ").skip(1);
+    let mounts = Vec::from_iter(mounts.filter_map(|it| it.split(' ').next()));
+    let paths = Vec::from_iter(file.split('"').filter(|it| it.starts_with('/')));
+    assert_eq!(paths.len(), 4);
+    for path in paths {
+        assert!(mounts.iter().any(|it| path.starts_with(it)), "{path}");
+    }
+}
+
+#[test]
 fn a_mistake_is_named_by_its_key() {
     let with = |line: &str| format!("{line}\n{EXAMPLE}");
     for (file, words) in [

@@ -43,6 +43,7 @@ mod namesakes;
 mod neighbours;
 mod old_releases;
 #[cfg(debug_assertions)]
+mod packages;
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;

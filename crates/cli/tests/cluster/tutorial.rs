@@ -2,7 +2,10 @@
 //!
 //! Its `sh` blocks are run and its `diff` blocks applied. A `text` block is part of what was printed
 //! last, and a comment names a scene for the two tabs of `tests/tutorial/tabs.js` to play.
+//! A line or an edit that is for the other language is passed over.
 
+use std::env;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -18,7 +21,27 @@ const USUAL_ADDRESS: &str = "http://127.0.0.1:8000";
 /// A first build has the SDK to compile, perhaps on two busy cores.
 const BUILD_PATIENCE: std::time::Duration = std::time::Duration::from_secs(600);
 
+#[derive(Clone, Copy)]
+pub(crate) enum Language {
+    Rust,
+    TypeScript,
+}
+
+impl Language {
+    /// Whether this line, or the edit that it begins, is for the other language.
+    fn skips(self, line: &str) -> bool {
+        let endings = match self {
+            Self::Rust => [".ts", "# TypeScript"],
+            Self::TypeScript => [".rs", "# Rust"],
+        };
+        endings.iter().any(|it| line.ends_with(it))
+    }
+}
+
 struct Reader {
+    language: Language,
+    /// The `PATH` of every command.
+    path: OsString,
     tabs: Option<Child>,
     dev: Option<Child>,
     here: PathBuf,
@@ -31,10 +54,18 @@ struct Reader {
 
 #[test]
 fn the_tutorial_leads_from_an_empty_folder_to_two_tabs_that_share_a_changing_world() {
-    let home = TempDir::new().unwrap();
     // Each run is another project, whose module is built apart from the last one's.
     _ = fs::remove_dir_all(Path::new(env!("CARGO_TARGET_TMPDIR")).join("tutorial/modules"));
+    let binaries = Path::new(env!("CARGO_BIN_EXE_reprise")).parent().unwrap();
+    let path = format!("{}:{}", binaries.display(), env::var("PATH").unwrap());
+    follow_tutorial(Language::Rust, path.into());
+}
+
+pub(crate) fn follow_tutorial(language: Language, path: OsString) {
+    let home = TempDir::new().unwrap();
     let mut reader = Reader {
+        language,
+        path,
         tabs: None,
         dev: None,
         here: home.path().to_owned(),
@@ -63,8 +94,6 @@ fn the_tutorial_leads_from_an_empty_folder_to_two_tabs_that_share_a_changing_wor
 
 impl Reader {
     fn shell(&self, line: &str) -> Command {
-        let binaries = Path::new(env!("CARGO_BIN_EXE_reprise")).parent().unwrap();
-        let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
         let mut command = Command::new("sh");
         command
             .args(["-c", &format!("exec {line}")])
@@ -72,7 +101,7 @@ impl Reader {
         // Only the first run of this test has to compile the dependencies.
         let target = Path::new(env!("CARGO_TARGET_TMPDIR")).join("tutorial");
         command
-            .env("PATH", path)
+            .env("PATH", &self.path)
             .env("CARGO_TARGET_DIR", target)
             .env("REPRISE_DEV_PORT", "0");
         command
@@ -83,6 +112,9 @@ impl Reader {
     }
 
     fn run(&mut self, line: &str) {
+        if self.language.skips(line) {
+            return;
+        }
         if let Some(folder) = line.strip_prefix("cd ") {
             self.here.push(folder);
         } else if line == "reprise dev" {
@@ -98,6 +130,9 @@ impl Reader {
 
     /// Saves the file once, with all of its changes.
     fn edit(&mut self, diff: &[&str]) {
+        if self.language.skips(diff[0]) {
+            return;
+        }
         let path = self.here.join(diff[0].strip_prefix("--- ").unwrap());
         let mut text = fs::read_to_string(&path).unwrap();
         for hunk in diff[1..].split(|line| *line == "@@") {
@@ -120,7 +155,11 @@ impl Reader {
         fs::read_to_string(self.home.path().join("dev.log")).unwrap()
     }
 
-    fn expect(&mut self, words: &str) {
+    fn expect(&mut self, line: &str) {
+        if self.language.skips(line) {
+            return;
+        }
+        let words = line.split(" # ").next().unwrap().trim_end();
         if let Some(printed) = &self.printed {
             return assert_says(printed, words);
         }

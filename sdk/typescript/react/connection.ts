@@ -1,0 +1,53 @@
+// A connection to a world that lasts as long as a component.
+
+import type { Client, Options, RepriseError } from "@reprise/client";
+import { useEffect, useState } from "react";
+
+export interface Connection<World> {
+  /** It is missing until a node has welcomed the client, and stays the same through failovers. */
+  readonly world: World | undefined;
+  /** It is false while the client is looking for a node. */
+  readonly isConnected: boolean;
+  /** Why the client could not connect, or has stopped for good. */
+  readonly error: RepriseError | undefined;
+}
+
+const CONNECTING: Connection<never> = { world: undefined, isConnected: false, error: undefined };
+
+/** Connects while the component is mounted, and again whenever the options' values change. */
+export function useWorld<World extends Client>(
+  Kind: (new (options: Options) => World) & Pick<typeof Client, "connect">,
+  options: Options,
+): Connection<World> {
+  const key = JSON.stringify(options);
+  const [latest, setLatest] = useState<{ key: string; connection: Connection<World> }>();
+
+  // The key stands for the options, which are usually a new object at each render.
+  useEffect(() => {
+    let isWanted = true;
+    let world: World | undefined;
+    const show = (isConnected: boolean, error?: RepriseError): void => {
+      if (isWanted) setLatest({ key, connection: { world, isConnected, error } });
+    };
+    const connect = async (): Promise<void> => {
+      if (!isWanted) return;
+      world = await Kind.connect<World>(options);
+      if (!isWanted) return world.close();
+      world.onConnected(() => show(true));
+      world.onDisconnected(() => show(false));
+      world.onClosed((reason) => show(false, reason));
+      show(true);
+    };
+    // Strict mode undoes its first effect at once. Waiting keeps that from bringing a second guest.
+    Promise.resolve()
+      .then(connect)
+      .catch((error: RepriseError) => show(false, error));
+    return () => {
+      isWanted = false;
+      world?.close();
+      setLatest(undefined);
+    };
+  }, [Kind, key]);
+
+  return latest?.key === key ? latest.connection : CONNECTING;
+}

@@ -1,0 +1,75 @@
+// One live query, shared by the components that show it.
+//
+// The client knows a query by its text and keeps no count, so one component's leaving would take it from the rest.
+
+import type { Client, RepriseError, Unsubscribe } from "@reprise/client";
+
+export interface LiveRows<Row> {
+  /** In no particular order. A row that has not changed is the same object as before. */
+  readonly rows: readonly Row[];
+  /** Whether the first rows have yet to come. */
+  readonly isLoading: boolean;
+  /** Why the query was refused or lost. It is cleared if the query comes back. */
+  readonly error: RepriseError | undefined;
+}
+
+export const LOADING: LiveRows<never> = { rows: [], isLoading: true, error: undefined };
+
+/** For each client, the queries that some component is showing. */
+const stores = new WeakMap<Client, Map<string, QueryStore>>();
+
+export function snapshotOf(world: Client, sql: string): LiveRows<unknown> {
+  return stores.get(world)?.get(sql)?.snapshot ?? LOADING;
+}
+
+/** Keeps a query in the view, and calls back once for each update that changes its snapshot. */
+export function watch(world: Client, sql: string, listener: () => void): Unsubscribe {
+  const shared = stores.get(world) ?? new Map<string, QueryStore>();
+  const store = shared.get(sql) ?? new QueryStore(world, sql);
+  stores.set(world, shared.set(sql, store));
+  store.listeners.add(listener);
+  return () => {
+    store.listeners.delete(listener);
+    // A component that takes this one's place in the same render finds the rows still loaded.
+    queueMicrotask(() => {
+      if (store.listeners.size > 0 || shared.get(sql) !== store) return;
+      shared.delete(sql);
+      store.close();
+    });
+  };
+}
+
+class QueryStore {
+  snapshot: LiveRows<unknown> = LOADING;
+  readonly listeners = new Set<() => void>();
+  readonly close: () => void;
+
+  constructor(world: Client, sql: string) {
+    const result = world.result(sql);
+    let hasChanged = false;
+    const touch = (): void => {
+      hasChanged = true;
+    };
+    const show = (error?: RepriseError): void => {
+      hasChanged = false;
+      this.snapshot = { rows: [...result], isLoading: false, error };
+      for (const listener of this.listeners) listener();
+    };
+
+    const callbacks = [
+      result.onInsert(touch),
+      result.onUpdate(touch),
+      result.onDelete(touch),
+      world.onUpdate(() => hasChanged && show()),
+      world.onViewLost(show),
+      world.onQueryLost((lost, reason) => lost === sql && show(reason)),
+      world.onClosed((reason) => reason && show(reason)),
+    ];
+    world.subscribe(sql).then(() => show(), show);
+    this.close = () => {
+      for (const remove of callbacks) remove();
+      // No component is left to be told that this failed, as it does once the client has closed.
+      world.unsubscribe(sql).catch(() => {});
+    };
+  }
+}
