@@ -16,7 +16,7 @@ Usage: ./x COMMAND
   check [BASE]  In about a minute, check what has changed since main, or since BASE
   test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
   nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, slow, model,
-                known-bugs, fuzz, advisories
+                known-bugs, fuzz, advisories, systems, packages
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
@@ -334,7 +334,7 @@ same_trace() {
 # One part's failure does not keep the others from running.
 nightly() {
     local part parts=("$@") failed=()
-    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories)
+    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories systems packages)
     for part in "${parts[@]}"; do
         declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
     done
@@ -382,6 +382,33 @@ nightly_slow() {
 nightly_advisories() {
     prepare_deny
     cargo deny --locked check advisories
+}
+
+# Follows the tutorial with the code that macOS gets, and then with that of Windows. Each is built here, from a
+# copy in which the conditions that it does not meet are false. That checks our code, and not those systems.
+nightly_systems() {
+    local system copy=$target/systems/source
+    local rewrite='s/target_os = "linux"/false/g'
+    prepare_nextest
+    prepare_clients
+    prepare_packaging archive
+    for system in macOS Windows; do
+        echo "As on $system"
+        rm -rf "$copy" && mkdir -p "$copy"
+        git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t "$copy"
+        ln -s "$PWD/node_modules" "$copy"
+        find "$copy"/crates/*/src -name '*.rs' -exec sed -i -E "$rewrite" {} +
+        (cd "$copy" && CARGO_TARGET_DIR=$(realpath -m ../target) \
+            cargo nextest run --locked --workspace --test cluster the_archive_leads_through_the_tutorial)
+        rewrite+='; /cfg|^ *unix =>/s/\bunix\b/false/g'
+    done
+}
+
+# `./x test` packages a debug binary, and neither builds every crate from its package nor installs from Git.
+nightly_packages() {
+    package
+    cargo install --locked --debug --force --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$target/installed" reprise-cli
+    "$target/installed/bin/reprise" --version
 }
 
 nightly_fuzz() { fuzz all "${NIGHTLY_FUZZ_SECONDS:-60}"; }

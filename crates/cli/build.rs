@@ -7,6 +7,11 @@ use std::{env, fs};
 const WANTED: [&str; 2] = ["reprise-module", "reprise-testing"];
 
 fn main() -> std::io::Result<()> {
+    // The main thread has 8 MiB of stack on Linux and macOS, and would have only one on Windows.
+    if env::var("CARGO_CFG_TARGET_ENV").is_ok_and(|it| it == "msvc") {
+        println!("cargo::rustc-link-arg-bins=/STACK:{}", 8 << 20);
+    }
+
     let workspace = fs::read_to_string("../../Cargo.toml")?;
     let mut folders = BTreeSet::new();
     WANTED

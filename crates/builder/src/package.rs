@@ -53,7 +53,8 @@ impl Package {
             "{} is not a module's folder: it has no Cargo.toml or src/index.ts",
             folder.display()
         );
-        let folder = folder.canonicalize()?;
+        // On Windows the standard function gives a form of path that Cargo does not use.
+        let folder = dunce::canonicalize(folder)?;
         let metadata = metadata(&folder)?;
 
         let manifest = folder.join("Cargo.toml");

@@ -84,7 +84,7 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     };
     let mut ended = run()?;
     if ended.status.code() == Some(NOT_INSTALLED) && project.join("package.json").is_file() {
-        let mut npm = Command::new("npm");
+        let mut npm = Command::new(if cfg!(windows) { "npm.cmd" } else { "npm" });
         npm.args(["install", "--include=dev", "--no-audit", "--no-fund"]);
         system::run(npm.current_dir(project))?;
         ended = run()?;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use reprise_node::{Config, Node};
+use reprise_os::process::{file_limit, raise_file_limit};
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
-use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::front::clients::GatewayThread;
 use crate::front::http::Front;
@@ -220,10 +220,8 @@ fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
 /// Raises the soft limit on open files to the hard one, which is the operator's to set, and
 /// returns it.
 pub(crate) fn allow_many_files() -> usize {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+    if let Err(error) = raise_file_limit() {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
-    (getrlimit(Resource::Nofile).current).map_or(usize::MAX, |files| files as usize)
+    file_limit()
 }

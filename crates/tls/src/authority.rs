@@ -2,7 +2,6 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -149,9 +148,12 @@ fn describe(name: &str, lifetime: Duration) -> CertificateParams {
     about
 }
 
+#[cfg_attr(not(unix), allow(unused_variables))]
 fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let mut options = OpenOptions::new();
-    options.write(true).create(true).truncate(true).mode(mode);
+    options.write(true).create(true).truncate(true);
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, mode);
     let write = || {
         let mut file = options.open(path)?;
         file.write_all(text.as_bytes())?;

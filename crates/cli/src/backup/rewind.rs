@@ -11,12 +11,12 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use reprise_os::fs::{OpenOptionsExt, sync_folder};
 use reprise_past::Word;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
@@ -458,7 +458,7 @@ impl Saved {
         file.write_all(&wire::encode(&(self, &self.access)))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        File::open(path.parent().expect("it is in the data folder"))?.sync_all()
+        sync_folder(path.parent().expect("it is in the data folder"))
     }
 
     fn read(path: &Path) -> Result<Self> {

@@ -8,17 +8,17 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use reprise_os::process::{Stop, stop};
 use reprise_server::holder;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::manifest::{Manifest, Node};
 use crate::output::Output;
 
 /// With nobody left to hand over to, there is little to wait for before killing them.
-const SIGNALS: [(Signal, Duration); 2] = [
-    (Signal::TERM, Duration::from_millis(500)),
-    (Signal::KILL, Duration::from_secs(30)),
+const SIGNALS: [(Stop, Duration); 2] = [
+    (Stop::Ask, Duration::from_millis(500)),
+    (Stop::Kill, Duration::from_secs(30)),
 ];
 
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ impl Down {
         for (signal, timeout) in SIGNALS {
             for pid in running(&nodes)? {
                 // It may have exited since.
-                _ = kill_process(pid, signal);
+                _ = stop(pid, signal);
             }
             let give_up_at = Instant::now() + timeout;
             while !running(&nodes)?.is_empty() && Instant::now() < give_up_at {
@@ -57,12 +57,12 @@ impl Down {
     }
 }
 
-fn running(nodes: &[Node]) -> Result<Vec<Pid>> {
+fn running(nodes: &[Node]) -> Result<Vec<u32>> {
     let mut pids = Vec::new();
     for node in nodes {
         let unknown = || format!("cannot tell whether {} is running", node.name);
         let pid = holder(&node.data).with_context(unknown)?;
-        pids.extend(pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?)));
+        pids.extend(pid);
     }
     Ok(pids)
 }

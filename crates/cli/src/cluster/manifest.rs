@@ -2,10 +2,10 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use reprise_os::fs::OpenOptionsExt;
 use serde::{Deserialize, Serialize};
 
 const NAME: &str = "cluster.json";

@@ -8,9 +8,9 @@ use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
+use reprise_os::fs::FileExt;
 
 /// Below the ports that the system gives to outgoing connections, one of which could otherwise take
 /// a node's port while it is down.

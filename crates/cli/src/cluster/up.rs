@@ -2,7 +2,6 @@
 
 use std::fs::{self, OpenOptions};
 use std::ops::Range;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -10,6 +9,7 @@ use std::{env, iter, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use reprise_node::MAX_FOUNDERS;
+use reprise_os::process::detach;
 use reprise_server::{Secrets, default_mark_folder, holder, mark_path, note_path};
 use reprise_types::NodeId;
 use serde_json::json;
@@ -260,7 +260,7 @@ fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]
 fn spawn(node: &Node) -> std::io::Result<Child> {
     let log = (OpenOptions::new().create(true).append(true)).open(&node.log)?;
     let mut command = Command::new(&node.command[0]);
-    command.args(&node.command[1..]).process_group(0);
+    detach(command.args(&node.command[1..]));
     command.stdin(Stdio::null()).stdout(log.try_clone()?);
     command.stderr(log).spawn()
 }

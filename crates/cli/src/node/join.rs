@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reprise_node::{Duty, MAX_FOUNDERS, Member, Newcomer};
+use reprise_os::fs::{is_damage, sync_folder};
 use reprise_server::{Exit, holder};
 use reprise_types::{NodeId, Position};
 use serde::{Deserialize, Serialize};
@@ -26,8 +27,6 @@ const FILE: &str = "node.json";
 /// How often a node asks about an id that has not been confirmed, and how long it waits for the directory.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
-/// What a bad sector gives.
-const EIO: i32 = 5;
 
 /// A node that has an id.
 pub(super) struct Joined {
@@ -235,7 +234,7 @@ fn set_log_aside(data: &Path, former: NodeId) -> Result<()> {
             fs::rename(entry.path(), data.join(format!("retired-{former}-{name}")))?;
         }
     }
-    Ok(File::open(data)?.sync_all()?)
+    Ok(sync_folder(data)?)
 }
 
 /// A damaged file counts as absent. The log says whose the folder is, so it cannot pass to another node.
@@ -243,7 +242,7 @@ fn read(path: &Path) -> Result<Option<Known>> {
     match fs::read(path) {
         Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) if error.raw_os_error() == Some(EIO) => Ok(None),
+        Err(error) if is_damage(&error) => Ok(None),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
 }
@@ -258,7 +257,7 @@ impl Known {
             writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
             file.sync_all()?;
             fs::rename(&draft, data.join(FILE))?;
-            anyhow::Ok(File::open(data)?.sync_all()?)
+            anyhow::Ok(sync_folder(data)?)
         };
         write().with_context(|| format!("cannot write {}", data.join(FILE).display()))
     }

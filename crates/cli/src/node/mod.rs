@@ -9,7 +9,6 @@ mod security;
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command as Process;
 use std::str::FromStr;
@@ -19,6 +18,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use reprise_auth::Authenticator;
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
+use reprise_os::process::replace_with;
 use reprise_server::{
     Exit, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path, may_start_again,
     note_path,
@@ -376,7 +376,7 @@ fn start_again() -> Result<()> {
         return Ok(());
     }
     let mut again = Process::new(env::current_exe()?);
-    Err(again.args(env::args_os().skip(1)).exec()).context("cannot start again")
+    Err(replace_with(again.args(env::args_os().skip(1)))).context("cannot start again")
 }
 
 fn on_loopback(address: &str) -> Result<SocketAddr> {

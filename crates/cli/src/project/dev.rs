@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use reprise_bindings::Audience;
 use reprise_builder::typescript;
+use reprise_os::signal::{HANG_UP, STOP_SIGNALS};
 use reprise_site::Site;
 use serde_json::json;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::local::LocalCluster;
 use super::sources::Sources;
@@ -70,7 +70,7 @@ impl Dev {
         self.out = self.out.or(page.as_ref().map(|it| it.join("bindings")));
 
         let is_stopped = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
+        for signal in STOP_SIGNALS.into_iter().chain(HANG_UP) {
             signal_hook::flag::register(signal, is_stopped.clone())?;
         }
         let start = || LocalCluster::start(&self.folder, name_of(&self.folder)?);

@@ -1,14 +1,14 @@
 //! A project's own cluster, and how other commands that are run in the project's folder find it.
 
 use std::collections::BTreeMap;
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use anyhow::{Result, ensure};
 use clap::builder::Resettable;
+use reprise_os::fs::{OpenOptionsExt, owner};
 use serde_json::Value;
 
 use crate::api::{Cluster, Target};
@@ -63,10 +63,15 @@ impl LocalCluster {
     fn command(&self, verb: &str) -> Result<Value> {
         let mut command = Command::new(env::current_exe()?);
         command.args(["cluster", verb, "--json", "--data"]);
-        let ended = command.arg(self.project.join(DATA_FOLDER)).output()?;
-        let answer: Value = serde_json::from_slice(&ended.stdout).unwrap_or_default();
+        command.arg(self.project.join(DATA_FOLDER));
+        // On Windows the nodes would inherit a pipe, which then would never end.
+        let mut printed = tempfile::tempfile()?;
+        command.stdin(Stdio::null()).stderr(Stdio::null());
+        let status = command.stdout(printed.try_clone()?).status()?;
+        printed.rewind()?;
+        let answer: Value = serde_json::from_reader(printed).unwrap_or_default();
         let problem = plain(&answer["error"]["message"]);
-        ensure!(ended.status.success(), "`cluster {verb}` failed: {problem}");
+        ensure!(status.success(), "`cluster {verb}` failed: {problem}");
         Ok(answer)
     }
 }
@@ -91,7 +96,7 @@ pub(crate) fn default_to_running_project(command: clap::Command) -> clap::Comman
         || env::args_os().any(|word| is_choice(&word.to_string_lossy()));
 
     let here = env::current_dir().unwrap_or_default();
-    let user = rustix::process::geteuid().as_raw();
+    let user = reprise_os::process::user();
     match (here.ancestors()).find_map(|folder| read_variables(&folder.join(VARIABLES_FILE), user)) {
         Some(variables) if !has_chosen => with_defaults(command, &variables),
         _ => command,
@@ -101,7 +106,7 @@ pub(crate) fn default_to_running_project(command: clap::Command) -> clap::Comman
 /// Anyone may leave such a file in a shared folder, and a clone may bring one. So it counts only if it is
 /// the user's own, and says no more than `reprise dev` does.
 fn read_variables(path: &Path, user: u32) -> Option<BTreeMap<String, String>> {
-    let is_own = |it: fs::Metadata| it.is_file() && it.uid() == user;
+    let is_own = |it: fs::Metadata| it.is_file() && owner(&it) == user;
     // Opening someone else's pipe would wait for ever, and they could swap the file before it is opened.
     fs::symlink_metadata(path).is_ok_and(is_own).then_some(())?;
     let file = fs::File::open(path).ok()?;
@@ -144,7 +149,7 @@ mod tests {
             r#"{"REPRISE_WORLD": "meadow", "REPRISE_ARCHIVE": "/loot"}"#,
         )
         .unwrap();
-        let owner = fs::metadata(&file).unwrap().uid();
+        let owner = owner(&fs::metadata(&file).unwrap());
 
         let variables = read_variables(file.path(), owner).unwrap();
         assert_eq!(Vec::from_iter(variables.keys()), ["REPRISE_WORLD"]);

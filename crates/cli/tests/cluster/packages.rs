@@ -40,10 +40,14 @@ impl Home {
         printed.into_owned()
     }
 
-    /// The path has only the folder of the installed command, a shell and Node.
+    /// The path has only the folder of the installed command, a shell, Node and the stand-ins for Windows.
     fn follow_tutorial_without_rust(&self, installed: &str) {
         self.sh(r#"mkdir tools; for it in sh node npm; do ln -s "$(command -v $it)" tools; done"#);
-        let path = env::join_paths([self.path(installed), self.path("tools")]);
+        let path = env::join_paths([
+            self.path(installed),
+            self.path("tools"),
+            repository("tests/packages/windows"),
+        ]);
         follow_tutorial(Language::TypeScript, path.unwrap());
     }
 

@@ -5,13 +5,6 @@ use std::time::SystemTime;
 
 use reprise_node::Now;
 use reprise_types::{Moment, Timestamp};
-use rustix::time::{ClockId, clock_gettime};
-
-/// A clock that runs on while the machine sleeps. By any other, the calendar would seem to leap as it wakes.
-#[cfg(target_os = "linux")]
-const STEADY: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const STEADY: ClockId = ClockId::Monotonic;
 
 static START_US: LazyLock<i64> = LazyLock::new(steady_us);
 
@@ -21,8 +14,7 @@ pub(crate) fn steady() -> Moment {
 }
 
 fn steady_us() -> i64 {
-    let reading = clock_gettime(STEADY);
-    reading.tv_sec * 1_000_000 + reading.tv_nsec / 1000
+    reprise_os::clock::steady().as_micros() as i64
 }
 
 pub(crate) fn now() -> Now {

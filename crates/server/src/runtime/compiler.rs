@@ -5,17 +5,15 @@
 //! standard output. `journal/decisions/tenants.md` has the numbers.
 
 use std::io::{self, Read, Write};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Output, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread::ThreadId;
 use std::{env, thread};
 
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
+use reprise_os::process::{self, Death};
 use reprise_sandbox::{Compilation, Compiler, HostFault, Interrupt, LoadError, Runtime, Source};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::limits::{
     COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILER_NICENESS, COMPILER_THREADS, INTERRUPT_TICK,
@@ -77,7 +75,7 @@ unsafe impl Compiler for ChildCompiler {
         let output = output.map_err(|error| fault(error.to_string()))?;
         let (status, stderr) = (output.status, String::from_utf8_lossy(&output.stderr));
 
-        let excess = match (status.code(), status.signal(), source) {
+        let excess = match (status.code(), Death::of(status), source) {
             (Some(0), _, Source::Request) if output.stdout.len() > MAX_MACHINE_CODE_BYTES => {
                 format!("gives over {} MiB of code", MAX_MACHINE_CODE_BYTES >> 20)
             }
@@ -85,11 +83,11 @@ unsafe impl Compiler for ChildCompiler {
             (Some(INVALID), ..) => {
                 return Err(String::from_utf8_lossy(&output.stdout).into_owned().into());
             }
-            (_, Some(libc::SIGXCPU), Source::Request) => {
+            (_, Some(Death::OutOfTime), Source::Request) => {
                 format!("takes over {} s of processor time", COMPILE_CPU.as_secs())
             }
             // That is how a program in Rust ends when it is refused memory.
-            (_, Some(libc::SIGABRT), Source::Request) => {
+            (_, Some(Death::Aborted), Source::Request) => {
                 format!("takes over {} MiB of memory", COMPILE_MEMORY_BYTES >> 20)
             }
             _ => return Err(fault(format!("{status}: {:.200}", stderr.trim())).into()),
@@ -102,14 +100,13 @@ unsafe impl Compiler for ChildCompiler {
 }
 
 fn run_child(wasm: &[u8], source: Source) -> io::Result<Output> {
-    let mut command = Command::new(own_program()?);
-    command.arg0("reprise").arg(COMPILER_ARGUMENT);
+    let mut command = process::own_command(COMPILER_ARGUMENT)?;
     command.args((source == Source::Log).then_some("logged"));
     // What the allocator reserves counts against the bound, and by default that is a gigabyte.
-    command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB");
+    process::clear_environment(&mut command).env("MIMALLOC_ARENA_RESERVE", "32MiB");
     command.stdin(Stdio::piped()).stdout(Stdio::piped());
     // Ctrl-C at the node's terminal must not look like a failure of the machine.
-    let mut child = command.stderr(Stdio::piped()).process_group(0).spawn()?;
+    let mut child = process::detach(command.stderr(Stdio::piped())).spawn()?;
 
     // It reads everything before it writes. If it has died first, its status says why.
     let sent = child.stdin.take().expect("it is piped").write_all(wasm);
@@ -144,24 +141,9 @@ pub(crate) fn read_unless(
     Err(io::ErrorKind::Interrupted.into())
 }
 
-/// On Linux this is the program that is running, even if an upgrade has since replaced its file.
-pub(crate) fn own_program() -> io::Result<PathBuf> {
-    match cfg!(target_os = "linux") {
-        true => Ok("/proc/self/exe".into()),
-        false => env::current_exe(),
-    }
-}
-
-/// For a child, whose work is of use only to the thread that started it.
-pub(crate) fn die_with_parent() -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    Ok(())
-}
-
 /// The whole life of the child.
 pub fn compile_for_parent() -> Result<()> {
-    die_with_parent()?;
+    process::die_with_parent()?;
     confine(match env::args().nth(2) {
         None => Source::Request,
         Some(_) => Source::Log,
@@ -190,18 +172,12 @@ pub fn compile_for_parent() -> Result<()> {
 fn confine(source: Source) -> io::Result<()> {
     let leeway = match source {
         Source::Request => {
-            rustix::process::nice(COMPILER_NICENESS)?;
+            process::lower_priority(COMPILER_NICENESS)?;
             1
         }
         Source::Log => LOGGED_MODULE_LEEWAY,
     };
-    lower(Resource::Core, 0)?;
-    lower(Resource::Cpu, COMPILE_CPU.as_secs() * leeway)?;
-    lower(Resource::Data, COMPILE_MEMORY_BYTES * leeway)
-}
-
-pub(crate) fn lower(resource: Resource, to: u64) -> io::Result<()> {
-    let Rlimit { current, maximum } = getrlimit(resource);
-    let current = Some(current.map_or(to, |it| it.min(to)));
-    Ok(setrlimit(resource, Rlimit { current, maximum })?)
+    process::forbid_core_dumps()?;
+    process::limit_processor_time(COMPILE_CPU.as_secs() * leeway)?;
+    process::limit_memory(COMPILE_MEMORY_BYTES * leeway)
 }

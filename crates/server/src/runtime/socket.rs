@@ -6,6 +6,7 @@ use std::mem;
 use std::net::{Shutdown, SocketAddr, TcpListener};
 
 use mio::net::TcpStream;
+use reprise_os::machine::SHORT_TRANSFER_REARMS_SOCKET;
 use socket2::{Domain, Type};
 
 use crate::limits;
@@ -94,7 +95,8 @@ impl Socket {
         };
         self.has_read = length > 0;
         // A short read has emptied the socket, so there is no need to ask again and be refused.
-        self.can_read = length == buffer.len() || (self.is_ending && length > 0);
+        let must_ask = self.is_ending || !SHORT_TRANSFER_REARMS_SOCKET;
+        self.can_read = length == buffer.len() || (must_ask && length > 0);
         Ok(&buffer[..length])
     }
 
@@ -129,6 +131,9 @@ impl Socket {
             bytes = &bytes[write(&self.stream, bytes)?..];
         }
         self.unsent.extend(bytes);
+        if !SHORT_TRANSFER_REARMS_SOCKET {
+            self.resume()?;
+        }
         Ok(())
     }
 
@@ -179,7 +184,8 @@ fn write(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
+    // On Windows this would let a second node take a port that is in use.
+    socket.set_reuse_address(cfg!(unix))?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     socket.listen(limits::LISTEN_BACKLOG)?;

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use reprise_node::Stopwatch;
-use rustix::time::{ClockId, clock_gettime};
+pub(crate) use reprise_os::clock::thread_time;
 
 const LONG_LAP: Duration = Duration::from_micros(100);
 
@@ -40,10 +40,6 @@ impl Stopwatch for ThreadStopwatch {
         let absent = (now - then).saturating_sub(self.checked.1.saturating_sub(had_run));
         lap.saturating_sub(absent)
     }
-}
-
-pub(crate) fn thread_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 #[cfg(test)]

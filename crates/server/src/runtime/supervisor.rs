@@ -9,9 +9,9 @@ use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use reprise_node::{ReplicatorEvent, Report, Severity};
+use reprise_os::signal::{Listener, STOP_SIGNALS, stop_at_once};
 use reprise_types::Escaped;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
@@ -44,18 +44,13 @@ pub enum Exit {
     Again,
 }
 
-const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
-
-/// Whether one of those has come, even if the node was no longer there to hear it.
+/// Whether a signal to stop has come, even if the node was no longer there to hear it.
 static IS_ASKED_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// For a process that is about to replace itself, and would forget that it has been asked to stop.
 /// From now on such a signal ends it at once.
 pub fn may_start_again() -> bool {
-    for signal in STOP_SIGNALS {
-        // SAFETY: the default action runs none of our code.
-        unsafe { libc::signal(signal, libc::SIG_DFL) };
-    }
+    stop_at_once();
     !IS_ASKED_TO_STOP.load(Ordering::SeqCst)
 }
 
@@ -106,8 +101,8 @@ impl Reports {
         listener: TcpListener,
         replicator: &Mailbox<ReplicatorEvent>,
     ) -> Result<Exit> {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
+        let [terminate, interrupt] = STOP_SIGNALS.map(Listener::new);
+        let (mut terminate, mut interrupt) = (terminate?, interrupt?);
         for signal in STOP_SIGNALS {
             signal_hook::flag::register(signal, IS_ASKED_TO_STOP.clone())?;
         }

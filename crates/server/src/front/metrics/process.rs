@@ -1,12 +1,10 @@
 //! What the process has of its machine. A figure that the system does not give is left out.
 
-use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use reprise_metrics::{Family, Page};
+use reprise_os::machine;
 use reprise_types::{Moment, Timestamp};
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::runtime::clock;
 
@@ -35,19 +33,14 @@ pub(super) fn write(page: &mut Page, data: &Path) {
     let started = now.wall - now.steady.since(Moment(0));
     page.add(STARTED, &[], started.since(Timestamp(0)).as_secs());
 
-    if let Ok(used) = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)) {
+    if let Some(used) = reprise_os::clock::process_time() {
         page.add(CPU, &[], used.as_secs_f64());
     }
-    if let Some(pages) = resident_pages() {
-        page.add(MEMORY, &[], pages * rustix::param::page_size());
+    if let Some(bytes) = machine::resident_bytes() {
+        page.add(MEMORY, &[], bytes);
     }
-    if let Ok(disk) = rustix::fs::statvfs(data) {
-        page.add(DISK_FREE, &[], disk.f_bavail * disk.f_frsize);
-        page.add(DISK_SIZE, &[], disk.f_blocks * disk.f_frsize);
+    if let Some(disk) = machine::disk_space(data) {
+        page.add(DISK_FREE, &[], disk.free_bytes);
+        page.add(DISK_SIZE, &[], disk.total_bytes);
     }
-}
-
-fn resident_pages() -> Option<usize> {
-    let sizes = fs::read_to_string("/proc/self/statm").ok()?;
-    sizes.split(' ').nth(1)?.parse().ok()
 }

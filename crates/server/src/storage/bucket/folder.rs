@@ -3,14 +3,14 @@
 //! That a file or a folder is there does not show that it is durable: whoever made it may have failed to sync
 //! it, or died first. So every write and every listing syncs each folder on the way to it.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::UNIX_EPOCH;
 
 use reprise_archive::Bucket;
+use reprise_os::fs::{DirBuilderExt, OpenOptionsExt, close_to_others, sync_folder};
 use reprise_types::{Bytes, Timestamp};
 
 use crate::limits::MAX_ARCHIVE_FILE_BYTES;
@@ -29,7 +29,7 @@ impl FolderBucket {
         Self {
             root,
             is_rooted: AtomicBool::new(false),
-            sync: Box::new(|folder| File::open(folder)?.sync_all()),
+            sync: Box::new(sync_folder),
         }
     }
 
@@ -61,12 +61,10 @@ impl FolderBucket {
 
         // An earlier release left a world's folder open to all. Only its owner can close it.
         let is_worlds = |it: &&Path| it.parent() == Some(&self.root);
-        if let Some(world) = folder.ancestors().find(is_worlds)
-            && fs::metadata(world)?.permissions().mode() & 0o007 != 0
-        {
-            _ = fs::set_permissions(world, Permissions::from_mode(0o700));
-        }
-        Ok(())
+        folder
+            .ancestors()
+            .find(is_worlds)
+            .map_or(Ok(()), close_to_others)
     }
 
     /// The names in a folder, if there is one, that sort after `after`.
@@ -171,6 +169,8 @@ impl Bucket for FolderBucket {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::Permissions;
+    use std::os::unix::fs::PermissionsExt;
     use std::sync::{Arc, Mutex};
 
     use super::*;

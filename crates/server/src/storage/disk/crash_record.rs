@@ -5,16 +5,15 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::{env, mem, ptr};
+use std::time::UNIX_EPOCH;
 
-use libc::{c_int, c_void, sigaction, siginfo_t};
 use memmap2::{MmapMut, MmapOptions};
 use reprise_directory::IDS_PER_ERA;
 use reprise_node::{CrashRecord, Reach};
+use reprise_os::fs::{OpenOptionsExt, is_damage};
+use reprise_os::{process, signal};
 use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, Position, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,13 +21,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::limits::{REACH_SLOTS, REACH_SLOTS_BETWEEN_ERAS};
 
 const ABORTS_FILE: &str = "aborts";
-const FATAL_SIGNALS: [c_int; 5] = [
-    libc::SIGABRT,
-    libc::SIGBUS,
-    libc::SIGFPE,
-    libc::SIGILL,
-    libc::SIGSEGV,
-];
 
 /// The build, the world, the entry, and the position or 0.
 type Record = [[u8; 8]; 4];
@@ -43,8 +35,6 @@ pub(crate) struct CrumbFiles {
 struct CrashContext {
     file: File,
     build: [u8; 8],
-    previous: [sigaction; FATAL_SIGNALS.len()],
-    is_over: AtomicBool,
 }
 
 static CRASH_CONTEXT: OnceLock<CrashContext> = OnceLock::new();
@@ -75,8 +65,13 @@ pub(crate) fn read_aborts(data: &Path) -> io::Result<Vec<(WorldId, Place)>> {
 
 /// Reading all of a binary would slow every start, and this errs only towards trying again.
 fn this_build() -> io::Result<[u8; 8]> {
-    let file = fs::metadata("/proc/self/exe").or_else(|_| fs::metadata(env::current_exe()?))?;
-    let facts = [file.size() as i64, file.mtime(), file.mtime_nsec()].map(i64::to_le_bytes);
+    let file = fs::metadata(process::own_program()?)?;
+    let written = file
+        .modified()?
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default();
+    let facts =
+        [file.len(), written.as_secs(), written.subsec_nanos().into()].map(u64::to_le_bytes);
     Ok(xxh3_64(facts.as_flattened()).to_le_bytes())
 }
 
@@ -86,7 +81,7 @@ impl CrumbFiles {
     pub(crate) fn open(data: &Path, mark: Option<&Path>) -> io::Result<Self> {
         let aborts = match read_aborts(data) {
             // At worst an input takes the process down again, and is recorded again.
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+            Err(error) if is_damage(&error) => {
                 tracing::error!("the file `{ABORTS_FILE}` is damaged, and is begun again: {error}");
                 fs::remove_file(data.join(ABORTS_FILE))?;
                 Vec::new()
@@ -146,50 +141,19 @@ fn record_aborts(data: &Path, afresh: bool) -> io::Result<()> {
     file.set_len(length - length % size_of::<Record>() as u64)?;
 
     let build = this_build()?;
-    CRASH_CONTEXT.get_or_init(|| CrashContext {
-        file,
-        build,
-        previous: FATAL_SIGNALS.map(install_handler),
-        is_over: AtomicBool::new(false),
-    });
+    CRASH_CONTEXT.get_or_init(|| CrashContext { file, build });
+    signal::before_crash(record_crash);
     Ok(())
 }
 
-/// Returns the handler that it replaces.
-fn install_handler(signal: c_int) -> sigaction {
-    // SAFETY: all zeros is a valid `sigaction`, and the handler does only what a handler may.
-    unsafe {
-        let (mut ours, mut previous): (sigaction, sigaction) = mem::zeroed();
-        ours.sa_sigaction = on_fatal_signal as *const () as usize;
-        ours.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-        sigaction(signal, &ours, &mut previous);
-        previous
-    }
-}
-
-/// Writes down what the thread was executing, and then lets the signal take its usual course.
-extern "C" fn on_fatal_signal(signal: c_int, info: *mut siginfo_t, _context: *mut c_void) {
+/// Writes down what the thread was executing.
+fn record_crash() {
     let crash_context = CRASH_CONTEXT.wait();
-    // SAFETY: the kernel passes a valid `info`, which names a sender if a process sent the signal.
-    let sender = unsafe { ((*info).si_code <= 0).then(|| (*info).si_pid()) };
-
-    if !crash_context.is_over.swap(true, Ordering::Relaxed)
-        && sender.is_none_or(|sender| sender as u32 == std::process::id())
-        && let Some((world, Place { entry, position })) = whereabouts::leave()
-    {
+    if let Some((world, Place { entry, position })) = whereabouts::leave() {
         let numbers = [world.0, entry.0, position.unwrap_or_default().0];
         let [world, entry, position] = numbers.map(u64::to_le_bytes);
         let record: Record = [crash_context.build, world, entry, position];
         _ = (&crash_context.file).write(record.as_flattened());
-    }
-
-    let mut handlers = FATAL_SIGNALS.iter().zip(&crash_context.previous);
-    if let Some((_, previous)) = handlers.find(|(it, _)| **it == signal) {
-        // SAFETY: both calls are allowed in a handler. A fault repeats by itself when this returns.
-        unsafe {
-            sigaction(signal, previous, ptr::null_mut());
-            sender.inspect(|_| _ = libc::raise(signal));
-        }
     }
 }
 

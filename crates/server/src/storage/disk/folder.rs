@@ -2,9 +2,9 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use reprise_os::fs::{FileExt, OpenOptionsExt, announce_reader, open_folder, sync_folder};
 use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
@@ -13,7 +13,7 @@ const PID_FILE: &str = "pid";
 
 /// The process that is running a node in this data folder, if any is.
 pub fn holder(data: &Path) -> io::Result<Option<u32>> {
-    let handle = match fs::File::open(data) {
+    let handle = match open_folder(data) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         handle => handle?,
     };
@@ -39,7 +39,7 @@ impl DataFolder {
     /// Makes the folder if it is missing. Fails with `WouldBlock` if another process has it.
     pub(crate) fn lock(path: &Path) -> io::Result<Self> {
         create_durably(&std::path::absolute(path)?)?;
-        let handle = fs::File::open(path)?;
+        let handle = open_folder(path)?;
         handle.try_lock().map_err(explain_lock)?;
 
         // Only `holder` needs this, so a full disk must not stop the node here.
@@ -63,7 +63,7 @@ impl DataFolder {
     pub(crate) fn unlocked(path: &Path) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
-            handle: fs::File::open(path)?,
+            handle: open_folder(path)?,
             shredder: None,
         })
     }
@@ -78,7 +78,7 @@ impl DataFolder {
         let file = options.open(self.path.join(name))?;
         if self.shredder.is_none() {
             // This keeps a running node's shredder from cutting it short.
-            file.lock_shared()?;
+            announce_reader(&file)?;
         }
         Ok(Box::new(DataFile(file)))
     }
@@ -99,7 +99,7 @@ fn create_durably(path: &Path) -> io::Result<()> {
     };
     create_durably(parent)?;
     fs::create_dir_all(path)?;
-    fs::File::open(parent)?.sync_all()
+    sync_folder(parent)
 }
 
 impl Folder for DataFolder {

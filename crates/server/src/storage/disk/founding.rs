@@ -45,5 +45,5 @@ fn write(path: &Path, id: FoundingId) -> io::Result<()> {
     writeln!(file, "{id}")?;
     file.sync_all()?;
     fs::rename(&draft, path)?;
-    File::open(draft.parent().expect("a file is in a folder"))?.sync_all()
+    reprise_os::fs::sync_folder(draft.parent().expect("a file is in a folder"))
 }

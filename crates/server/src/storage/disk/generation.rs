@@ -4,10 +4,11 @@
 //! machine runs again, so a look never misses a restore. Others have only a generation id, which the kernel keeps to
 //! itself. It logs a line when that changes, a moment after the machine has resumed.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
+
+use reprise_os::fs::{FileExt, device_options};
 
 /// As in `linux/vmclock-abi.h`. Its numbers are little-endian.
 const MAGIC: &[u8] = b"VCLK";
@@ -43,10 +44,7 @@ enum Source {
 
 impl Generation {
     pub(crate) fn watch(signs: &RestoreSigns) -> Self {
-        let mut options = OpenOptions::new();
-        options
-            .read(true)
-            .custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY);
+        let options = device_options();
         let start = |mut source: Source| {
             let first = source.read()?.unwrap_or(0);
             Ok(Self { source, first })

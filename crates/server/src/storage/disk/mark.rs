@@ -5,23 +5,18 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use reprise_os::fs::{DirBuilderExt, FileExt, OpenOptionsExt, inode, is_in_memory, owner};
+use reprise_os::{machine, process};
 use reprise_types::{ClusterId, NodeId};
 use reprise_wal::Mark;
-use rustix::fs::fstatfs;
-use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
-
-/// The kernel's numbers for tmpfs and ramfs.
-const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Where marks go unless the operator chooses, on systems that have shared memory there.
 pub fn default_mark_folder() -> Option<PathBuf> {
-    let memory = Path::new("/dev/shm");
-    (memory.is_dir()).then(|| memory.join(format!("reprise-{}", geteuid().as_raw())))
+    Some(machine::shared_memory()?.join(format!("reprise-{}", process::user())))
 }
 
 /// A node's mark. Removing it while the node is down has the effect of a reboot.
@@ -70,7 +65,7 @@ impl MarkFile {
 
 fn open(folder: &Path, path: &Path) -> io::Result<File> {
     (DirBuilder::new().recursive(true).mode(0o700)).create(folder)?;
-    if ![0, geteuid().as_raw()].contains(&fs::symlink_metadata(folder)?.uid()) {
+    if ![0, process::user()].contains(&owner(&fs::symlink_metadata(folder)?)) {
         return Err(io::Error::other("it belongs to another user"));
     }
     let mut options = OpenOptions::new();
@@ -89,19 +84,15 @@ fn open_in_memory(named: &Path, cluster: ClusterId, node: NodeId) -> io::Result<
     Ok(is_in_memory(&file)?.then_some(file))
 }
 
-fn is_in_memory(file: &File) -> io::Result<bool> {
-    Ok(MEMORY_FILE_SYSTEMS.contains(&(fstatfs(file)?.f_type as u32)))
-}
-
 fn seal(named: &File, generation: u64) -> io::Result<Vec<u8>> {
-    let machine_boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let machine_boot = machine::boot_id().unwrap_or_default();
     let file = named.metadata()?;
     let born = file.created().ok();
     let born = born.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     let born = born.unwrap_or_default().as_nanos() | u128::from(generation) << 64;
     Ok([
-        &machine_boot[..],
-        &file.ino().to_le_bytes(),
+        machine_boot.as_bytes(),
+        &inode(&file).to_le_bytes(),
         &born.to_le_bytes(),
     ]
     .concat())

@@ -54,7 +54,7 @@ impl PinnedFiles {
 /// The lock keeps the node's shredder from cutting the file short once it has been removed.
 fn pin(path: &Path) -> io::Result<fs::File> {
     let file = fs::File::open(path)?;
-    file.lock_shared()?;
+    reprise_os::fs::announce_reader(&file)?;
     Ok(file)
 }
 

@@ -4,10 +4,11 @@
 //! for that: 13 ms for one log segment, and far longer for an old snapshot.
 
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::mpsc;
 use std::{io, thread};
+
+use reprise_os::fs::{is_unlinked, open_folder};
 
 use crate::limits::{MAX_FILES_TO_SHRED, SHRED_BYTES, SHRED_PAUSE};
 
@@ -17,7 +18,7 @@ pub(super) struct Shredder(mpsc::SyncSender<File>);
 impl Shredder {
     pub(super) fn start(folder: &Path) -> io::Result<Self> {
         // A handle of its own, so that it can hide no failed sync from anyone else.
-        let folder = File::open(folder)?;
+        let folder = open_folder(folder)?;
         let (sender, removed) = mpsc::sync_channel(MAX_FILES_TO_SHRED);
         let work = move || {
             removed
@@ -37,7 +38,7 @@ impl Shredder {
 pub(super) fn shred(file: &File, folder: &File) -> io::Result<()> {
     let about = file.metadata()?;
     // Another link to it may be someone's backup, and whoever has locked it is reading it.
-    if about.len() <= SHRED_BYTES || about.nlink() > 0 || file.try_lock().is_err() {
+    if about.len() <= SHRED_BYTES || !is_unlinked(&about) || file.try_lock().is_err() {
         return Ok(());
     }
     // Or a power cut could bring it back, cut short.

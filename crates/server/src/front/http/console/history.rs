@@ -7,17 +7,16 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Command, ExitStatus, Output, Stdio};
+use std::process::{ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, anyhow};
 use reprise_archive::{Archive, Bucket};
 use reprise_auth::{Bearer, Need};
+use reprise_os::process::{self, Death};
 use reprise_past::{Filter, Past, Point, RowPattern};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, WorldNonce, wire};
-use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -31,7 +30,7 @@ use crate::limits::{
     HISTORY_PAGE_TRANSACTIONS, HISTORY_SEARCH_BYTES, HISTORY_TRANSACTION_BYTES, HISTORY_TURN,
     MAX_HISTORY_PAGE_BYTES, STACK_BYTES,
 };
-use crate::runtime::compiler::{die_with_parent, lower, own_program, read_unless};
+use crate::runtime::compiler::read_unless;
 
 /// A program that runs a node must call [`make_page_for_parent`] when this is its first argument.
 pub const HISTORIAN_ARGUMENT: &str = "history-for-parent";
@@ -39,7 +38,8 @@ pub const HISTORIAN_ARGUMENT: &str = "history-for-parent";
 const REFUSED: i32 = 65;
 const OUSTED: &str = "this page took too long, and someone else wants one; use `reprise history`";
 const TOO_LARGE: &str = "this world is too large to replay on a node; use `reprise history`";
-const LOWEST_PRIORITY: i32 = 19;
+/// The whole range of niceness.
+const TO_LOWEST_PRIORITY: i32 = 39;
 
 /// What the child reads from its standard input.
 #[derive(Serialize, Deserialize)]
@@ -211,12 +211,11 @@ fn caller(request: &HttpRequest) -> Result<Option<Identity>, Error> {
 
 /// A kill, as for lack of memory, is no input's doing.
 fn has_crashed(status: ExitStatus) -> bool {
-    status.signal().is_some_and(|it| it != libc::SIGKILL)
+    Death::of(status).is_some_and(|it| it != Death::Killed)
 }
 
 fn run_child(order: &Order, is_unwanted: impl Fn() -> bool) -> io::Result<Output> {
-    let mut command = Command::new(own_program()?);
-    command.arg0("reprise").arg(HISTORIAN_ARGUMENT);
+    let mut command = process::own_command(HISTORIAN_ARGUMENT)?;
     // The rest may be needed to reach the archive.
     command.env_remove("REPRISE_TOKEN");
     let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped())).spawn()?;
@@ -230,11 +229,11 @@ fn run_child(order: &Order, is_unwanted: impl Fn() -> bool) -> io::Result<Output
 
 /// The whole life of the child.
 pub fn make_page_for_parent() -> anyhow::Result<()> {
-    die_with_parent()?;
-    lower(Resource::Core, 0)?;
+    process::die_with_parent()?;
+    process::forbid_core_dumps()?;
     // A short log may make a large world. If memory runs out, this is to go before the node.
-    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-    rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
+    process::die_first_without_memory();
+    process::lower_priority(TO_LOWEST_PRIORITY)?;
     let mut order = Vec::new();
     io::stdin().read_to_end(&mut order)?;
     let order = wire::decode(&order)?;

@@ -1,0 +1,96 @@
+//! Files and folders: their owners, their locks, and making them durable.
+#![cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+
+use std::fs::{File, Metadata, OpenOptions};
+use std::io;
+#[cfg(unix)]
+pub use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+#[cfg(unix)]
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+#[cfg(not(unix))]
+pub use crate::plain_files::{DirBuilderExt, FileExt, OpenOptionsExt};
+
+/// What a folder is locked and synced through. Windows can do neither to a folder, so there it is a file inside.
+pub fn open_folder(folder: &Path) -> io::Result<File> {
+    cfg_select! {
+        unix => File::open(folder),
+        _ => File::options().read(true).write(true).create(true).truncate(false).open(folder.join("lock")),
+    }
+}
+
+/// Makes the names in a folder durable. Windows leaves that to its file system's journal.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    cfg_select! {
+        unix => File::open(folder)?.sync_all(),
+        _ => Ok(()),
+    }
+}
+
+/// Takes a shared lock that stops no writer. Windows has no such lock, and [`is_unlinked`] is never true there.
+pub fn announce_reader(file: &File) -> io::Result<()> {
+    cfg_select! {
+        unix => file.lock_shared(),
+        _ => Ok(()),
+    }
+}
+
+/// Whether an open file is known to have no name left.
+pub fn is_unlinked(file: &Metadata) -> bool {
+    cfg_select! {
+        unix => file.nlink() == 0,
+        _ => false,
+    }
+}
+
+/// What tells a file from a copy of it. It is 0 on Windows.
+pub fn inode(file: &Metadata) -> u64 {
+    cfg_select! {
+        unix => file.ino(),
+        _ => 0,
+    }
+}
+
+/// The user who owns a file. On Windows it is 0, as [`user`](crate::process::user) is.
+pub fn owner(file: &Metadata) -> u32 {
+    cfg_select! {
+        unix => file.uid(),
+        _ => 0,
+    }
+}
+
+/// Closes a folder that is open to all, if it is this user's. On Windows it keeps its parent's permissions.
+pub fn close_to_others(folder: &Path) -> io::Result<()> {
+    #[cfg(unix)]
+    if folder.metadata()?.permissions().mode() & 0o007 != 0 {
+        _ = std::fs::set_permissions(folder, PermissionsExt::from_mode(0o700));
+    }
+    Ok(())
+}
+
+/// Options for reading a device without waiting for it, and without making it this process's terminal.
+pub fn device_options() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.read(true);
+    #[cfg(unix)]
+    options.custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY);
+    options
+}
+
+/// Whether a file is known to be only in memory. Only Linux can tell.
+pub fn is_in_memory(file: &File) -> io::Result<bool> {
+    cfg_select! {
+        target_os = "linux" => {
+            /// The kernel's numbers for tmpfs and ramfs.
+            const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+            Ok(MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Whether an error says that the disk could not give what was stored.
+pub fn is_damage(error: &io::Error) -> bool {
+    cfg!(unix) && error.raw_os_error() == Some(libc::EIO)
+}
