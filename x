@@ -397,10 +397,10 @@ nightly_systems() {
         rm -rf "$copy" && mkdir -p "$copy"
         git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t "$copy"
         ln -s "$PWD/node_modules" "$copy"
-        find "$copy"/crates/*/src -name '*.rs' -exec sed -i -E "$rewrite" {} +
+        find "$copy"/crates/*/{src,Cargo.toml} -type f -exec sed -i -E "$rewrite" {} +
         (cd "$copy" && CARGO_TARGET_DIR=$(realpath -m ../target) \
             cargo nextest run --locked --workspace --test cluster the_archive_leads_through_the_tutorial)
-        rewrite+='; /cfg|^ *unix =>/s/\bunix\b/false/g'
+        rewrite+='; /cfg|^ *unix =>/s/\bunix\b/false/g; s/(os|signal)::(unix|fd)/\1::absent/g'
     done
 }
 

@@ -50,6 +50,8 @@ pub(crate) fn toolchain(usual_sysroot: &Path) -> Result<Toolchain> {
             .context("cannot build the standard library for WebAssembly")?;
     }
 
+    // Debian's Cargo can fetch nothing from Git, since the system's libgit2 is older than it expects.
+    toolchain.cargo = "cargo".into();
     toolchain.flags = vec![
         format!("--sysroot={}", sysroot.display()),
         format!("-Clinker={}", linker.display()),

@@ -45,10 +45,6 @@ impl Toolchain {
         command
             .env("RUSTC", &self.rustc)
             .env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
-        if self.cargo.is_absolute() {
-            // Debian's Cargo fetches nothing from Git through the system's libgit2, which does not match it.
-            command.env("CARGO_NET_GIT_FETCH_WITH_CLI", "true");
-        }
         command
     }
 }

@@ -1,7 +1,7 @@
 //! Files and folders: their owners, their locks, and making them durable.
 #![cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 
-use std::fs::{File, Metadata, OpenOptions};
+use std::fs::{File, Metadata};
 use std::io;
 #[cfg(unix)]
 pub use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
@@ -69,13 +69,15 @@ pub fn close_to_others(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Options for reading a device without waiting for it, and without making it this process's terminal.
-pub fn device_options() -> OpenOptions {
-    let mut options = OpenOptions::new();
-    options.read(true);
-    #[cfg(unix)]
-    options.custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY);
-    options
+/// Opens a device whose reads never wait, and which does not become this process's terminal. Windows has none.
+pub fn open_device(path: &Path) -> io::Result<File> {
+    cfg_select! {
+        unix => {
+            let flags = libc::O_NONBLOCK | libc::O_NOCTTY;
+            File::options().read(true).custom_flags(flags).open(path)
+        }
+        _ => Err(io::ErrorKind::NotFound.into()),
+    }
 }
 
 /// Whether a file is known to be only in memory. Only Linux can tell.

@@ -26,16 +26,12 @@ pub fn disk_space(path: &Path) -> Option<DiskSpace> {
     }
 }
 
-/// The machine's memory, or its container's if that is less.
-pub fn memory_bytes() -> Option<u64> {
-    let container = ask_linux("/sys/fs/cgroup/memory.max").and_then(|it| it.trim().parse().ok());
-    let installed = size_in("/proc/meminfo", "MemTotal:");
-    installed.into_iter().chain(container).min()
-}
-
 /// The memory that this process holds.
 pub fn resident_bytes() -> Option<u64> {
-    size_in("/proc/self/status", "VmRSS:")
+    let text = ask_linux("/proc/self/status")?;
+    let size = text.lines().find_map(|it| it.strip_prefix("VmRSS:"))?;
+    let kilobytes: u64 = size.split_whitespace().next()?.parse().ok()?;
+    Some(kilobytes << 10)
 }
 
 /// What is different after each boot.
@@ -46,13 +42,6 @@ pub fn boot_id() -> Option<String> {
 /// A folder whose files outlive a process, and not a reboot.
 pub fn shared_memory() -> Option<&'static Path> {
     Some(Path::new("/dev/shm")).filter(|it| cfg!(target_os = "linux") && it.is_dir())
-}
-
-fn size_in(path: &str, label: &str) -> Option<u64> {
-    let text = ask_linux(path)?;
-    let size = text.lines().find_map(|it| it.strip_prefix(label))?;
-    let kilobytes: u64 = size.split_whitespace().next()?.parse().ok()?;
-    Some(kilobytes << 10)
 }
 
 fn ask_linux(path: &str) -> Option<String> {

@@ -12,14 +12,41 @@ const ONLY_ON_UNIX: [&str; 7] = [
     "SIGHUP",
     "SIGKILL",
 ];
-const GATES: [&str; 2] = ["cfg(unix)]", "cfg(target_os = \"linux\")]"];
+const GATES: [&str; 3] = ["cfg(test)]", "cfg(unix)]", "cfg(target_os = \"linux\")]"];
 
-/// Whether the file has a gate, or is a module that is declared under one.
-fn is_gated(path: &Path, text: &str) -> bool {
+fn is_gated_module(path: &Path) -> bool {
     let name = path.file_stem().unwrap().display();
     let parents = ["mod.rs", "lib.rs"].map(|it| fs::read_to_string(path.with_file_name(it)));
     let parent = String::from_iter(parents.into_iter().flatten());
-    (GATES.iter()).any(|it| text.contains(it) || parent.contains(&format!("{it}\nmod {name};")))
+    (GATES.iter()).any(|it| parent.contains(&format!("{it}\nmod {name};")))
+}
+
+/// The lines that need Unix and are under no gate. A gate covers the next line, and what is indented beneath that.
+fn ungated_lines(text: &str) -> Vec<&str> {
+    let depth = |line: &str| line.len() - line.trim_start().len();
+    let (mut lines, mut found) = (text.lines().peekable(), Vec::new());
+    while let Some(line) = lines.next() {
+        if GATES.iter().any(|it| line.ends_with(it)) {
+            lines.find(|it| !it.trim_start().starts_with(['#', '/']));
+            let continues = |it: &str| it.trim_start().starts_with([')', '{']);
+            while (lines.next_if(|it| it.is_empty() || depth(it) > depth(line) || continues(it)))
+                .is_some()
+            {}
+        } else if ONLY_ON_UNIX
+            .iter()
+            .any(|it| line.replace("libc::c_", "").contains(it))
+            && !line.trim_start().starts_with("//")
+        {
+            found.push(line.trim());
+        }
+    }
+    found
+}
+
+#[test]
+fn a_gate_covers_only_its_own_item() {
+    let text = "#[cfg(unix)]\nfn a() {\n    libc::a();\n\n    libc::b();\n}\nuse rustix::c;";
+    assert_eq!(ungated_lines(text), ["use rustix::c;"]);
 }
 
 #[test]
@@ -38,13 +65,11 @@ fn what_only_unix_has_is_used_only_here_or_under_a_cfg() {
             continue;
         }
         files += 1;
-        let text = fs::read_to_string(&path).unwrap().replace("libc::c_", "");
-        let text = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
-        if let Some(word) = ONLY_ON_UNIX.iter().find(|it| text.contains(*it))
-            && !is_gated(&path, text)
-        {
-            problems.push(format!("{} has `{word}`", path.display()));
-        }
+        let text = fs::read_to_string(&path).unwrap();
+        let lines = ungated_lines(&text)
+            .into_iter()
+            .filter(|_| !is_gated_module(&path));
+        problems.extend(lines.map(|line| format!("{}: {line}", path.display())));
     }
     assert!(files > 300, "only {files} files were found");
     assert!(

@@ -1,5 +1,6 @@
 //! What a node tells the cluster about its machine, so that it is given a fair share.
 
+use std::fs;
 use std::path::PathBuf;
 
 use reprise_node::Machine;
@@ -50,11 +51,23 @@ impl MachineFlags {
 
     pub(super) fn describe(&self) -> Machine {
         let given = self.memory_mb.map(|megabytes| u64::from(megabytes) << 20);
-        let found = reprise_os::machine::memory_bytes;
+        let found = || installed_bytes().into_iter().chain(container_bytes()).min();
         Machine {
             zone: self.zone.clone().unwrap_or_default(),
             memory_bytes: given.or_else(found).unwrap_or(USUAL_MEMORY_BYTES),
             revision: Revision(self.max_revision.unwrap_or(u32::MAX)).min(Revision::NEWEST),
         }
     }
+}
+
+fn installed_bytes() -> Option<u64> {
+    let text = fs::read_to_string("/proc/meminfo").ok()?;
+    let total = text.lines().find_map(|it| it.strip_prefix("MemTotal:"))?;
+    let kilobytes: u64 = total.split_whitespace().next()?.parse().ok()?;
+    Some(kilobytes << 10)
+}
+
+fn container_bytes() -> Option<u64> {
+    let text = fs::read_to_string("/sys/fs/cgroup/memory.max").ok()?;
+    text.trim().parse().ok()
 }

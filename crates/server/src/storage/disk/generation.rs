@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, Read};
 use std::path::PathBuf;
 
-use reprise_os::fs::{FileExt, device_options};
+use reprise_os::fs::{FileExt, open_device};
 
 /// As in `linux/vmclock-abi.h`. Its numbers are little-endian.
 const MAGIC: &[u8] = b"VCLK";
@@ -44,12 +44,11 @@ enum Source {
 
 impl Generation {
     pub(crate) fn watch(signs: &RestoreSigns) -> Self {
-        let options = device_options();
         let start = |mut source: Source| {
             let first = source.read()?.unwrap_or(0);
             Ok(Self { source, first })
         };
-        let vmclock = options.open(&signs.vmclock).map(Source::Vmclock);
+        let vmclock = open_device(&signs.vmclock).map(Source::Vmclock);
         let vmclock = vmclock.and_then(start).inspect_err(|error| {
             if error.kind() != ErrorKind::NotFound {
                 let path = signs.vmclock.display();
@@ -57,7 +56,7 @@ impl Generation {
             }
         });
         let kernel_log = |_| {
-            let (file, buffer) = (options.open(&signs.kernel_log)?, vec![0; RECORD_BYTES]);
+            let (file, buffer) = (open_device(&signs.kernel_log)?, vec![0; RECORD_BYTES]);
             // Some containers link it to their console, whose input a read would take away.
             if file.is_terminal() {
                 return Err(ErrorKind::Unsupported.into());
