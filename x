@@ -395,7 +395,8 @@ nightly_systems() {
     for system in macOS Windows; do
         echo "As on $system"
         rm -rf "$copy" && mkdir -p "$copy"
-        git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t "$copy"
+        # Biome would refuse to lint the repository if it found a second configuration inside.
+        git ls-files -z --cached --others --exclude-standard ':!biome.json' | xargs -0 cp --parents -t "$copy"
         ln -s "$PWD/node_modules" "$copy"
         find "$copy"/crates/*/{src,Cargo.toml} -type f -exec sed -i -E "$rewrite" {} +
         (cd "$copy" && CARGO_TARGET_DIR=$(realpath -m ../target) \

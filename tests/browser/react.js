@@ -21,7 +21,13 @@ await press("pay");
 await sees("first", "98 102");
 assert.equal(await page.textContent("#heard"), "heard hello");
 
-// A query that no component shows leaves the view.
+// A query that a busy node refuses is asked for again, and one that no component shows leaves the view.
+await page.evaluate(() => {
+  world.subscribe = () => {
+    delete world.subscribe;
+    return Promise.reject({ code: "overloaded", isTransient: true, retryAfterMs: 10 });
+  };
+});
 await press("narrow");
 await sees("first", "98");
 await page.waitForFunction(() => world.tables.account.size === 1);

@@ -9,11 +9,13 @@ export interface LiveRows<Row> {
   readonly rows: readonly Row[];
   /** Whether the first rows have yet to come. */
   readonly isLoading: boolean;
-  /** Why the query was refused or lost. It is cleared if the query comes back. */
+  /** Why the query was refused or lost. It is cleared when its rows come. */
   readonly error: RepriseError | undefined;
 }
 
 export const LOADING: LiveRows<never> = { rows: [], isLoading: true, error: undefined };
+
+const RETRY_MS = 1000;
 
 /** For each client, the queries that some component is showing. */
 const stores = new WeakMap<Client, Map<string, QueryStore>>();
@@ -56,6 +58,18 @@ class QueryStore {
       for (const listener of this.listeners) listener();
     };
 
+    let isWanted = true;
+    let retry: ReturnType<typeof setTimeout> | undefined;
+    const refused = (reason: RepriseError): void => {
+      show(reason);
+      if (isWanted && reason.isTransient) retry = setTimeout(load, reason.retryAfterMs ?? RETRY_MS);
+    };
+    const load = (): Promise<void> => world.subscribe(sql).then(() => show(), refused);
+    const stopAsking = (): void => {
+      isWanted = false;
+      clearTimeout(retry);
+    };
+
     const callbacks = [
       result.onInsert(touch),
       result.onUpdate(touch),
@@ -64,9 +78,11 @@ class QueryStore {
       world.onViewLost(show),
       world.onQueryLost((lost, reason) => lost === sql && show(reason)),
       world.onClosed((reason) => reason && show(reason)),
+      world.onClosed(stopAsking),
     ];
-    world.subscribe(sql).then(() => show(), show);
+    load();
     this.close = () => {
+      stopAsking();
       for (const remove of callbacks) remove();
       // No component is left to be told that this failed, as it does once the client has closed.
       world.unsubscribe(sql).catch(() => {});
