@@ -13,17 +13,17 @@ use reprise_actor::{Progress, Proposal, Tuning};
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, WorldId, wire};
+use reprise_types::{NodeId, WorldId, wire};
 
 use super::deferred_inputs::DeferredInputs;
 use super::delivery::Delivery;
 use super::in_flight_inputs::InFlightInputs;
+use super::pace::Pace;
 use super::scheduling::{Ready, Scheduling};
 use crate::commit::scheduler::Grant;
 use crate::host::context::Context;
 use crate::limits::{
-    BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES,
-    MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
+    CALL_ENVELOPE_BYTES, LARGE_INPUT_BYTES, MAX_ENTRY_BUDGETS_US, MAX_WAITING_INPUTS,
 };
 use crate::peers::message::Message;
 use crate::peers::reports::Mark;
@@ -36,9 +36,7 @@ pub(crate) struct Intake {
     pub(crate) in_flight: InFlightInputs,
     /// `None` unless this copy is the primary.
     scheduling: Option<Scheduling>,
-    next_batch_at: Moment,
-    /// Whether inputs were coming faster than batches, at the last of those.
-    is_busy: bool,
+    pace: Pace,
 }
 
 impl Intake {
@@ -110,10 +108,10 @@ impl Intake {
         if group.is_primary() {
             return self.log(group, delivery, context);
         }
-        let marks = self.inputs.iter().filter_map(|it| Mark::of(&it.input));
+        let marks = self.inputs.iter().filter_map(Mark::of);
         marks.for_each(|mark| self.in_flight.on_forwarded(mark));
         while !self.is_empty() {
-            let count = batch_length(self.inputs.iter().map(|it| &it.input), context.tuning());
+            let count = batch_length(self.inputs.iter(), context.tuning());
             let inputs = self.inputs.drain(..count).collect();
             let checks = std::mem::take(&mut self.checks);
             context.send(primary, Message::Forward { inputs, checks });
@@ -123,16 +121,17 @@ impl Intake {
     fn log(&mut self, group: &mut Group, delivery: &Delivery, context: &mut Context<'_>) {
         let scheduling =
             (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), context));
-        let mut ready = VecDeque::<Ready>::new();
+        let mut ready = VecDeque::<Ready>::with_capacity(self.inputs.len());
         self.deferred.expire(context.tuning(), context.now());
         for input in self.inputs.drain(..) {
-            let bytes = payload_bytes(&input.input).saturating_sub(CALL_ENVELOPE_BYTES);
+            let bytes = input.encoded_bytes().saturating_sub(CALL_ENVELOPE_BYTES);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
-            let is_parting =
-                |it: &Proposal| matches!(it.input, Input::Detach { .. } | Input::Abandon(_));
+            let is_parting = |it: &Proposal| {
+                matches!(it.decoded(), Some(Input::Detach { .. } | Input::Abandon(_)))
+            };
             let unscheduled = match input.payer {
                 Some(payer) => {
-                    let mark = Mark::of(&input.input);
+                    let mark = Mark::of(&input);
                     let dropped = scheduling.add(input, payer, bytes, context.now());
                     if let Some(mark) = mark.filter(|_| dropped.is_none()) {
                         self.in_flight.on_scheduled(mark, context);
@@ -160,7 +159,7 @@ impl Intake {
                 break;
             }
             let count = batch_length(within_budget(&ready), context.tuning());
-            let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0.input)));
+            let marks = Vec::from_iter(ready.range(..count).filter_map(|it| Mark::of(&it.0)));
             let (inputs, grants) = scheduling.encode(ready.drain(..count), context);
             let checks = std::mem::take(&mut self.checks);
             let entry = stamp_encoded((grants.len(), &inputs), checks, context);
@@ -177,42 +176,33 @@ impl Intake {
     }
 
     /// Whether the gap since the last batch has passed. If so, the next gap begins.
-    ///
-    /// A timer costs more than a message. A busy world is woken all the time in any case, so its
-    /// alarm is set late, and rings only when it has stopped being busy.
     fn is_due(&mut self, context: &mut Context<'_>) -> bool {
-        let (now, gap) = (context.now(), entry_gap(context));
-        if now < self.next_batch_at {
-            let slack = gap * if self.is_busy { BUSY_ALARM_GAPS } else { 0 };
-            context.wake_after(self.next_batch_at.since(now) + slack);
-            return false;
-        }
-        self.is_busy = self.inputs.len() >= BUSY_BATCH_INPUTS && now < self.next_batch_at + gap * 2;
-        self.next_batch_at = now + gap;
-        true
+        let (waiting, gap) = (self.inputs.len(), entry_gap(context));
+        let begun = self.pace.begin_batch(waiting, gap, context.now());
+        begun.map_err(|wait| context.wake_after(wait)).is_ok()
     }
 }
 
 /// How many of these fit in one entry or message. The first always does.
 ///
 /// An entry that there is no room for is dropped whole, so large inputs must not share one.
-fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, tuning: &Tuning) -> usize {
+fn batch_length<'a>(inputs: impl Iterator<Item = &'a Proposal>, tuning: &Tuning) -> usize {
     let (most, mut bytes) = (tuning.message_bytes.min(tuning.uncommitted_bytes / 2), 0);
     let fitting = inputs.take(tuning.entry_inputs).take_while(|input| {
         let is_first = bytes == 0;
-        bytes += payload_bytes(input);
+        bytes += input.encoded_bytes();
         is_first || bytes <= most
     });
     fitting.count()
 }
 
 /// The first of these, as far as their budgets may share an entry. That bounds an executor's turn.
-fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Input> {
+fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Proposal> {
     let mut budgets_us = 0;
     ready.iter().map_while(move |(proposal, grant)| {
         let has_room = budgets_us < MAX_ENTRY_BUDGETS_US;
         budgets_us += grant.as_ref().map_or(0, Grant::budget_us);
-        has_room.then_some(&proposal.input)
+        has_room.then_some(proposal)
     })
 }
 
@@ -253,20 +243,16 @@ fn stamp_encoded(
     entry
 }
 
-fn payload_bytes(input: &Input) -> usize {
-    wire::Size::of(input).bytes
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn inputs_share_an_entry_only_while_it_is_at_most_half_of_the_primarys_room() {
-        let input = Input::Served(u64::MAX);
+        let input = Proposal::from(Input::Served(u64::MAX));
         let sharing = |room_for: usize| {
             let tuning = Tuning {
-                uncommitted_bytes: room_for * payload_bytes(&input),
+                uncommitted_bytes: room_for * input.encoded_bytes(),
                 ..Tuning::default()
             };
             batch_length([&input; 10].into_iter(), &tuning)
