@@ -11,6 +11,7 @@ mod janitor;
 mod local;
 mod page;
 mod servers;
+mod shop;
 mod slow_disk;
 mod usage;
 
@@ -23,6 +24,7 @@ pub use cores::{allowed_cores, keep_to_cores};
 pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;
+pub use shop::{Order, Shop};
 pub use slow_disk::SlowDisk;
 pub use usage::{MachineTime, Usage};
 

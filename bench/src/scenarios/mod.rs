@@ -2,7 +2,9 @@
 //! them.
 
 pub(crate) mod busy_world;
+mod caller;
 pub(crate) mod capacity;
+pub(crate) mod crossing;
 pub(crate) mod crowd;
 pub(crate) mod failover;
 pub(crate) mod fleet;
@@ -11,4 +13,6 @@ pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
 pub(crate) mod rush;
+pub(crate) mod thinkers;
+pub(crate) mod timers;
 pub(crate) mod transfer;

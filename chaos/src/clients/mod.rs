@@ -5,6 +5,7 @@
 //! and copy out the chain of deeds.
 
 mod caller;
+mod caravans;
 mod failed_timers;
 mod inspector;
 mod ledger;
@@ -15,6 +16,7 @@ mod real;
 mod restorer;
 mod scribe;
 mod socket;
+mod support;
 
 use std::fs;
 use std::ops::Range;
@@ -33,6 +35,7 @@ use reprise_types::{Data, Outcome};
 use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
+pub(crate) use caravans::Caravans;
 pub(crate) use operator::Tools;
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.
@@ -189,6 +192,8 @@ impl Load {
             seat(&mut self.players, "operator".into(), operator)?;
             let mender = Box::new(failed_timers::retry_failed_timers);
             seat(&mut self.players, "mender".into(), mender)?;
+            let support = Box::new(support::write_by_sql);
+            seat(&mut self.players, "support".into(), support)?;
             if target.is_fleet {
                 let shuffler = Box::new(operator::shuffle_read_copies);
                 seat(&mut self.players, "shuffler".into(), shuffler)?;

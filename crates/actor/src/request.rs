@@ -42,6 +42,13 @@ pub enum RequestKind {
         arguments: Vec<String>,
         freshness: Freshness,
     },
+    /// An administrator's `INSERT`, `UPDATE` and `DELETE`, as one transaction. `{"position", "rows": [], "affected"}`,
+    /// with a number of rows for each statement.
+    Write {
+        sql: String,
+        arguments: Vec<String>,
+        key: Option<String>,
+    },
     /// The [`Outline`](reprise_query::Outline) of such a query.
     Outline { sql: String },
     /// `{"nonce", "role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
@@ -80,6 +87,11 @@ pub enum RequestKind {
     /// Puts failed timers back, or drops them. `{"position", "value": {"done", "refused": [{"id", "reason"}]}}`.
     DisposeOfTimers {
         order: TimerOrder,
+        key: Option<String>,
+    },
+    /// About the outbox, settings, secrets and webhooks.
+    Outside {
+        request: crate::OutsideRequest,
         key: Option<String>,
     },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
@@ -226,7 +238,7 @@ pub struct Publication {
 /// How far a publish goes before it is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Until {
-    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}], "unused"}`.
+    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients", "breaks_players"}], "unused"}`.
     Planned,
     /// As `Live`, unless it is an upgrade: then `{"upgrade"}`, as in the world's status.
     Begun,
@@ -245,6 +257,11 @@ impl RequestKind {
 
         Some(match self {
             Self::Guest | Self::Health => return None,
+            Self::Outside { request, .. } => match request {
+                crate::OutsideRequest::Webhook(..) => return None,
+                crate::OutsideRequest::Describe => Need::Inspect,
+                crate::OutsideRequest::Order(_) => Need::Manage,
+            },
             Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
             Self::Call { .. } => Need::Act,
@@ -252,6 +269,7 @@ impl RequestKind {
             Self::Publish { .. }
             | Self::Restore { .. }
             | Self::Import { .. }
+            | Self::Write { .. }
             | Self::DisposeOfTimers { .. }
             | Self::Failover
             | Self::Fleet(

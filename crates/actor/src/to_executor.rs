@@ -65,6 +65,8 @@ pub enum ToExecutor {
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
     Logs { ticket: Ticket, after: Position },
+    /// Asks for the outbox and the settings.
+    Outside(Ticket),
     /// Asks for a page of the failed timers: those of one table if it is named, and after a position.
     FailedTimers(Ticket, Option<String>, Position),
 }
@@ -73,6 +75,8 @@ pub enum ToExecutor {
 pub struct Admit {
     pub ticket: Ticket,
     pub player: Principal,
+    /// Their packed `Option<Account>`, if `connect` takes it.
+    pub account: Option<reprise_types::Bytes>,
     /// The node's, since an idle world's time stands still.
     pub time: Timestamp,
 }

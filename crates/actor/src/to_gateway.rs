@@ -126,7 +126,8 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     /// In place of that: the rows do not allow for the view's query at this place.
     Spoilt(usize, Error),
-    Inspected(Position, Hashes, QuotaUsage),
+    /// The number is that of the clients on all nodes.
+    Inspected(Position, Hashes, QuotaUsage, usize),
     /// The copy has run what lies after `since` and up to `position`, and can have no other lines.
     Logs {
         since: Position,
@@ -134,6 +135,7 @@ pub enum Done {
         lines: Vec<LogLine>,
     },
     FailedTimers(Box<FailedTimersPage>),
+    Outside(Position, std::sync::Arc<reprise_world::outside::Outside>),
     Surveyed(Box<crate::survey::Inventory>),
     /// The leap of the calendar that had been withheld.
     ClockAccepted(Result<std::time::Duration, Error>),

@@ -19,6 +19,7 @@ mod limits;
 mod load;
 mod losses;
 mod naming;
+mod outside;
 mod pool;
 mod publish;
 mod quotas;
@@ -27,6 +28,7 @@ mod responses;
 mod steps;
 mod surroundings;
 mod tokens;
+mod writes;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -358,9 +360,10 @@ impl Api<'_> {
                 self.fail(pending.requester, error)
             }
             (Done::Queried(rows), _) => self.respond_with_rows(pending.requester, rows),
-            (Done::Inspected(position, hashes, room), _) => {
+            (Done::Inspected(position, hashes, room, clients), _) => {
                 let state = Some((position, hashes, room));
-                let status = self.describe_copy(pending.world, pending.caller, state);
+                let mut status = self.describe_copy(pending.world, pending.caller, state);
+                status["clients"] = pending.caller.is_owner().then_some(clients).into();
                 self.respond(pending.requester, Ok(status));
             }
             (
@@ -377,6 +380,7 @@ impl Api<'_> {
             (Done::FailedTimers(page), _) => {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
+            (Done::Outside(position, it), _) => self.on_outside(ticket, pending, position, &it),
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(serde_json::json!(it))),
             (Done::ClockAccepted(leap), _) => {
                 let answer = leap.map(|it| serde_json::json!({"leap_s": it.as_secs()}));

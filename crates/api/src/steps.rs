@@ -14,8 +14,9 @@ use reprise_directory as directory;
 use reprise_query::{Catalog, Query};
 use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
+use reprise_types::outside::Order;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
+use reprise_types::{Bytes, Error, ErrorCode, Features, Trigger, Type, WorldId};
 use serde_json::json;
 
 use crate::{Api, describe};
@@ -159,7 +160,7 @@ impl Api<'_> {
             ))),
             kind if !is_synced && reads_the_latest(kind) => Ok(self.sync(world, ticket)),
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
-            _ if self.must_admit(world, pending) => Ok(self.admit(world, ticket, pending)),
+            _ if self.must_admit(world, pending) => self.admit(world, ticket, pending),
             _ if pending.must_inquire() => self.inquire(world, ticket, pending),
             RequestKind::Call { .. } => self.call(world, ticket, pending),
             _ if !self.may_plan(ticket, pending) => Ok(Step::Wait(Wait::Planning)),
@@ -186,8 +187,19 @@ impl Api<'_> {
                 let action = Action::FailedTimers(order.clone());
                 self.propose(world, ticket, pending, action, TimerOrder::result_type())
             }
+            RequestKind::Outside { request, .. } => self.outside(world, ticket, pending, request),
+            RequestKind::Restore {
+                step: step @ Restoration::Outside(_),
+                ..
+            } => {
+                self.check_reaches_outside(world)?;
+                self.restore(world, ticket, pending, step)
+            }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
+            RequestKind::Write { sql, arguments, .. } => {
+                self.write(world, ticket, pending, sql, arguments)
+            }
             RequestKind::Import { .. } => self.import(world, ticket, pending),
             &RequestKind::SetQuota { bytes } => self.set_quota(world, ticket, pending, bytes),
             RequestKind::Failover => Ok(self.fail_over(world, pending)),
@@ -230,13 +242,26 @@ impl Api<'_> {
         self.host.may_plan(ticket, text_bytes)
     }
 
-    fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Step {
+    fn admit(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let admit = Admit {
+            account: self.account(world, pending)?,
             ticket,
             player: pending.awaited.recipient().principal(),
             time: self.wall,
         };
-        self.ask(world, ToExecutor::Admit(admit))
+        Ok(self.ask(world, ToExecutor::Admit(admit)))
+    }
+
+    /// What the game's `connect` is to be told of the caller, if anything.
+    fn account(
+        &mut self,
+        world: WorldId,
+        pending: &PendingRequest,
+    ) -> Result<Option<Bytes>, Error> {
+        match (&pending.unchecked, self.host.route(world).catalog()) {
+            (Some((bearer, _)), Some(catalog)) => bearer.account_for(catalog.schema()),
+            _ => Ok(None),
+        }
     }
 
     fn query(
@@ -307,6 +332,8 @@ impl Api<'_> {
             RequestKind::Call { key, .. }
             | RequestKind::Restore { key, .. }
             | RequestKind::Import { key, .. }
+            | RequestKind::Write { key, .. }
+            | RequestKind::Outside { key, .. }
             | RequestKind::DisposeOfTimers { key, .. }
             | RequestKind::Publish(Publication { key, .. })
                 if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
@@ -335,7 +362,11 @@ impl Api<'_> {
             Some(date) if takes_dates => Input::Dated(keyed, date),
             _ => Input::Keyed(keyed),
         };
-        let input = Proposal::new(input, payer);
+        let account = match pending.kind {
+            RequestKind::Call { .. } => self.account(world, pending)?,
+            _ => None,
+        };
+        let input = Proposal::new(input.with_account(account), payer);
         self.host.route(world).propose(input.clone());
         Ok(Step::Wait(Wait::Answer {
             world,
@@ -363,22 +394,24 @@ impl Api<'_> {
         *last.insert(last.map_or_else(|| self.random.random(), |it| it.wrapping_add(1)))
     }
 
-    /// Only calls to a module's reducers wait for a turn.
+    /// Only calls to a module's reducers wait for a turn. A world's webhooks share one account.
     fn payer(
         &mut self,
         world: WorldId,
         pending: &PendingRequest,
         action: &Action,
     ) -> Option<Payer> {
-        let (RequestKind::Call { .. }, Requester::Http(.., address)) =
-            (&pending.kind, pending.requester)
-        else {
-            return None;
+        let (name, address) = match (action, &pending.kind, pending.requester) {
+            (Action::Outside(Order::Deliver(reducer, ..)), ..) => (Some(reducer.as_str()), None),
+            (_, RequestKind::Call { .. }, Requester::Http(.., address)) => {
+                (action.invocation().map(|call| call.name()), address)
+            }
+            _ => return None,
         };
         let catalog = self.host.route(world).catalog();
         let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
         let payer = Payer::new(pending.caller, address);
-        let reducer = (action.invocation()).and_then(|call| schema.reducer_id(call.name()));
+        let reducer = name.and_then(|it| schema.reducer_id(it));
         Some(reducer.map_or(payer, |it| payer.running(it, schema)))
     }
 
@@ -387,7 +420,7 @@ impl Api<'_> {
         Step::Wait(Wait::Sync(world))
     }
 
-    fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
+    pub(crate) fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
         self.tell_executor(world, request);
         Step::Wait(Wait::Result)
     }
@@ -413,7 +446,11 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
         Sql { freshness, .. } => *freshness == Freshness::Latest,
         _ => matches!(
             kind,
-            Outline { .. } | Schema | FailedTimers { .. } | Publish(_)
+            Outline { .. }
+                | Schema
+                | FailedTimers { .. }
+                | Publish(_)
+                | RequestKind::Outside { .. }
         ),
     }
 }

@@ -92,7 +92,8 @@ pub(crate) fn write_bindings(
         let path = folder.join(file.path);
         write_if_changed(&path, &file.text).map(|()| path)
     };
-    let mut files = reprise_bindings::generate(module.schema(), language, audience);
+    let mut files =
+        reprise_bindings::generate(module.schema(), module.vocabulary(), language, audience);
     if use_package {
         reprise_bindings::use_package(&mut files);
     }

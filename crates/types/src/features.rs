@@ -46,6 +46,8 @@ features! {
     frames_weigh_joins: 5,
     /// A module may be an interpreter with a script. It then has its own limit on depth, and its own prices.
     interpreters: 6,
+    /// A world knows its name, and has an outbox, inboxes, settings and webhooks. A restore holds the outbox.
+    reaches_outside: 6,
 
     // Visibility rules and the quota.
 
@@ -85,6 +87,8 @@ features! {
     ends_absent_sessions: 5,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
+    /// A module's `connect` may take the player's account.
+    connect_takes_account: 6,
     /// `connect` may go a little over a quota or a cap. Beyond that, the player is told to try again.
     connects_to_a_full_world: 6,
 
@@ -96,6 +100,10 @@ features! {
     bounded_restored_sessions: 5,
     /// An import's rows may be edits, which name their columns and say what they may overwrite.
     imports_edit_rows: 6,
+    /// The parts of an import may be for several tables, and it may replace a table in proportion to its own size.
+    imports_span_tables: 6,
+    /// An administrator may insert, update and delete rows by SQL.
+    sql_writes: 6,
 
     // Timers.
 
@@ -106,6 +114,8 @@ features! {
     tracks_firing_timer: 5,
     /// The row of a timer whose reducer fails is kept, with the error, unless the timer repeats.
     keeps_failed_timers: 6,
+    /// Other tables' timers pass those of a table that has a great many due at the start of a tick.
+    timers_pass_a_burst: 6,
 
     // Upgrades.
 
@@ -128,6 +138,8 @@ features! {
     reviews_upgrade_declarations: 6,
     /// A column that a migration function reads may be dropped without consent to destroy it.
     migrations_consume_columns: 6,
+    /// A number may become wider, and a struct may gain optional fields, without a migration function.
+    upgrades_widen_columns: 6,
 
     // The directory.
 
@@ -143,6 +155,8 @@ features! {
     drain_keeps_all_seats: 5,
     /// A world may be closed to players.
     closed_worlds: 6,
+    /// A token may be limited to named reducers.
+    tokens_name_reducers: 6,
 
     // World time and the state audit.
 

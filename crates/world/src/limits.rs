@@ -76,6 +76,8 @@ pub const MAX_KEPT_TYPE_BYTES: usize = 1 << 10;
 /// Receipts expire on a multiple of this, so that a steady stream of them needs few ticks.
 pub const EXPIRY_STEP: Duration = Duration::from_secs(1);
 
+/// A table with more timers due than this lets those of other tables pass.
+pub const MAX_ORDERED_TIMERS: usize = 1024;
 /// Timers that one tick fires, and also sessions that it moves on.
 pub const MAX_TICK_STEPS: u32 = 256;
 /// A tick starts no more timers once they have done this much work, and the same for disconnects.
@@ -118,6 +120,8 @@ pub const MAX_SESSION_OFFSET: u64 = 1 << 34;
 pub const MAX_COUNTED_POSITION: u64 = 1 << 40;
 /// The rows that an import may look through for those that it leaves out.
 pub const MAX_REPLACED_ROWS: u64 = 100_000;
+/// A large import may look through this many for each of its own.
+pub const REPLACED_ROWS_PER_ROW: u64 = 4;
 /// What the rows that an import replaces or deletes may weigh.
 pub const MAX_REPLACED_BYTES: u64 = 256 << 20;
 /// What the parts of an import may weigh together. Its transaction holds each row several times over.
@@ -148,3 +152,39 @@ pub(crate) const TIMERS_WARMED: usize = 16;
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The rows that an administrator's SQL may look through. Large rows and long conditions count for more.
+pub const MAX_WRITE_SEARCH: usize = 1_000_000;
+/// The rows that it may change.
+pub const MAX_WRITTEN_ROWS: usize = 100_000;
+/// What those may weigh, before and after together.
+pub const MAX_WRITTEN_BYTES: usize = 64 << 20;
+
+/// What a world's outbox may weigh.
+pub const MAX_OUTBOX_BYTES: u64 = 16 << 20;
+/// What the requests for one world or host may weigh.
+pub const MAX_QUEUE_BYTES: u64 = 4 << 20;
+/// What a request weighs beyond its own bytes.
+pub(crate) const OUTGOING_OVERHEAD_BYTES: u64 = 256;
+/// The outcome reducers that one input runs. The primary logs it again for the rest.
+pub const MAX_OUTCOMES_PER_INPUT: usize = 64;
+/// The runs of refusals that an inbox keeps. It takes no more messages until its sender has heard of them.
+pub(crate) const MAX_EXCEPTIONS: usize = 32;
+/// The reason that an outcome gives is cut to this.
+pub(crate) const MAX_REASON_BYTES: usize = 512;
+/// The senders whose inboxes a world keeps.
+pub(crate) const MAX_CORRESPONDENTS: usize = 1 << 15;
+/// A world's settings, secrets, accepted senders and webhooks together.
+pub(crate) const MAX_SETTINGS: usize = 256;
+/// One of those, with its name.
+pub const MAX_SETTING_BYTES: usize = 8 << 10;
+/// How long a webhook's id is remembered. Providers retry for up to three days.
+pub(crate) const DELIVERY_LIFETIME: Duration = Duration::from_secs(4 * 24 * 3600);
+/// How many of those a world remembers. It refuses more, and the provider tries again.
+pub(crate) const MAX_DELIVERIES: usize = 200_000;
+/// The messages that go in one input of their receiver.
+pub(crate) const MAX_PARCEL_MESSAGES: usize = 32;
+/// A parcel ends with the message that takes it past this.
+pub(crate) const MAX_PARCEL_BYTES: usize = 16 << 10;
+/// The senders that a world refuses because it does not accept them. The messages of any more wait.
+pub(crate) const MAX_STRANGERS: u32 = 4096;

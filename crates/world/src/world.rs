@@ -113,8 +113,13 @@ impl World {
 
     /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
     /// one copy may ask without the others.
-    pub fn admit(&mut self, player: Identity, now: Timestamp) -> Result<Admission, HostFault> {
-        (self.game).admit_reader(player, now.max(self.clock.time), &self.clock)
+    pub fn admit(
+        &mut self,
+        player: Identity,
+        account: Option<reprise_types::Bytes>,
+        now: Timestamp,
+    ) -> Result<Admission, HostFault> {
+        (self.game).admit_reader(player, account, now.max(self.clock.time), &self.clock)
     }
 
     /// How far the world has come.
@@ -162,6 +167,16 @@ impl World {
         self.game.upgrades.partial_index_reserve(self.tables())
     }
 
+    /// Its outbox, inboxes and settings.
+    pub fn outside(&self) -> &Arc<crate::outside::Outside> {
+        &self.game.outside
+    }
+
+    /// Whether its module could send or receive anything.
+    pub fn can_reach_outside(&self) -> bool {
+        self.game.can_reach_outside()
+    }
+
     /// Whether the world has rules.
     pub fn is_published(&self) -> bool {
         self.game.is_published()
@@ -197,6 +212,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.game.trace.hash());
         let receipts = receipts.wrapping_add(self.game.former.hash());
+        let receipts = receipts.wrapping_add(self.game.outside.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
         let receipts = receipts.wrapping_add(u128::from(self.is_carrying) << 65);

@@ -5,6 +5,8 @@
 //! and the seed, and time passes only when it says so. A mistake in the test itself, such as an
 //! unknown reducer, panics.
 
+mod outside;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
@@ -15,14 +17,17 @@ use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::failed_timers::{Disposal, MAX_TIMERS_PER_REQUEST, OrderResult, TimerOrder};
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
+use reprise_types::outside::{Address, OutsideInput};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Answer, BootId, Bytes, Data, Error, LogLine, NodeId, Sequence, SessionId, TableId, Timestamp,
-    Trigger,
+    Account, Answer, BootId, Bytes, Data, Error, LogLine, NodeId, Sequence, SessionId, TableId,
+    Timestamp, Trigger,
 };
 pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
 use reprise_world::limits::{JOB_LOOK_INTERVAL, MAX_SLICE_US};
 use reprise_world::{NoticeBody, Output, World};
+
+pub use self::outside::deliver;
 
 /// When every test world begins.
 pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -46,19 +51,31 @@ pub struct TestWorld {
     output: Output,
     /// The latest session of each player who is connected, and where its notices go.
     sessions: BTreeMap<Identity, (SessionId, Origin)>,
+    accounts: BTreeMap<Identity, Account>,
 }
 
 impl TestWorld {
     /// Builds the module in a folder, usually `env!("CARGO_MANIFEST_DIR")`, and publishes it. It may
     /// also be a `.wasm` file, such as the release that an upgrade is to start from.
     pub fn new(module: impl AsRef<Path>) -> Self {
+        Self::named("test", module)
+    }
+
+    /// The same, for a world that others send messages to.
+    pub fn named(name: &str, module: impl AsRef<Path>) -> Self {
         let mut world = Self {
             world: World::new(Arc::clone(&RUNTIME)).at_newest_revision(),
             now: START,
             seed: 0,
             output: Output::default(),
             sessions: BTreeMap::new(),
+            accounts: BTreeMap::new(),
         };
+        let address = Address {
+            name: name.into(),
+            ..Address::default()
+        };
+        world.apply(OutsideInput::Identify(address).into());
         world.publish(module.as_ref(), &[]);
         world
     }
@@ -152,6 +169,21 @@ impl TestWorld {
             notice => unreachable!("{notice:?} answers a connection"),
         };
         Ok(())
+    }
+
+    /// Has the module's `connect` see this account for a player from now on. Without one, it sees a guest.
+    pub fn sign_in(&mut self, identity: Identity, account: Account) {
+        self.accounts.insert(identity, account);
+    }
+
+    /// Adds a player's account to their input, as a node does.
+    fn vouch_for(&self, input: Input) -> Input {
+        let player = match &input {
+            Input::Attach(attach) => Some(attach.identity),
+            other => other.keyed().map(|it| it.caller),
+        };
+        let player = player.filter(|_| self.world.tables().schema().connect_takes_account());
+        input.with_account(player.map(|it| self.accounts.get(&it).cloned().to_packed().into()))
     }
 
     /// Whether a player has connected, and neither the test nor the module has ended that session.
@@ -296,6 +328,7 @@ impl TestWorld {
     }
 
     fn request(&mut self, input: Input) -> NoticeBody {
+        let input = self.vouch_for(input);
         self.output.clear();
         self.apply(input);
         let notice = self.output.notices.first();

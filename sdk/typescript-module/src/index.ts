@@ -1,7 +1,23 @@
 // The SDK for modules in TypeScript. `docs/guide/typescript.md` is its guide.
 
+export {
+  http,
+  type HttpCall,
+  type HttpOutcome,
+  message,
+  onMessage,
+  onOutcome,
+  onResponse,
+  onWebhook,
+  type Outcome,
+  type Payload,
+  sender,
+  setting,
+  worldName,
+} from "./outside.js";
 export type { Bounds, Index, Rows } from "./ranges.js";
 export {
+  type Account,
   invariant,
   migration,
   onConnect,
@@ -15,7 +31,7 @@ export {
   type Tx,
   WORLD,
 } from "./reducers.js";
-export { ensure, fail, Refusal, WriteError } from "./refusals.js";
+export { ensure, fail, Refusal, refusals, WriteError } from "./refusals.js";
 export { type AnyTable, type Event, event, type Table, table } from "./tables.js";
 export {
   type Duration,

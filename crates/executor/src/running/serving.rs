@@ -47,6 +47,10 @@ impl Running {
             ToExecutor::FailedTimers(ticket, table, after) => {
                 Some(self.answer(ticket, self.list_failed_timers(table.as_deref(), after)))
             }
+            ToExecutor::Outside(ticket) => Some(self.answer(
+                ticket,
+                Done::Outside(position, self.world.outside().clone()),
+            )),
             ToExecutor::Blame(viewer) => self.read_limiter.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
             ToExecutor::Query {
@@ -76,7 +80,7 @@ impl Running {
         let verdict = permit.and_then(|permit| {
             let admission = self
                 .world
-                .admit(admit.player.identity(), admit.time)
+                .admit(admit.player.identity(), admit.account.clone(), admit.time)
                 .map_err(|fault| {
                     ErrorCode::Unavailable
                         .because(format!("this node cannot run the module: {fault}"))
@@ -89,7 +93,8 @@ impl Running {
 
     fn inspect(&self) -> Done {
         let world = &self.world;
-        Done::Inspected(world.position(), world.hashes(), world.room())
+        let clients = world.attached_processes().map(|(.., count)| count).sum();
+        Done::Inspected(world.position(), world.hashes(), world.room(), clients)
     }
 
     fn permit(

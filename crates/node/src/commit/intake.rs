@@ -54,6 +54,10 @@ impl Intake {
         self.scheduling = None;
     }
 
+    pub(crate) fn has_inputs(&self) -> bool {
+        !self.inputs.is_empty()
+    }
+
     fn is_empty(&self) -> bool {
         self.inputs.is_empty() && self.checks.is_empty()
     }
@@ -61,6 +65,12 @@ impl Intake {
     pub(crate) fn on_executed(&mut self, progress: &Progress, context: &Context<'_>) {
         if let Some(scheduling) = &mut self.scheduling {
             scheduling.on_executed(progress, context.now());
+        }
+    }
+
+    pub(crate) fn on_standing_wait(&mut self, wait: Duration, now: Moment) {
+        if let Some(scheduling) = &mut self.scheduling {
+            scheduling.scheduler.on_standing_wait(wait, now);
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reprise_actor::{CatalogVersion, Payer, Progress, Proposal, Report};
 use reprise_types::input::{Action, Attempt, Input, Throttled};
+use reprise_types::outside::Order;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment};
 use reprise_world::attempt_of;
@@ -46,11 +47,14 @@ impl Scheduling {
         now: Moment,
     ) -> Option<Proposal> {
         let payer = match proposal.decoded() {
-            Some(Input::Keyed(_) | Input::Dated(..)) => payer,
+            Some(Input::Keyed(_) | Input::Dated(..) | Input::KeyedAs(..)) => payer,
             _ => self.scheduler.recognise(payer, now),
         };
-        if matches!(proposal.decoded(), Some(Input::Attach(_))) {
-            self.scheduler.note_arrival(&payer, now);
+        if matches!(
+            proposal.decoded(),
+            Some(Input::Attach(_) | Input::AttachAs(..))
+        ) {
+            return self.scheduler.add_arrival(proposal, payer, bytes, now);
         }
         self.scheduler.add(proposal, payer, bytes, now)
     }
@@ -62,10 +66,15 @@ impl Scheduling {
         context: &mut Context<'_>,
     ) {
         let now = context.now();
-        if let Some(alarm) = self.scheduler.poll(is_thread_behind(delivery, now), now) {
+        let lag = now.since(delivery.behind_since().unwrap_or(now));
+        if let Some(alarm) = self.scheduler.poll(lag, now) {
             context.wake_after(alarm.since(now));
         }
-        ready.extend(self.scheduler.decisions().map(|decision| match decision {
+        // A message that gets no turn is not refused. Its sender repeats it.
+        let decisions = self.scheduler.decisions().filter(
+            |it| !matches!(it, Decision::Refuse(proposal, ..) if matches!(proposal.decoded(), Some(Input::Outside(_)))),
+        );
+        ready.extend(decisions.map(|decision| match decision {
             Decision::Admit(input, grant) => (input, Some(grant)),
             Decision::Refuse(input, payer, wait) => {
                 (input.map(|it| refusal(it, &payer, wait)), None)
@@ -115,19 +124,19 @@ impl Scheduling {
         let mut timings = progress.timings.iter().peekable();
         while let Some((at, grant)) = self.logged.pop_front_if(|(at, _)| at.0 <= progress.index) {
             while let Some(other) = timings.next_if(|it| it.0 < at) {
-                self.scheduler.note_work(other.1);
+                self.scheduler.note_work(other.1, now);
             }
             let timing = timings.next_if(|it| it.0 == at).map(|it| it.1);
             self.scheduler.settle(grant, timing, now);
         }
-        timings.for_each(|other| self.scheduler.note_work(other.1));
+        timings.for_each(|other| self.scheduler.note_work(other.1, now));
         for &(player, timing) in &progress.departures {
             self.scheduler.charge_departure(player, timing, now);
         }
         if std::mem::replace(&mut self.catalog_version, progress.catalog_version)
             != progress.catalog_version
         {
-            self.scheduler.forgive();
+            self.scheduler.forgive(now);
         }
     }
 }
@@ -144,14 +153,21 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
             Some(invocation) => (Attempt::Call(call), invocation.name().to_owned()),
             None => return Input::Call(call),
         },
-        Input::Keyed(ref keyed) | Input::Dated(ref keyed, _) => match &keyed.action {
-            Action::Invoke(_) | Action::Sent { .. } => {
-                let reducer = keyed.action.invocation().map_or("", |it| it.name());
-                (attempt_of(keyed), reducer.to_owned())
+        Input::Keyed(ref keyed) | Input::Dated(ref keyed, _) | Input::KeyedAs(ref keyed, ..) => {
+            match &keyed.action {
+                Action::Invoke(_) | Action::Sent { .. } => {
+                    let reducer = keyed.action.invocation().map_or("", |it| it.name());
+                    (attempt_of(keyed), reducer.to_owned())
+                }
+                Action::Outside(Order::Deliver(reducer, ..)) => {
+                    (attempt_of(keyed), reducer.clone())
+                }
+                _ => return input,
             }
-            _ => return input,
-        },
-        Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),
+        }
+        Input::Attach(attach) | Input::AttachAs(attach, _) => {
+            (Attempt::Attach(attach.origin), String::new())
+        }
         input => return input,
     };
     Input::Throttled(Box::new(Throttled {

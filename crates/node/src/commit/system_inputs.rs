@@ -1,6 +1,8 @@
 //! What a copy has logged on the world's own behalf: its revision, quota, timers, the loss of a node,
 //! upgrades and hash checks.
 
+use std::time::Duration;
+
 use reprise_actor::Progress;
 use reprise_limits::Retry;
 use reprise_replication::Group;
@@ -10,6 +12,7 @@ use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use super::delivery::Delivery;
 use super::intake::{Intake, stamp};
+use super::prompt_rounds::PromptRounds;
 use super::receipt_limit;
 use super::revisions::Reviser;
 use super::ticks::Ticks;
@@ -17,6 +20,7 @@ use super::time::{LogState, Ticker};
 use super::upgrades::Upgrade;
 use crate::commit::cap::Capper;
 use crate::host::context::Context;
+use crate::peers::message::Message;
 
 #[derive(Default)]
 pub(crate) struct SystemInputs {
@@ -24,6 +28,7 @@ pub(crate) struct SystemInputs {
     logged: (Epoch, LogIndex),
     reign_began: Moment,
     rounds: Retry,
+    prompt_rounds: PromptRounds,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
@@ -52,10 +57,13 @@ impl SystemInputs {
             commit: group.commit(),
         };
         self.ticker.follow(progress, log, context);
-        let round = self
-            .is_round_due(group, progress, context)
-            .then_some(Check::Round);
+        let is_prompt =
+            self.prompt_rounds
+                .is_due(group, progress, intake.has_inputs(), context.now());
+        let round =
+            (is_prompt || self.is_round_due(group, progress, context)).then_some(Check::Round);
         let checks = round.into_iter().chain(self.attestation(progress, context));
+        let checks = checks.chain(self.prompt_rounds.attestations(progress, group.commit()));
         intake.add(Vec::new(), checks.collect());
 
         if group.is_primary() && !progress.checks.is_disputed {
@@ -75,6 +83,24 @@ impl SystemInputs {
     pub(crate) fn set_behind(&mut self, is_behind: bool, now: Moment) {
         if let Some(ticks) = &mut self.ticks {
             ticks.set_behind(is_behind, now);
+        }
+    }
+
+    /// A gateway's changes have been queueing. A replica passes that on, if the gateway is its own.
+    pub(crate) fn on_standing_wait(
+        &mut self,
+        wait: Duration,
+        primary: Option<NodeId>,
+        intake: &mut Intake,
+        context: &mut Context<'_>,
+    ) {
+        if let Some(ticks) = &mut self.ticks {
+            ticks.on_standing_wait(wait, context.now());
+            intake.on_standing_wait(wait, context.now());
+        } else if let Some(primary) =
+            primary.filter(|&it| it != context.config().node && context.votes())
+        {
+            context.send(primary, Message::StandingWait(wait));
         }
     }
 

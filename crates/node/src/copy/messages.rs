@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use reprise_actor::{Report, ToGateway};
+use reprise_actor::{Mail, Report, ToGateway};
 use reprise_replication::Need;
+use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
@@ -49,8 +50,13 @@ impl WorldCopy {
                 (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::Outside(mail) => self.on_mail(from, mail, context),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
+            Message::StandingWait(wait) => {
+                self.system_inputs
+                    .on_standing_wait(wait, None, &mut self.intake, context)
+            }
             Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
                 let left = Arc::new(AtomicUsize::new(invitation.players));
@@ -66,16 +72,7 @@ impl WorldCopy {
             }
             Message::FetchEntries { base }
                 if context.is_crossing(from, InFlightKey::FetchedEntries(base)) => {}
-            Message::FetchEntries { base } => {
-                let earlier = self
-                    .group
-                    .log()
-                    .ending_at(base, context.tuning().message_bytes);
-                if let Some((after, entries)) = earlier {
-                    let message = Message::FetchedEntries { after, entries };
-                    context.send_keyed(from, InFlightKey::FetchedEntries(base), message);
-                }
-            }
+            Message::FetchEntries { base } => self.on_fetch_entries(from, base, context),
             Message::FetchedEntries { after, entries } => {
                 if self.state_manager.is_fetching_entries()
                     && let Some(write) = self.group.prepend(after, entries, context)
@@ -84,6 +81,27 @@ impl WorldCopy {
                         .on_fetched_entries(Some(from), after, write, context);
                 }
             }
+        }
+    }
+
+    pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        self.courier.on_mail(
+            from,
+            mail,
+            (&self.group, &self.delivery),
+            &mut self.intake,
+            context,
+        );
+    }
+
+    fn on_fetch_entries(&mut self, from: NodeId, base: EntryId, context: &mut Context<'_>) {
+        let earlier = self
+            .group
+            .log()
+            .ending_at(base, context.tuning().message_bytes);
+        if let Some((after, entries)) = earlier {
+            let message = Message::FetchedEntries { after, entries };
+            context.send_keyed(from, InFlightKey::FetchedEntries(base), message);
         }
     }
 

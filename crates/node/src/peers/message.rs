@@ -154,6 +154,8 @@ pub(crate) enum Message {
     },
     /// The sender's players are kept waiting.
     Slow,
+    /// For the primary: changes have lately waited at least this long on their way to a gateway of the sender.
+    StandingWait(std::time::Duration),
     /// The sender has room for some of the receiver's players.
     Invite(reprise_actor::Invitation),
     /// The sender, which may have no copy, would delete the world. Only the primary heeds it.
@@ -178,6 +180,8 @@ pub(crate) enum Message {
     Traced(crate::peers::reports::Trace),
     /// An order to end, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Position),
+    /// From a copy of another world.
+    Outside(reprise_actor::Mail),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -7,6 +7,7 @@ mod failed_timers;
 mod former;
 mod import;
 mod limits;
+mod outside;
 mod publish;
 mod quota;
 mod relapses;
@@ -14,9 +15,11 @@ mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
 mod signatures;
+mod timer_bursts;
 pub(crate) mod timers;
 mod trace;
 mod upgrade;
+mod writes;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -67,6 +70,8 @@ pub(crate) struct Game {
     firing: Option<Firing>,
     /// The largest result that the present input may have. It is taken if one is undone for being larger.
     pub(crate) result_room: Option<usize>,
+    /// The packed `Option<Account>` that the present input has brought.
+    pub(crate) account: Option<Bytes>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) relapses: Relapses,
@@ -75,6 +80,7 @@ pub(crate) struct Game {
     pub(crate) upgrades: Upgrades,
     pub(crate) trace: Trace,
     pub(crate) former: Arc<FormerReducers>,
+    pub(crate) outside: Arc<crate::outside::Outside>,
     /// What the present input's transactions have ordered, each with a session that it spares.
     pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
 }
@@ -146,12 +152,14 @@ impl Game {
             scratch: Cell::default(),
             firing: None,
             result_room: None,
+            account: None,
             limits: Limits::default(),
             relapses: Relapses::default(),
             failed_timers: Arc::default(),
             upgrades: Upgrades::default(),
             trace: Trace::default(),
             former: Arc::default(),
+            outside: Arc::default(),
             endings: Vec::new(),
         }
     }
@@ -342,8 +350,13 @@ impl Game {
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                     revision: clock.revision,
                 };
+                let can_send = live.show_outside(&self.outside);
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
-                self.within_quota(reducer, finished, clock.revision)
+                let finished = self.within_quota(reducer, finished, clock.revision);
+                if can_send {
+                    self.collect_requests(finished.result.is_ok(), clock);
+                }
+                finished
             }
             Rules::Directory => without_work(directory::run(
                 &mut self.store,
@@ -450,9 +463,14 @@ impl Game {
     fn obituary(&self, reducer: ReducerId, failure: &Failure, clock: &Clock) -> Option<LogLine> {
         let reducer = self.tables().schema().reducer(reducer);
         let level = match (failure.kind, reducer.trigger) {
-            (FailureKind::Error, Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
-                LogLevel::Warn
-            }
+            (
+                FailureKind::Error,
+                Trigger::Timer
+                | Trigger::Background
+                | Trigger::Disconnect
+                | Trigger::Outcome
+                | Trigger::Webhook,
+            ) => LogLevel::Warn,
             (FailureKind::Error, _) => return None,
             _ => LogLevel::Error,
         };
