@@ -11,10 +11,12 @@ usage() {
 Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
+  package [K]   Leave what a user installs in target/packages, or only the kinds named:
+                archive, deb, npm, crates, nuget, unity
   check [BASE]  In about a minute, check what has changed since main, or since BASE
   test          In twelve minutes on 32 cores, run every lint and test (arguments go to nextest)
   nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, slow, model,
-                known-bugs, fuzz, advisories
+                known-bugs, fuzz, advisories, systems, packages
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
@@ -133,18 +135,30 @@ prepare_script_lints() {
     [ -x "$tools/ruff/bin/ruff" ] || prepare_python "$tools/ruff" ruff
 }
 
-# A real object store, from conda-forge. Rattler is that channel's installer as a Python library.
-prepare_seaweedfs() {
-    [ -x "$target/seaweedfs/bin/weed" ] && return
+# Usage: install_from_conda_forge FOLDER PACKAGE. Rattler is that channel's installer as a Python library.
+install_from_conda_forge() {
     prepare_python "$target/s3" 'py-rattler>=0.20,<1'
-    "$target/s3/bin/python" - "$target/seaweedfs" <<'END'
+    "$target/s3/bin/python" - "$@" <<'END'
 import asyncio, os, sys, rattler
 system = rattler.VirtualPackage.detect()
-packages = asyncio.run(rattler.solve(["conda-forge"], ["seaweedfs>=4,<5"], virtual_packages=system))
+packages = asyncio.run(rattler.solve(["conda-forge"], [sys.argv[2]], virtual_packages=system))
 asyncio.run(rattler.install(packages, sys.argv[1], show_progress=False))
 # Rattler's threads can abort an interpreter that is shutting down.
 os._exit(0)
 END
+}
+
+# A real object store.
+prepare_seaweedfs() {
+    [ -x "$target/seaweedfs/bin/weed" ] || install_from_conda_forge "$target/seaweedfs" 'seaweedfs>=4,<5'
+}
+
+# What packaging/package.sh runs, for these kinds of package or for all.
+prepare_packaging() {
+    have git jq strip dpkg-shlibdeps || install_packages git jq binutils dpkg-dev
+    [[ ${*:-npm} != *npm* ]] || prepare_npm
+    [[ ${*:-nuget} != *nuget* || -x $tools/dotnet/lib/dotnet/dotnet ]] ||
+        install_from_conda_forge "$tools/dotnet" 'dotnet-sdk>=10,<11'
 }
 
 # What the scripts of the open bugs run, beside the clients' tools and promtool.
@@ -216,7 +230,7 @@ check() {
     checked_targets+=(--locked --workspace --lib --bins)
 
     cargo fmt --all --check
-    if grep -qE '\.(ts|js|css|html)$|^sdk/typescript-module/|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
+    if grep -qE '\.(tsx?|js|css|html)$|^sdk/typescript-module/|^package(-lock)?\.json$|tsconfig' <<<"$files"; then
         prepare_npm
         npm run --silent check
     fi
@@ -244,6 +258,7 @@ prepare_test_tools() {
     prepare_clients
     prepare_s3
     prepare_seaweedfs
+    prepare_packaging
     prepare_known_bugs
     prepare_script_lints
 }
@@ -320,7 +335,7 @@ same_trace() {
 # One part's failure does not keep the others from running.
 nightly() {
     local part parts=("$@") failed=()
-    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories)
+    [ $# != 0 ] || parts=(model slow seeds planted chaos known-bugs fuzz advisories systems packages)
     for part in "${parts[@]}"; do
         declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
     done
@@ -370,6 +385,34 @@ nightly_advisories() {
     cargo deny --locked check advisories
 }
 
+# Follows the tutorial with the code that macOS gets, and then with that of Windows. Each is built here, from a
+# copy in which the conditions that it does not meet are false. That checks our code, and not those systems.
+nightly_systems() {
+    local system copy=$target/systems/source
+    local rewrite='s/target_os = "linux"/false/g'
+    prepare_nextest
+    prepare_clients
+    prepare_packaging archive
+    for system in macOS Windows; do
+        echo "As on $system"
+        rm -rf "$copy" && mkdir -p "$copy"
+        # Biome would refuse to lint the repository if it found a second configuration inside.
+        git ls-files -z --cached --others --exclude-standard ':!biome.json' | xargs -0 cp --parents -t "$copy"
+        ln -s "$PWD/node_modules" "$copy"
+        find "$copy"/crates/*/{src,Cargo.toml} -type f -exec sed -i -E "$rewrite" {} +
+        (cd "$copy" && CARGO_TARGET_DIR=$(realpath -m ../target) \
+            cargo nextest run --locked --workspace --test cluster the_archive_leads_through_the_tutorial)
+        rewrite+='; /cfg|^ *unix =>/s/\bunix\b/false/g; s/(os|signal)::(unix|fd)/\1::absent/g'
+    done
+}
+
+# `./x test` packages a debug binary, and neither builds every crate from its package nor installs from Git.
+nightly_packages() {
+    package
+    cargo install --locked --debug --force --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$target/installed" reprise-cli
+    "$target/installed/bin/reprise" --version
+}
+
 nightly_fuzz() { fuzz all "${NIGHTLY_FUZZ_SECONDS:-60}"; }
 nightly_known_bugs() { known_bugs; }
 nightly_model() { model; }
@@ -406,6 +449,14 @@ profile() {
     # Functions that never ran are left out, or they would be compiled for size.
     "$merge" merge --sparse --output bench/pgo/reprise.profdata "$folder"/*.profraw
     rm -r "$folder"
+}
+
+package() {
+    prepare_packaging "$@"
+    build
+    rm -rf "$target/packages"
+    packaging/package.sh "$target/release/reprise" "$target/packages" "$@"
+    du -h "$target/packages"/*
 }
 
 bench() {
@@ -467,6 +518,7 @@ command=${1:-help}
 shift || true
 case $command in
     build) prepare; build "$@" ;;
+    package) prepare; package "$@" ;;
     profile) prepare; profile ;;
     check) prepare; check "$@" ;;
     test) prepare; test_all "$@" ;;

@@ -42,8 +42,9 @@ mod names;
 mod namesakes;
 mod neighbours;
 mod old_releases;
-#[cfg(debug_assertions)]
 mod outside;
+mod packages;
+#[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;

@@ -8,18 +8,16 @@
 //! machine's failure, and memory counts against a module only when one thread compiles it, in a fixed order.
 
 use std::io::{self, Read, Write};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Output, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread::ThreadId;
 use std::{env, thread};
 
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
+use reprise_os::process::{self, Death};
 use reprise_sandbox::{Compilation, Compiler, HostFault, Interrupt, LoadError, Runtime, Source};
 use reprise_types::limits::time_to_compile;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::limits::{
     COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILE_MEMORY_PER_BYTE, COMPILER_NICENESS,
@@ -79,7 +77,7 @@ unsafe impl Compiler for ChildCompiler {
     fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError> {
         let fault = |why: String| HostFault(format!("the compiler's process failed: {why}"));
         let run = || match run_child(wasm, source, Compilation::Parallel)? {
-            output if output.status.signal() == Some(libc::SIGABRT) => {
+            output if matches!(Death::of(output.status), Some(Death::Aborted)) => {
                 run_child(wasm, source, Compilation::Serial)
             }
             output => Ok(output),
@@ -91,7 +89,7 @@ unsafe impl Compiler for ChildCompiler {
         let output = output.map_err(|error| fault(error.to_string()))?;
         let (status, stderr) = (output.status, String::from_utf8_lossy(&output.stderr));
 
-        let excess = match (status.code(), status.signal(), source) {
+        let excess = match (status.code(), Death::of(status), source) {
             (Some(0), _, Source::Request) if output.stdout.len() > MAX_MACHINE_CODE_BYTES => {
                 format!("gives over {} MiB of code", MAX_MACHINE_CODE_BYTES >> 20)
             }
@@ -100,7 +98,7 @@ unsafe impl Compiler for ChildCompiler {
                 return Err(String::from_utf8_lossy(&output.stdout).into_owned().into());
             }
             // That is how a program in Rust ends when it is refused memory.
-            (_, Some(libc::SIGABRT), Source::Request) => {
+            (_, Some(Death::Aborted), Source::Request) => {
                 format!("takes over {} MiB of memory", memory_bytes(wasm) >> 20)
             }
             _ => return Err(fault(format!("{status}: {:.200}", stderr.trim())).into()),
@@ -117,15 +115,14 @@ fn memory_bytes(wasm: &[u8]) -> u64 {
 }
 
 fn run_child(wasm: &[u8], source: Source, compilation: Compilation) -> io::Result<Output> {
-    let mut command = Command::new(own_program()?);
-    command.arg0("reprise").arg(COMPILER_ARGUMENT);
+    let mut command = process::own_command(COMPILER_ARGUMENT)?;
     command.args((source == Source::Log).then_some(LOGGED));
     command.args((compilation == Compilation::Serial).then_some(SERIAL));
     // What the allocator reserves counts against the bound, and by default that is a gigabyte.
-    command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB");
+    process::clear_environment(&mut command).env("MIMALLOC_ARENA_RESERVE", "32MiB");
     command.stdin(Stdio::piped()).stdout(Stdio::piped());
     // Ctrl-C at the node's terminal must not look like a failure of the machine.
-    let mut child = command.stderr(Stdio::piped()).process_group(0).spawn()?;
+    let mut child = process::detach(command.stderr(Stdio::piped())).spawn()?;
 
     // It reads everything before it writes. If it has died first, its status says why.
     let sent = child.stdin.take().expect("it is piped").write_all(wasm);
@@ -160,24 +157,9 @@ pub(crate) fn read_unless(
     Err(io::ErrorKind::Interrupted.into())
 }
 
-/// On Linux this is the program that is running, even if an upgrade has since replaced its file.
-pub(crate) fn own_program() -> io::Result<PathBuf> {
-    match cfg!(target_os = "linux") {
-        true => Ok("/proc/self/exe".into()),
-        false => env::current_exe(),
-    }
-}
-
-/// For a child, whose work is of use only to the thread that started it.
-pub(crate) fn die_with_parent() -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    Ok(())
-}
-
 /// The whole life of the child.
 pub fn compile_for_parent() -> Result<()> {
-    die_with_parent()?;
+    process::die_with_parent()?;
     let mut wasm = Vec::new();
     io::stdin().read_to_end(&mut wasm)?;
     let is_told = |word| env::args().any(|it| it == word);
@@ -215,21 +197,12 @@ pub fn compile_for_parent() -> Result<()> {
 fn confine(source: Source, wasm: &[u8]) -> io::Result<()> {
     let leeway = match source {
         Source::Request => {
-            rustix::process::nice(COMPILER_NICENESS)?;
+            process::lower_priority(COMPILER_NICENESS)?;
             1
         }
         Source::Log => LOGGED_MODULE_LEEWAY,
     };
-    lower(Resource::Core, 0)?;
-    lower(
-        Resource::Cpu,
-        (COMPILE_CPU + time_to_compile(wasm.len())).as_secs() * leeway,
-    )?;
-    lower(Resource::Data, memory_bytes(wasm) * leeway)
-}
-
-pub(crate) fn lower(resource: Resource, to: u64) -> io::Result<()> {
-    let Rlimit { current, maximum } = getrlimit(resource);
-    let current = Some(current.map_or(to, |it| it.min(to)));
-    Ok(setrlimit(resource, Rlimit { current, maximum })?)
+    process::forbid_core_dumps()?;
+    process::limit_processor_time((COMPILE_CPU + time_to_compile(wasm.len())).as_secs() * leeway)?;
+    process::limit_memory(memory_bytes(wasm) * leeway)
 }
