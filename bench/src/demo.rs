@@ -29,6 +29,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         players: options.players.unwrap_or(PLAYERS),
         gigabytes: options.gb.unwrap_or(0.0),
         town: USUAL_TOWN,
+        shape: Default::default(),
     };
     let game = Game::start(&venue, size, seed)?;
     let owner = Owner::connect(&venue)?;

@@ -45,8 +45,14 @@ enum Scenario {
     SmallWorld,
     /// The busy world with more and more players, until it is no longer prompt
     Capacity(scenarios::capacity::Search),
-    /// The busy world with 1,000 of its players in one place
-    Crowd,
+    /// The busy world with 2,500 of its players in one place
+    Crowd(scenarios::crowd::Plan),
+    /// The busy world with 7,500 players, who each watch a box of their own
+    Boxes,
+    /// The busy world with guilds, rows that only members see, rivals and a top 100
+    Groups,
+    /// The busy world with top lists and totals, while a job rewrites them and the primary is killed
+    Rankings(scenarios::shapes::Rankings),
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
     Failover(scenarios::failover::Plan),
     /// 400 worlds of every size on 12 nodes, and then the loss of a node
@@ -157,7 +163,18 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
-        Scenario::Crowd => measure(scenarios::crowd::run, &options, seed),
+        Scenario::Crowd(plan) => measure(
+            |options, seed| scenarios::crowd::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
+        Scenario::Boxes => measure(scenarios::shapes::run_boxes, &options, seed),
+        Scenario::Groups => measure(scenarios::shapes::run_groups, &options, seed),
+        Scenario::Rankings(plan) => measure(
+            |options, seed| scenarios::shapes::run_rankings(&plan, options, seed),
+            &options,
+            seed,
+        ),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),
             &options,

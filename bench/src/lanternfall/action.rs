@@ -29,6 +29,11 @@ pub(super) enum Action {
         offer: u64,
     },
     Say,
+    Enlist {
+        guild: u32,
+        rival: u64,
+    },
+    Donate(u64),
 }
 
 impl Action {
@@ -41,6 +46,8 @@ impl Action {
             Self::Offer { item, price } => ("offer", (item, price).to_packed()),
             Self::Accept { offer } => ("accept", offer.to_packed()),
             Self::Cancel { offer } => ("cancel", offer.to_packed()),
+            Self::Enlist { guild, rival } => ("enlist", (guild, rival).to_packed()),
+            Self::Donate(gift) => ("donate", gift.to_packed()),
             Self::Say => ("say", SMALL_TALK.to_owned().to_packed()),
         };
         Invocation {

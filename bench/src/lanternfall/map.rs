@@ -43,6 +43,12 @@ impl Chunk {
         Self::at(x / CHUNK_TILES, y / CHUNK_TILES)
     }
 
+    /// Those that hold any of the tiles in a rectangle.
+    pub(super) fn between(first: Tile, last: Tile) -> impl Iterator<Item = Self> {
+        let [(left, top), (right, bottom)] = [first, last].map(|it| Self::of(it).place());
+        (top..=bottom).flat_map(move |y| (left..=right).map(move |x| Self::at(x, y)))
+    }
+
     fn place(self) -> (u32, u32) {
         (self.0 % CHUNKS_PER_ROW, self.0 / CHUNKS_PER_ROW)
     }
@@ -91,12 +97,13 @@ pub(super) struct Map {
     homes_across: u32,
     towns_across: u32,
     town: u32,
+    pub(super) size: Size,
 }
 
 impl Map {
     const MARGIN: u32 = 2;
 
-    pub(super) fn of(Size { players, town, .. }: Size) -> Self {
+    pub(super) fn of(size @ Size { players, town, .. }: Size) -> Self {
         let side = |area: f64| (area.sqrt().round() as u32).max(1);
         let countryside =
             f64::from(players) * (1.0 - f64::from(town) / f64::from(PLAYERS_PER_TOWN));
@@ -112,6 +119,7 @@ impl Map {
             homes_across,
             towns_across: (players.div_ceil(PLAYERS_PER_TOWN) - 1).isqrt() + 1,
             town,
+            size,
         }
     }
 

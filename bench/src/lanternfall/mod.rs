@@ -14,6 +14,7 @@ mod model;
 mod notes;
 mod outage;
 mod player;
+mod shape;
 mod stalls;
 mod town;
 mod watchers;
@@ -38,6 +39,7 @@ pub(crate) use map::USUAL_TOWN;
 use model::Model;
 use notes::Notes;
 pub(crate) use outage::Outage;
+pub(crate) use shape::Shape;
 
 const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 const SLEEPERS_PER_CALL: u64 = 200;
@@ -56,6 +58,7 @@ pub(crate) struct Size {
     pub(crate) gigabytes: f64,
     /// How many of every 5,000 players share one home.
     pub(crate) town: u32,
+    pub(crate) shape: Shape,
 }
 
 /// A world with players in it.
@@ -148,7 +151,7 @@ impl Game {
     /// What the player in a seat would watch at first.
     pub(crate) fn view_of(&self, seat: u32) -> Vec<String> {
         let random = &mut SmallRng::seed_from_u64(self.seed ^ u64::from(seat));
-        player::view_around(Map::of(self.size).home(seat, random))
+        shape::view_around(Map::of(self.size).home(seat, random), None)
     }
 
     pub(crate) fn warm_up(&self) {

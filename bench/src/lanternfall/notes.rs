@@ -10,7 +10,9 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::action::Action;
-use super::map::Chunk;
+use super::map::{Chunk, Tile};
+use super::model::GuildRows;
+use super::shape::Shape;
 use crate::clock::{SentMoment, Window};
 
 /// One player in this many is timed.
@@ -110,6 +112,8 @@ pub(super) struct Turn {
     #[serde(with = "SentMoment")]
     pub(super) at: Moment,
     pub(super) centre: Option<Chunk>,
+    /// The middle of their box, if they see other players through one.
+    pub(super) eye: Option<Tile>,
 }
 
 /// A player has decoded an update.
@@ -154,6 +158,7 @@ pub(super) struct Rows {
     pub(super) listings: Vec<ListingRow>,
     pub(super) purses: Vec<PurseRow>,
     pub(super) items: Vec<ItemRow>,
+    pub(super) guilds: Option<GuildRows>,
 }
 
 /// Id, chunk, x and y.
@@ -170,7 +175,7 @@ pub(super) type PurseRow = (Identity, u64, u64);
 pub(super) type ItemRow = (u64, Identity, u32, String);
 
 impl Rows {
-    pub(super) fn read(cache: &Cache) -> Result<Self, Malformed> {
+    pub(super) fn read(cache: &Cache, shape: Shape) -> Result<Self, Malformed> {
         // An upgrade may have added columns after those that are checked.
         fn read<T: Data>(cache: &Cache, table: &str) -> Result<Vec<T>, Malformed> {
             let table = cache.table(table).ok_or(Malformed("a table is missing"))?;
@@ -184,6 +189,10 @@ impl Rows {
             listings: read(cache, "listing")?,
             purses: read(cache, "purse")?,
             items: read(cache, "item")?,
+            guilds: shape
+                .has_guilds()
+                .then(|| GuildRows::read(cache, shape))
+                .transpose()?,
         })
     }
 }

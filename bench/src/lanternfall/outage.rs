@@ -44,6 +44,27 @@ impl History {
         }
     }
 
+    /// How often a player lost their connection, other than by taking up an invitation.
+    pub(crate) fn dropped_clients(&self, window: &Window) -> usize {
+        let within = self
+            .notes
+            .disconnections
+            .iter()
+            .filter(|it| window.contains(&it.at));
+        within
+            .filter(|it| !it.reason.message.starts_with("moving to"))
+            .count()
+    }
+
+    pub(crate) fn players_who_missed_events(&self, window: &Window) -> usize {
+        let reloads = self
+            .notes
+            .restorations
+            .iter()
+            .filter(|it| it.is_reload && window.contains(&it.at));
+        std::collections::BTreeSet::from_iter(reloads.map(|it| it.visit)).len()
+    }
+
     pub(crate) fn replies(&self, window: &Window) -> Replies {
         Replies::of(self.deeds_due(window))
     }

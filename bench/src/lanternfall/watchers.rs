@@ -10,6 +10,7 @@ use super::figures::TIMEOUT;
 use super::map::Chunk;
 use super::model::Effect;
 use super::notes::{Notes, Sighting, Turn, Visit};
+use super::shape::Sight;
 use crate::latency::Latencies;
 
 #[derive(Debug, Default)]
@@ -84,6 +85,7 @@ struct Crowd<'a> {
 #[derive(Clone, Default)]
 struct Watcher<'a> {
     centre: Option<Chunk>,
+    sight: Option<Sight>,
     /// The updates that they decoded, from the first that may still matter.
     sightings: VecDeque<&'a Sighting>,
     /// When they left, and how far their view had got by then.
@@ -109,12 +111,14 @@ impl<'a> Crowd<'a> {
     /// Leaving does not count here: a view that had stopped moving would seem to have left then.
     fn turn(&mut self, turn: &Turn) {
         let Some(centre) = turn.centre else { return };
-        let old = self.guests[turn.visit.0 as usize].centre.replace(centre);
-        for chunk in old.into_iter().flat_map(Chunk::surroundings) {
+        let guest = &mut self.guests[turn.visit.0 as usize];
+        for chunk in guest.chunks() {
             let watchers = self.watchers.entry(chunk).or_default();
             watchers.retain(|visit| *visit != turn.visit);
         }
-        for chunk in centre.surroundings() {
+        guest.centre = Some(centre);
+        guest.sight = turn.eye.map(|eye| Sight::around(eye, turn.visit));
+        for chunk in guest.chunks() {
             self.watchers.entry(chunk).or_default().push(turn.visit);
         }
     }
@@ -122,7 +126,10 @@ impl<'a> Crowd<'a> {
     fn show(&mut self, effect: &Effect, mut record: impl FnMut(Visit, Fate)) {
         let watchers = self.watchers.get(&effect.chunk).into_iter().flatten();
         for &visit in watchers.filter(|visit| **visit != effect.actor) {
-            if let Some(fate) = self.guests[visit.0 as usize].see(effect, visit.is_timed()) {
+            let guest = &mut self.guests[visit.0 as usize];
+            if guest.is_shown(effect)
+                && let Some(fate) = guest.see(effect, visit.is_timed())
+            {
                 record(visit, fate);
             }
         }
@@ -130,6 +137,29 @@ impl<'a> Crowd<'a> {
 }
 
 impl Watcher<'_> {
+    /// Those in which they may see something. A box overlaps the nine around it, and may reach further.
+    fn chunks(&self) -> Vec<Chunk> {
+        match &self.sight {
+            Some(sight) => sight.chunks().collect(),
+            None => self
+                .centre
+                .into_iter()
+                .flat_map(Chunk::surroundings)
+                .collect(),
+        }
+    }
+
+    /// Whether they see something that happened in one of those.
+    fn is_shown(&self, effect: &Effect) -> bool {
+        match (&self.sight, effect.tile) {
+            (None, _) => true,
+            (Some(sight), Some(tile)) => sight.contains(tile),
+            (Some(_), None) => self
+                .centre
+                .is_some_and(|it| it.surroundings().any(|it| it == effect.chunk)),
+        }
+    }
+
     /// Nothing, if they had left before the action was due.
     fn see(&mut self, effect: &Effect, is_timed: bool) -> Option<Fate> {
         let sightings = &mut self.sightings;
@@ -171,6 +201,7 @@ mod tests {
             position: Position(position),
             at: Moment(ms * 1000),
             centre,
+            eye: None,
         };
         let sighting = |ms| Sighting {
             visit,
@@ -185,6 +216,7 @@ mod tests {
         let effect = Effect {
             position: Position(5),
             chunk: HERE,
+            tile: None,
             actor: Visit(0),
             due: Moment(10_000_000),
         };

@@ -111,6 +111,7 @@ pub(super) fn size(options: &Options) -> Size {
         players: options.players.unwrap_or(PLAYERS),
         gigabytes: options.gb.unwrap_or(GIGABYTES),
         town: USUAL_TOWN,
+        shape: Default::default(),
     }
 }
 

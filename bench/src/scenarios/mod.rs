@@ -11,4 +11,5 @@ pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
 pub(crate) mod rush;
+pub(crate) mod shapes;
 pub(crate) mod transfer;

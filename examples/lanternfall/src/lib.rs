@@ -10,6 +10,7 @@ pub mod map;
 pub mod market;
 pub mod mining;
 pub mod people;
+pub mod places;
 pub mod players;
 pub mod sleepers;
 pub mod tables;

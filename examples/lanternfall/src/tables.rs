@@ -8,6 +8,7 @@
 use reprise_module::prelude::*;
 
 pub use crate::people::*;
+pub use crate::places::*;
 
 /// The key of a table that has one row.
 pub const ONLY_ROW: u8 = 0;
@@ -53,18 +54,6 @@ pub struct Terrain {
     pub growth: u32,
     /// The stamina that each tile costs, row by row.
     pub tiles: Blob,
-}
-
-/// Where a player stands, while they are in the world.
-#[table(public)]
-#[derive(Clone, Debug, PartialEq)]
-pub struct Location {
-    #[key]
-    pub id: u64,
-    #[index]
-    pub chunk: u32,
-    pub x: u32,
-    pub y: u32,
 }
 
 #[table(visible = "owner = :caller")]

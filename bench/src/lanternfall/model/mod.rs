@@ -6,6 +6,7 @@
 //! expires. An expiry can burn an item out of a full pack, so the model knows who alone may hold each
 //! item, but not whether it is still there. The final totals account for those.
 
+mod guilds;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,9 @@ use rustc_hash::FxHashMap;
 use super::action::Action;
 use super::map::{Chunk, Tile};
 use super::notes::{Deed, Notes, Sample, Turn, Visit};
+use super::shape::Sight;
 use crate::findings::{Check, Findings, same};
+pub(super) use guilds::GuildRows;
 
 pub(super) const MAX_STEP: u32 = 4;
 pub(super) const VEIN_ORE: u32 = 20;
@@ -48,6 +51,7 @@ pub(super) struct Model {
     offers: FxHashMap<u64, Offer>,
     offers_made: u64,
     places: FxHashMap<Chunk, Place>,
+    guilds: guilds::Guilds,
 }
 
 #[derive(Debug, Default)]
@@ -70,6 +74,7 @@ pub(super) struct Person {
     /// What they watch, and the chats that they should have heard, less all those said there so far.
     watching: Option<Chunk>,
     chats_offset: i64,
+    sight: Option<Sight>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -117,6 +122,8 @@ struct Place {
 pub(super) struct Effect {
     pub(super) position: Position,
     pub(super) chunk: Chunk,
+    /// Where the actor stands, if the change is to them. A box shows it only if it holds that tile.
+    pub(super) tile: Option<Tile>,
     pub(super) actor: Visit,
     pub(super) due: Moment,
 }
@@ -202,10 +209,18 @@ impl Model {
         if self.is_excused(deed) {
             return Ok(());
         }
+        if let Some(expected) = self.run_in_guild(deed) {
+            return same("the reply", found, expected.map(|()| Vec::new()));
+        }
         let expected = self.run(deed).map(|(value, chunk)| {
+            let is_to_actor = matches!(
+                deed.action,
+                Action::Enter(..) | Action::Move(_) | Action::Craft
+            );
             effects.push(Effect {
                 position,
                 chunk,
+                tile: is_to_actor.then(|| self.people[&deed.visit].tile),
                 actor: deed.visit,
                 due: deed.due,
             });

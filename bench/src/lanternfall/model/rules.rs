@@ -30,8 +30,25 @@ impl Model {
             Action::Accept { offer } => here.and_then(|_| self.accept(caller, offer)),
             Action::Cancel { offer } => here.and_then(|_| self.cancel(caller, offer)),
             Action::Say => self.say(Chunk::of(here?)),
+            Action::Enlist { .. } | Action::Donate(_) => unreachable!("it shows in no chunk"),
         };
         ruling.inspect(|_| self.person(caller).actions += 1)
+    }
+
+    /// Runs an action that concerns a guild, if this is one.
+    pub(super) fn run_in_guild(&mut self, deed: &Deed) -> Option<Result<(), &'static str>> {
+        let id = self
+            .people
+            .get(&deed.visit)
+            .map(|it| it.id)
+            .ok_or("not in the world");
+        match deed.action {
+            Action::Enlist { guild, rival } => {
+                Some(id.and_then(|id| self.guilds.enlist(id, guild, rival)))
+            }
+            Action::Donate(gift) => Some(id.and_then(|id| self.guilds.donate(id, gift))),
+            _ => None,
+        }
     }
 
     fn enter(&mut self, caller: Visit, identity: Identity, tile: Tile) -> Ruling {

@@ -35,6 +35,7 @@ impl Story {
             position: story.position,
             at: story.now,
             centre: Some(HERE),
+            eye: None,
         });
         story.did(ANN, GATHER, (1_u64, VEIN_ORE - 1, 1_u64));
         story.did(ANN, Action::Craft, 1_u64);

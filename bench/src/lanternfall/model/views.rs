@@ -4,6 +4,7 @@ use super::{Model, PACK_ITEMS, Person, Place, VEIN_ORE};
 use crate::findings::{Check, same, same_rows};
 use crate::lanternfall::map::{self, Chunk};
 use crate::lanternfall::notes::{ItemRow, Sample, Turn, VeinRow, Visit};
+use crate::lanternfall::shape::Sight;
 
 impl Model {
     pub(super) fn turn(&mut self, turn: &Turn) {
@@ -15,12 +16,16 @@ impl Model {
         let person = self.person(turn.visit);
         person.chats_offset = chats_offset;
         person.watching = turn.centre;
+        person.sight = turn.eye.map(|eye| Sight::around(eye, turn.visit));
         person.may_be_gone |= turn.centre.is_none();
     }
 
-    pub(super) fn check_view(&self, sample: &Sample) -> Check {
+    pub(super) fn check_view(&mut self, sample: &Sample) -> Check {
         let viewer = self.people.get(&sample.visit).ok_or("they never entered")?;
-        self.check_people(sample)?;
+        if let Some(rows) = &sample.rows.guilds {
+            self.guilds.check_view(viewer.id, rows)?;
+        }
+        self.check_people(sample, viewer.sight.as_ref())?;
         self.check_listings(sample)?;
         let veins = sample.centre.surroundings().flat_map(Chunk::veins);
         self.check_veins(&sample.rows.veins, veins)?;
@@ -34,10 +39,16 @@ impl Model {
         same("the number of chats heard", heard, due)
     }
 
-    fn check_people(&self, sample: &Sample) -> Check {
+    fn check_people(&self, sample: &Sample, sight: Option<&Sight>) -> Check {
         let rows = &sample.rows;
         let (mut locations, mut avatars) = (Vec::new(), Vec::new());
-        for visit in (self.places_around(sample.centre)).flat_map(|place| &place.people) {
+        let chunks: Vec<_> = sight.map_or_else(
+            || sample.centre.surroundings().collect(),
+            |it| it.chunks().collect(),
+        );
+        let places = chunks.iter().filter_map(|chunk| self.places.get(chunk));
+        let is_seen = |visit: &&Visit| sight.is_none_or(|it| it.contains(self.people[visit].tile));
+        for visit in places.flat_map(|place| &place.people).filter(is_seen) {
             let person = &self.people[visit];
             if !person.may_be_gone || rows.locations.iter().any(|row| row.0 == person.id) {
                 let (x, y) = person.tile;

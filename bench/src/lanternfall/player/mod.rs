@@ -19,10 +19,11 @@ use reprise_types::{Bytes, Error, ErrorCode, Moment, Position, QueryId, Sequence
 
 use super::action::Action;
 use super::generator::Commons;
-use super::map::Chunk;
+use super::map::{Chunk, Tile};
 use super::notes::{
     Deed, Disconnection, Node, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit,
 };
+use super::shape::{OWN_TABLES, Shape, Sight, enlistment, view_around};
 use crate::swarm::Bot;
 use habits::Habits;
 use presence::Presence;
@@ -35,8 +36,6 @@ const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// What a client says of the requests that were waiting when it was closed.
 const CLOSED: ErrorCode = ErrorCode::SessionExpired;
-/// The first queries of every view, which keep the lowest ids since they are never dropped.
-const OWN_TABLES: [&str; 4] = ["vitals", "purse", "item", "offer"];
 
 /// A seat in the world, taken by one guest after another.
 pub(super) struct Player {
@@ -65,7 +64,10 @@ struct Guest {
     calls: BTreeMap<Sequence, (Action, Moment, Moment)>,
     /// The middle of the view, and of each view that has been asked for since.
     centre: Option<Chunk>,
-    next_centres: VecDeque<Chunk>,
+    next_centres: VecDeque<Tile>,
+    /// Their id once they have entered, and their guild once they have enlisted.
+    id: Option<u64>,
+    guild: Option<u32>,
     chats_heard: Option<u64>,
     /// `None` for a guest who keeps only their own rows.
     sample_at: Option<Moment>,
@@ -92,6 +94,8 @@ impl Guest {
             calls: BTreeMap::new(),
             centre: None,
             next_centres: VecDeque::new(),
+            id: None,
+            guild: None,
             chats_heard: Some(0),
             sample_at: is_checked.then(|| arrival + draw_sample_gap(commons, random)),
             node: Node::default(),
@@ -100,10 +104,20 @@ impl Guest {
         }
     }
 
-    fn watch(&mut self, centre: Chunk, core: &mut Core) {
-        if self.next_centres.back().copied().or(self.centre) != Some(centre) {
-            self.next_centres.push_back(centre);
-            core.change_view(ViewChange::Replace(view_around(centre)));
+    /// A box moves when its player walks into another chunk, just as the nine chunks do.
+    fn watch(&mut self, tile: Tile, shape: Shape, core: &mut Core) {
+        let (centre, asked) = (Chunk::of(tile), self.next_centres.back().copied());
+        if asked.map(Chunk::of).or(self.centre) != Some(centre) {
+            self.next_centres.push_back(tile);
+            let sight = (shape == Shape::Boxes).then(|| Sight::around(tile, self.visit));
+            let mut view = view_around(centre, sight.as_ref());
+            view.extend(
+                self.id
+                    .zip(self.guild)
+                    .into_iter()
+                    .flat_map(|(id, guild)| shape.guild_view(id, guild)),
+            );
+            core.change_view(ViewChange::Replace(view));
         }
     }
 
@@ -121,6 +135,7 @@ impl Guest {
             position,
             at,
             centre,
+            eye: None,
         }
     }
 }
@@ -168,19 +183,27 @@ impl Player {
         if deed.is_answered() {
             self.commons.dials.count_answer();
         }
-        let market = &self.commons.market;
+        let (market, shape) = (&self.commons.market, self.commons.map.size.shape);
         let is_gone = deed.is_committed() || deed.denial() == Some("no such offer");
         match (deed.action, &deed.verdict) {
-            (Action::Enter(_, tile), Verdict::Committed { .. }) => {
-                self.guest.watch(Chunk::of(tile), core);
+            (Action::Enter(..), Verdict::Committed { .. }) if shape.has_guilds() => {
+                (self.guest.id, self.due) = (deed.verdict.value(), Some(deed.settled));
+            }
+            (Action::Enter(..) | Action::Enlist { .. }, Verdict::Committed { .. }) => {
+                if let Action::Enlist { guild, .. } = deed.action {
+                    self.guest.guild = Some(guild);
+                }
+                self.guest.watch(self.guest.habits.tile(), shape, core);
                 self.stage = Stage::Playing;
                 self.due =
                     Some(deed.settled + draw_gap(self.commons.dials.mean_gap(), &mut self.random));
             }
-            (Action::Enter(..), _) => self.due = Some(deed.settled + RETRY_GAP),
+            (Action::Enter(..) | Action::Enlist { .. }, _) => {
+                self.due = Some(deed.settled + RETRY_GAP)
+            }
             (Action::Move(tile), Verdict::Committed { .. }) => {
                 self.guest.habits.reached(tile);
-                self.guest.watch(Chunk::of(tile), core);
+                self.guest.watch(tile, shape, core);
             }
             (Action::Move(_), _) => self.guest.habits.stumbled(deed.sent, deed.settled),
             (Action::Offer { .. }, verdict) => {
@@ -217,7 +240,7 @@ impl Player {
         let is_due = guest.sample_at.is_some_and(|due| due <= at) && guest.next_centres.is_empty();
         if let Some(centre) = guest.centre.filter(|_| is_due) {
             guest.sample_at = Some(at + draw_sample_gap(&self.commons, &mut self.random));
-            match Rows::read(core.cache()) {
+            match Rows::read(core.cache(), self.commons.map.size.shape) {
                 Ok(rows) => notes.samples.push(Sample {
                     visit,
                     position,
@@ -234,13 +257,17 @@ impl Player {
     /// A change that is refused for now is asked for again after the next step.
     fn view_changed(&mut self, result: Result<Position, Error>, notes: &mut Notes, now: Moment) {
         let guest = &mut self.guest;
-        let centre = guest.next_centres.pop_front();
+        let tile = guest.next_centres.pop_front();
+        let centre = tile.map(Chunk::of);
         match result {
             Ok(position) => {
                 if std::mem::replace(&mut guest.centre, centre).is_none() {
                     self.commons.present.fetch_add(1, Ordering::Relaxed);
                 }
-                notes.turns.push(guest.turn(position, centre, now));
+                notes.turns.push(Turn {
+                    eye: tile.filter(|_| self.commons.map.size.shape == Shape::Boxes),
+                    ..guest.turn(position, centre, now)
+                });
             }
             Err(error) if error.code.is_transient() || error.code == CLOSED => {}
             Err(error) => notes.faults.push(format!("a view was refused: {error}")),
@@ -286,11 +313,15 @@ impl Bot for Player {
         let Some(due) = self.due.take() else { return };
         if self.stage == Stage::Arriving {
             let identity = core.identity().expect("the player was welcomed");
-            let entrance = Action::Enter(identity, self.guest.habits.tile());
+            let entrance = match self.guest.id {
+                None => Action::Enter(identity, self.guest.habits.tile()),
+                Some(_) => enlistment(self.commons.map.size.players, &mut self.random),
+            };
             self.call(entrance, due, core, now);
         } else if due < self.guest.leaves_at {
             let (market, random) = (&self.commons.market, &mut self.random);
-            let action = self.guest.habits.choose(core.cache(), market, due, random);
+            let action = (self.commons.map.size.shape.donation(random))
+                .unwrap_or_else(|| self.guest.habits.choose(core.cache(), market, due, random));
             let dials = &self.commons.dials;
             self.due = Some(dials.next_due(due, draw_gap(dials.mean_gap(), random)));
             self.call(action, due, core, now);
@@ -378,17 +409,4 @@ fn draw_gap(mean: Duration, random: &mut impl Rng) -> Duration {
 
 fn draw_sample_gap(commons: &Commons, random: &mut impl Rng) -> Duration {
     draw_gap(MEAN_SAMPLE_GAP / commons.check_one_in, random)
-}
-
-pub(super) fn view_around(centre: Chunk) -> Vec<String> {
-    const AVATARS: &str = "SELECT avatar.* FROM avatar JOIN location ON avatar.id = location.id";
-
-    let own = OWN_TABLES.map(|table| format!("SELECT * FROM {table}"));
-    let mut view = Vec::from(own);
-    for Chunk(chunk) in centre.surroundings() {
-        let in_chunk = |table| format!("SELECT * FROM {table} WHERE chunk = {chunk}");
-        view.extend(["location", "vein", "listing", "chat"].map(in_chunk));
-        view.push(format!("{AVATARS} WHERE location.chunk = {chunk}"));
-    }
-    view
 }

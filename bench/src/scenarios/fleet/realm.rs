@@ -39,6 +39,7 @@ impl Realm {
             players: self.players.max(1),
             gigabytes: f64::from(self.players) * GIGABYTES_PER_PLAYER,
             town: USUAL_TOWN,
+            shape: Default::default(),
         }
     }
 }

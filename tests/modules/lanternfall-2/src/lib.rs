@@ -13,6 +13,8 @@ pub mod market;
 #[path = "../../../../examples/lanternfall/src/mining.rs"]
 pub mod mining;
 pub mod people;
+#[path = "../../../../examples/lanternfall/src/places.rs"]
+pub mod places;
 #[path = "../../../../examples/lanternfall/src/players.rs"]
 pub mod players;
 #[path = "../../../../examples/lanternfall/src/sleepers.rs"]
