@@ -101,6 +101,11 @@ pub struct Tuning {
     pub node_write_gap: Duration,
     /// The longest that it waits.
     pub write_delay: Duration,
+    /// The nominal work of matching and sending that a world's watchers may cause in a second, on one
+    /// node, before the costliest are paced.
+    pub prompt_view_work: Duration,
+    /// The least time between two rounds of updates for those who are.
+    pub round_gap: Duration,
     /// The rows that a read may take on an actor's thread before it moves to another.
     pub inline_rows: usize,
     /// The planning that a gateway does before it looks for calls and replies again, in bytes of text.
@@ -187,6 +192,8 @@ impl Default for Tuning {
             write_gap: Duration::from_micros(22),
             node_write_gap: Duration::from_micros(12),
             write_delay: Duration::from_millis(36),
+            prompt_view_work: Duration::from_millis(120),
+            round_gap: Duration::from_millis(40),
             inline_rows: 2000,
             planning_work: 32 << 10,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,

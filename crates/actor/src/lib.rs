@@ -13,6 +13,7 @@ mod directory_snapshot;
 mod divergence;
 mod effect;
 mod idempotency_key;
+mod lane;
 pub mod limits;
 pub mod metrics;
 mod offenders;
@@ -45,6 +46,7 @@ pub use directory_snapshot::{DirectorySnapshot, UnauditedDirectory, unknown_worl
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use idempotency_key::{date_of_key, dated_key};
+pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Crowding, LostDisks, Process, empty_world};

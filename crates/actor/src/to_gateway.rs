@@ -13,14 +13,13 @@ use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
 use reprise_sandbox::Module;
 use reprise_types::protocol::Rows;
 use reprise_types::upgrade::Standing;
-use reprise_types::{
-    Bytes, Error, Identity, LogLine, Moment, NodeId, Position, RequestId, WorldId,
-};
+use reprise_types::{Bytes, Error, LogLine, Moment, NodeId, Position, RequestId, WorldId};
 use reprise_world::{Hashes, Notice, QuotaUsage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogVersion, ConnectionId, DirectorySnapshot, Request, StateGeneration, Status, Ticket,
+    CatalogVersion, ConnectionId, DirectorySnapshot, LaneChange, LaneId, Request, StateGeneration,
+    Status, Ticket,
 };
 
 /// An event for a gateway.
@@ -79,7 +78,7 @@ pub enum ToGateway {
     /// Some copy has been found wrong, so a view that was resumed here may have wrong rows.
     InvalidateViews,
     /// These feeds have given way to others, and get no more changes.
-    Displaced(Vec<FeedId>),
+    Displaced(LaneId, Vec<FeedId>),
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.
@@ -93,6 +92,12 @@ pub enum ToGateway {
     Switched(Arc<Switch>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
+    /// A paced lane has moved on. Its next round waits for [`RoundWritten`](crate::ToViews::RoundWritten).
+    Round(LaneId, Position, Arc<FeedChanges>),
+    /// This connection is to take no more changes from its lane, and to release its feeds there.
+    LeftLane(Ticket),
+    /// A connection's view goes on in another lane.
+    JoinedLane(Box<LaneChange>),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
 }
@@ -151,7 +156,7 @@ pub enum Done {
 pub struct Watching {
     pub position: Position,
     pub catalog_version: CatalogVersion,
-    pub viewer: Identity,
+    pub lane: LaneId,
     pub resumed: bool,
     pub feeds: Vec<(FeedId, Bytes)>,
 }
@@ -163,7 +168,7 @@ pub struct Switch {
     pub catalog: Arc<Catalog>,
     pub passage: Arc<Passage>,
     /// The feeds that could not be carried over, in order. They are silent until they are released.
-    pub ended: Vec<FeedId>,
+    pub ended: Vec<(LaneId, FeedId)>,
 }
 
 /// Some of a world's failed timers.

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use reprise_limits::Principal;
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Error, Identity, Moment, Position, SessionId};
+use reprise_types::{Bytes, Error, Moment, Position, SessionId};
 use reprise_world::Notice;
 
 use crate::{
-    CatalogVersion, GatewayId, Purpose, ReadLimiter, Recipient, StateGeneration, Ticket, ToGateway,
+    CatalogVersion, GatewayId, LaneId, Purpose, ReadLimiter, Recipient, StateGeneration, Ticket,
+    ToGateway,
 };
 
 /// An event for a view actor.
@@ -90,11 +91,15 @@ pub enum ToViews {
         catalog_version: CatalogVersion,
         views: Vec<(Ticket, Missed)>,
     },
+    /// A job has carried out a round of this lane.
+    RoundEnded(LaneId),
+    /// A gateway has written out a lane's round, and has time for the next.
+    RoundWritten(LaneId, GatewayId),
     /// Gives back feeds that a `Watch` opened.
     Release {
         ticket: Ticket,
         catalog_version: CatalogVersion,
-        viewer: Identity,
+        lane: LaneId,
         feeds: Vec<FeedId>,
     },
 }

@@ -103,10 +103,12 @@ impl Gateway {
     }
 
     /// A view in which nothing has lately changed may stand further back than the next node can
-    /// resume it from. One view actor sends this gateway all its changes, in order, so every view here
+    /// resume it from. One view actor sends this gateway all its changes, in order, so every prompt view here
     /// has had those up to the latest.
     fn bring_up_to_date(&mut self, slot: usize, world: WorldId) {
         let position = self.routes.get(world).position;
-        self.connections[slot].outbox.reach(position);
+        if self.connections[slot].player().pace.is_prompt() {
+            self.connections[slot].outbox.reach(position);
+        }
     }
 }

@@ -21,6 +21,7 @@ use super::calls::Calls;
 use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
+use super::pacing::Pace;
 use super::progress::Progress;
 use super::queries::Queries;
 use super::signatures::Informed;
@@ -69,6 +70,7 @@ pub(super) struct Player {
     pub calls: Calls,
     pub informed: Informed,
     pub view: View,
+    pub pace: Pace,
     pub queries_in_flight: usize,
     pub queries: Queries,
 }
@@ -438,12 +440,12 @@ impl Gateway {
         if let Stage::Playing(player) = stage {
             let Player {
                 world,
-                identity,
                 principal,
                 session,
                 attachment,
                 mut calls,
                 view,
+                pace,
                 unsent,
                 ..
             } = *player;
@@ -451,7 +453,7 @@ impl Gateway {
             (self.process.addresses).note_departure(world, principal, self.now);
             self.routes.get(world).traffic.left.add(1);
             calls.release_all(self.routes.get(world));
-            self.end_view(world, (ticket, identity), view);
+            self.stop_watching(world, pace.lane, ticket, view.feeds());
             // It follows the session's calls through the scheduler, so as not to cut them off.
             let payer = (self.routes.get(world)).for_hook(calls.payer(), Trigger::Disconnect);
             let detach = Input::Detach {

@@ -3,26 +3,36 @@
 use std::collections::BTreeSet;
 
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
-use reprise_actor::{Advance, Effect, Report, Ticket, ToExecutor};
-use reprise_query::FeedId;
+use reprise_actor::{Advance, Effect, LaneId, Report, Ticket, ToExecutor};
+use reprise_query::{FeedChanges, FeedId};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
-use reprise_types::{ErrorCode, Position, WorldId};
+use reprise_types::protocol::ServerMessage;
+use reprise_types::{Answer, ErrorCode, Position, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
+use super::pacing::Held;
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
         self.routes.get(world).position = advance.position;
         self.note_delay(world, advance);
         self.note_wait(world);
-        self.drop_overrun_watchers(world, advance.changes.overrun());
-        self.share_changes(world, advance);
+        self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
+        for slot in self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes) {
+            self.schedule.soon(
+                slot,
+                &mut self.connections[slot].outbox,
+                advance.waiting_since,
+            );
+        }
 
         for notice in &advance.notices {
             let ticket = Ticket(notice.to.ticket);
-            if ticket.gateway() == self.id {
+            if ticket.gateway() == self.id
+                && !self.hold_ending(ticket, &notice.body, advance.position)
+            {
                 self.on_notice(world, ticket, &notice.body, advance.position);
             }
         }
@@ -40,12 +50,19 @@ impl Gateway {
         }
     }
 
-    /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone.
-    fn share_changes(&mut self, world: WorldId, advance: &Advance) {
-        let watchers = &self.routes.get(world).watchers;
-        let mut full = BTreeSet::new();
+    /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone. Returns the
+    /// slots whose writes the caller must schedule.
+    pub(super) fn share_changes(
+        &mut self,
+        world: WorldId,
+        lane: LaneId,
+        position: Position,
+        changes: &FeedChanges,
+    ) -> Vec<usize> {
+        let watchers = &self.routes.get(world).lanes.get(lane).watchers;
+        let (mut full, mut woken) = (BTreeSet::new(), Vec::new());
 
-        for (feed, operations) in advance.changes.iter() {
+        for (feed, operations) in changes.iter() {
             for watcher in watchers.of(feed) {
                 let slot = watcher.slot as usize;
                 let connection = &mut self.connections[slot];
@@ -54,19 +71,29 @@ impl Gateway {
                 let outbox = &mut connection.outbox;
                 if is_refused || !outbox.has_room_for_changes() {
                     full.insert(slot);
-                } else if outbox.add(advance.position, watcher.query, operations) {
-                    self.schedule.soon(slot, outbox, advance.waiting_since);
+                } else if outbox.add(position, watcher.query, operations) {
+                    outbox.due = Some(self.now);
+                    woken.push(slot);
                 }
             }
         }
+        woken.retain(|slot| !full.contains(slot));
         full.into_iter().for_each(|slot| self.overflow(slot));
+        woken
     }
 
     /// A feed that has missed changes can no longer be shown to anyone. What it costs depends on
     /// what others do, so its watchers may come back.
-    fn drop_overrun_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
+    pub(super) fn drop_overrun_watchers(&mut self, world: WorldId, lane: LaneId, feeds: &[FeedId]) {
         for &feed in feeds {
-            while let Some(watcher) = self.routes.get(world).watchers.first_of(feed) {
+            while let Some(watcher) = self
+                .routes
+                .get(world)
+                .lanes
+                .get(lane)
+                .watchers
+                .first_of(feed)
+            {
                 let viewer = self.connections[watcher.slot as usize].player().identity;
                 self.tell_executor(world, ToExecutor::Blame(viewer));
                 let message = format!("live query {} is too costly to follow", watcher.query);
@@ -77,9 +104,21 @@ impl Gateway {
     }
 
     /// These have done nothing wrong, so they may read again at once.
-    pub(super) fn drop_displaced_watchers(&mut self, world: WorldId, feeds: &[FeedId]) {
+    pub(super) fn drop_displaced_watchers(
+        &mut self,
+        world: WorldId,
+        lane: LaneId,
+        feeds: &[FeedId],
+    ) {
         for &feed in feeds {
-            while let Some(watcher) = self.routes.get(world).watchers.first_of(feed) {
+            while let Some(watcher) = self
+                .routes
+                .get(world)
+                .lanes
+                .get(lane)
+                .watchers
+                .first_of(feed)
+            {
                 let query = watcher.query;
                 let message = format!("live query {query} has given way to a player who had less");
                 self.close(watcher.slot as usize, ErrorCode::Throttled.because(message));
@@ -87,7 +126,28 @@ impl Gateway {
         }
     }
 
-    fn on_notice(&mut self, world: WorldId, ticket: Ticket, body: &NoticeBody, position: Position) {
+    /// Holds a notice that would close a paced connection, and says whether it did.
+    fn hold_ending(&mut self, ticket: Ticket, body: &NoticeBody, position: Position) -> bool {
+        let ending = match body {
+            NoticeBody::Detached(error) => NoticeBody::Detached(error.clone()),
+            NoticeBody::Rejected(error) => NoticeBody::Rejected(error.clone()),
+            _ => return false,
+        };
+        let slot = self.slot_of(ticket).filter(|&slot| {
+            let connection = &mut self.connections[slot];
+            connection.is_playing() && !connection.player().pace.is_prompt()
+        });
+        slot.map(|slot| self.hold_until(slot, position, Held::Notice(ending)))
+            .is_some()
+    }
+
+    pub(super) fn on_notice(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        body: &NoticeBody,
+        position: Position,
+    ) {
         match (body, self.slot_of(ticket)) {
             (NoticeBody::Reply { sequence, answer }, Some(slot)) => {
                 let connection = &mut self.connections[slot];
@@ -97,8 +157,17 @@ impl Gateway {
                     .calls
                     .settle(*sequence, answer, route, self.now)
                 {
-                    connection.outbox.reach(position);
-                    self.reply(slot, world, *sequence, answer.clone());
+                    let (sequence, answer) = (*sequence, answer.clone());
+                    if connection.player().pace.is_prompt() {
+                        connection.outbox.reach(position);
+                        self.reply(slot, world, sequence, answer);
+                    } else {
+                        if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
+                            self.count_refusal(Some(world), error);
+                        }
+                        let reply = ServerMessage::Reply { sequence, answer };
+                        self.hold_until(slot, position, Held::Message(reply));
+                    }
                 }
                 self.try_again(slot);
             }

@@ -241,6 +241,7 @@ impl Gateway {
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             informed: Informed::at(position),
             view: View::default(),
+            pace: Default::default(),
             queries_in_flight: 0,
             queries: Default::default(),
         }));

@@ -16,6 +16,7 @@ mod heartbeat;
 mod leases;
 mod limits;
 mod outbox;
+mod pacing;
 mod planning;
 mod progress;
 mod queries;
@@ -49,6 +50,7 @@ use self::client_drain::ClientDrain;
 use self::connection::Connection;
 use self::heartbeat::Heartbeats;
 use self::leases::Leases;
+use self::pacing::Rounds;
 use self::planning::Planning;
 use self::retraction::Trust;
 use self::schedule::Schedule;
@@ -77,6 +79,7 @@ pub struct Gateway {
     requests: Requests,
     tickets_issued: u64,
     schedule: Schedule,
+    rounds: Rounds,
     heartbeats: Heartbeats,
     leases: Leases,
     planning: Planning,
@@ -158,6 +161,7 @@ impl Actor for Gateway {
                 self.write(slot);
             }
         }
+        self.write_rounds();
         (self.schedule).compare_loads(self.id, &self.process.waiting_writes);
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();
@@ -174,6 +178,7 @@ impl Actor for Gateway {
             .chain(self.client_drain.deadline())
             .chain(self.heartbeats.deadline())
             .chain(self.leases.deadline())
+            .chain(self.rounds.deadline(self.now))
             .chain(self.planning.has_waiting().then_some(self.now))
             .min()
     }
@@ -200,6 +205,7 @@ impl Gateway {
             requests: Requests::default(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
+            rounds: Rounds::default(),
             planning: Planning::default(),
             in_sockets: InSockets::default(),
             sweep_at: None,
@@ -212,7 +218,12 @@ impl Gateway {
             _ if world == WorldId::DIRECTORY && !self.heeds(&news) => {}
             ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
             ToGateway::InvalidateViews => self.on_invalidate_views(world),
-            ToGateway::Displaced(feeds) => self.drop_displaced_watchers(world, &feeds),
+            ToGateway::Displaced(lane, feeds) => self.drop_displaced_watchers(world, lane, &feeds),
+            ToGateway::Round(lane, position, changes) => {
+                self.on_round(world, lane, position, &changes)
+            }
+            ToGateway::LeftLane(ticket) => self.on_left_lane(world, ticket),
+            ToGateway::JoinedLane(change) => self.on_joined_lane(world, *change),
             ToGateway::Listed(directory) => self.on_listed(directory),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(catalog_version, _)

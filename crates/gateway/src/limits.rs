@@ -65,6 +65,8 @@ pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 
 /// The writes that are merely due which a gateway makes before it looks for calls and replies again.
 pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
+/// The same for the writes of a paced lane, which are larger.
+pub(crate) const PACED_WRITES_PER_POLL: usize = 4;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 

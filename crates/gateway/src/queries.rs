@@ -14,6 +14,7 @@ use reprise_types::{Error, ErrorCode, RequestId};
 
 use super::Gateway;
 use super::connection::Stage;
+use super::pacing::Held;
 
 /// Together they are the player's `queries_in_flight`.
 #[derive(Default)]
@@ -70,7 +71,12 @@ impl Gateway {
         let query = running.remove(place.expect("a query is answered once"));
         if has_room {
             player.queries_in_flight -= 1;
-            self.say(slot, &ServerMessage::Rows { request, result });
+            let position = result.as_ref().map(|it| it.position).ok();
+            let message = ServerMessage::Rows { request, result };
+            match position.filter(|_| !player.pace.is_prompt()) {
+                Some(position) => self.hold_until(slot, position, Held::Message(message)),
+                None => self.say(slot, &message),
+            }
         } else {
             reached("node: a query waits for its client to read");
             postponed.push_back(query);

@@ -42,13 +42,19 @@ impl Gateway {
     pub(super) fn on_switch(&mut self, world: WorldId, switch: &Switch) {
         self.note_changed_reducers(world, switch);
         (self.routes.get(world)).adopt(switch.catalog_version, switch.catalog.clone());
+        self.routes.get(world).lanes.reach(switch.position);
         let [dropped, kept] = [false, true].map(|is_kept| message(switch, is_kept));
 
         let players = self.connections.iter();
         let players = players.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
         for slot in players.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let connection = &mut self.connections[slot];
-            if connection.player().view.carry_over(switch) {
+            let lane = connection
+                .player()
+                .pace
+                .lane
+                .expect("no view is between lanes at a switch");
+            if connection.player().view.carry_over(switch, lane) {
                 reached("node: a view is carried across an upgrade");
                 let outbox = &mut connection.outbox;
                 outbox.write_at(switch.position, &kept);

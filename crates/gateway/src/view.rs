@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use reprise_actor::{Awaited, CatalogVersion, Purpose, Switch, Ticket, ToViews, Watch, Watching};
+use reprise_actor::{
+    Awaited, CatalogVersion, LaneId, Purpose, Switch, Ticket, ToViews, Watch, Watching,
+};
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
@@ -120,6 +122,17 @@ impl View {
         }
     }
 
+    pub(super) fn feeds(&self) -> Vec<(FeedId, QueryId)> {
+        self.queries
+            .iter()
+            .map(|(&query, (feed, _))| (*feed, query))
+            .collect()
+    }
+
+    pub(super) fn set_feed(&mut self, query: QueryId, feed: FeedId) {
+        self.queries.entry(query).and_modify(|it| it.0 = feed);
+    }
+
     fn purpose(&self, change: &Subscribe) -> Purpose {
         match self.queries.is_empty() {
             // A resume searches the history even if it has no query.
@@ -138,12 +151,12 @@ impl View {
     }
 
     /// Follows its tables to their new ids, unless one of its feeds has ended.
-    pub(super) fn carry_over(&mut self, switch: &Switch) -> bool {
+    pub(super) fn carry_over(&mut self, switch: &Switch, lane: LaneId) -> bool {
         self.queries.values_mut().all(|(feed, planned)| {
             if let Source::Table(table) = &mut planned.source {
                 *table = switch.passage.table(*table).unwrap_or(*table);
             }
-            switch.ended.binary_search(feed).is_err()
+            switch.ended.binary_search(&(lane, *feed)).is_err()
         })
     }
 
@@ -294,13 +307,13 @@ impl Gateway {
         let Some(slot) = self.slot_of(ticket) else {
             if let Ok(Watching {
                 catalog_version,
-                viewer,
+                lane,
                 feeds,
                 ..
             }) = result
             {
                 let feeds = feeds.into_iter().map(|(feed, _)| feed).collect();
-                self.release(world, (ticket, viewer), catalog_version, feeds);
+                self.release(world, lane, ticket, catalog_version, feeds);
             }
             return;
         };
@@ -342,13 +355,13 @@ impl Gateway {
         let Watching {
             position,
             catalog_version,
-            viewer,
+            lane,
             resumed,
             feeds,
         } = watching;
         let slot = ticket.slot() as u32;
         let view = &mut self.connections[ticket.slot()].player().view;
-        let watchers = &mut self.routes.get(world).watchers;
+        let watchers = &mut self.routes.get(world).lanes.get(lane).watchers;
 
         view.is_resumed |= resumed;
         let mut released = Vec::new();
@@ -372,7 +385,7 @@ impl Gateway {
             }
         }
 
-        self.release(world, (ticket, viewer), catalog_version, released);
+        self.release(world, lane, ticket, catalog_version, released);
         Swap {
             position,
             tables,
@@ -385,49 +398,51 @@ impl Gateway {
     pub(super) fn drop_view(&mut self, slot: usize) {
         let ticket = self.connections[slot].ticket;
         let player = self.connections[slot].player();
-        let (world, viewer, view) = (
+        let (world, lane, view) = (
             player.world,
-            player.identity,
+            player.pace.lane,
             std::mem::take(&mut player.view),
         );
         player.view.unnoted = view.unnoted + 1;
-        self.end_view(world, (ticket, viewer), view);
+        self.stop_watching(world, lane, ticket, view.feeds());
     }
 
-    pub(super) fn end_view(
+    /// A view that is in no lane has let go of its feeds already.
+    pub(super) fn stop_watching(
         &mut self,
         world: WorldId,
-        (ticket, viewer): (Ticket, Identity),
-        view: View,
+        lane: Option<LaneId>,
+        ticket: Ticket,
+        feeds: Vec<(FeedId, QueryId)>,
     ) {
+        let Some(lane) = lane else { return };
         let route = self.routes.get(world);
-        let slot = ticket.slot() as u32;
-        let stop_watching = |(query, (feed, _))| {
-            route.watchers.remove(feed, Watcher { slot, query });
+        let (watchers, slot) = (&mut route.lanes.get(lane).watchers, ticket.slot() as u32);
+        let stop_watching = |(feed, query)| {
+            watchers.remove(feed, Watcher { slot, query });
             feed
         };
-        let feeds = view.queries.into_iter().map(stop_watching).collect();
+        let feeds = feeds.into_iter().map(stop_watching).collect();
         let catalog_version = route.catalog_version;
-        self.release(world, (ticket, viewer), catalog_version, feeds);
+        self.release(world, lane, ticket, catalog_version, feeds);
     }
 
-    fn release(
+    pub(super) fn release(
         &mut self,
         world: WorldId,
-        (ticket, viewer): (Ticket, Identity),
+        lane: LaneId,
+        ticket: Ticket,
         catalog_version: CatalogVersion,
         feeds: Vec<FeedId>,
     ) {
         if !feeds.is_empty() {
-            self.tell_view_actor(
-                world,
-                ToViews::Release {
-                    ticket,
-                    catalog_version,
-                    viewer,
-                    feeds,
-                },
-            );
+            let release = ToViews::Release {
+                ticket,
+                catalog_version,
+                lane,
+                feeds,
+            };
+            self.tell_view_actor(world, release);
         }
     }
 }

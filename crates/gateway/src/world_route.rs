@@ -13,6 +13,7 @@ use reprise_types::upgrade::Standing;
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Trigger};
 
 use super::admission::Admission;
+use super::pacing::Lanes;
 use super::shedding::Backlog;
 use super::signatures::ChangedReducers;
 use crate::limits::{FEW_CALLS, MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
@@ -28,7 +29,7 @@ pub(super) struct WorldRoute {
     pub changed: ChangedReducers,
     /// How its latest upgrade stands.
     pub upgrade: Option<Arc<Standing>>,
-    pub watchers: Watchers,
+    pub lanes: Lanes,
     /// For the replicator, at the next poll.
     pub proposals: Vec<Proposal>,
     pub in_flight: InFlight,

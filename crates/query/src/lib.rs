@@ -17,8 +17,8 @@ mod sql;
 pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
 pub use live::{
-    ChangeLog, Event, FeedChanges, FeedId, Feeds, History, Lease, LiveQuery, Memory, Passage, Past,
-    Watcher, merge_delta,
+    ChangeLog, Cost, Event, FeedChanges, FeedId, Feeds, History, Holdings, Lease, LiveQuery,
+    Memory, Passage, Past, Watcher, merge_delta,
 };
 pub use once::Query;
 pub use plan::MissingIndex;

@@ -269,6 +269,9 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
+        // These are so small that a few players are paced, divided among lanes and made prompt again.
+        prompt_view_work: Duration::from_nanos(dice.magnitude(100..=100_000)),
+        round_gap: ping_interval / 2,
         drop_absent_after: usual.drop_absent_after,
     }
 }

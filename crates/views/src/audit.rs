@@ -1,12 +1,41 @@
 //! When the feeds' own state is [checked](Feeds::audit).
 //!
-//! A little is checked before each batch of changes, at a steady rate, so a small world's feeds hardly
-//! ever get to mislead anyone. And each audit of the world has them all checked, between other mail.
+//! A little is checked before each batch of changes, at a steady rate that a node's worlds share, so a few small
+//! worlds' feeds hardly ever get to mislead anyone. And each audit of the world has them all checked, between other mail.
+
+use std::sync::{Arc, Mutex, PoisonError};
 
 use reprise_query::Feeds;
 use reprise_types::Moment;
 
-use crate::limits::{FEED_AUDIT_SLICE, FEED_AUDIT_WORK_PER_MS};
+use crate::limits::{FEED_AUDIT_SLICE, FEED_AUDIT_WORK_PER_MS, FEED_AUDIT_WORLDS};
+
+/// The checking that all of a node's view actors may do as their worlds change, as of a moment.
+#[derive(Clone, Default)]
+pub(super) struct AuditAllowance(Arc<Mutex<(isize, Moment)>>);
+
+impl AuditAllowance {
+    /// Gives as much as it has of what is wanted.
+    fn take(&self, wanted: isize, now: Moment) -> isize {
+        let (credit, as_of) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let earned = earnings(as_of, now).saturating_mul(FEED_AUDIT_WORLDS);
+        *credit = credit
+            .saturating_add(earned)
+            .min(FEED_AUDIT_SLICE * FEED_AUDIT_WORLDS);
+        let given = wanted.min(*credit);
+        *credit -= given;
+        given
+    }
+}
+
+/// The work that one world earns in the whole milliseconds since `as_of`, which then moves on.
+fn earnings(as_of: &mut Moment, now: Moment) -> isize {
+    let elapsed_ms = now.since(*as_of).as_millis() as isize;
+    if elapsed_ms > 0 {
+        *as_of = now;
+    }
+    elapsed_ms.saturating_mul(FEED_AUDIT_WORK_PER_MS)
+}
 
 #[derive(Default)]
 pub(super) struct FeedAudit {
@@ -21,12 +50,12 @@ pub(super) struct FeedAudit {
 }
 
 impl FeedAudit {
-    pub(super) fn before_changes(&mut self, feeds: &Feeds, now: Moment) {
-        let (credit, as_of) = self.credit;
-        let elapsed_ms = now.since(as_of).as_millis() as isize;
-        if elapsed_ms > 0 {
-            let earned = elapsed_ms.saturating_mul(FEED_AUDIT_WORK_PER_MS);
-            self.credit = (credit.saturating_add(earned).min(FEED_AUDIT_SLICE), now);
+    pub(super) fn before_changes(&mut self, feeds: &Feeds, node: &AuditAllowance, now: Moment) {
+        // A small world needs little, and must leave the rest to the others.
+        let room = FEED_AUDIT_SLICE - self.credit.0;
+        let wanted = earnings(&mut self.credit.1, now).min(room);
+        if wanted > 0 && !feeds.is_empty() {
+            self.credit.0 += node.take(wanted, now);
         }
         self.credit.0 = self.step(feeds, self.credit.0);
     }
@@ -100,11 +129,23 @@ mod tests {
             (feeds.open(catalog.live(&sql, Identity::OWNER).unwrap())).unwrap();
         }
 
-        let mut audit = FeedAudit::default();
+        let (mut audit, node) = (FeedAudit::default(), AuditAllowance::default());
         for batch in 1..=10 {
-            audit.before_changes(&feeds, Moment(0) + Duration::from_millis(batch));
+            audit.before_changes(&feeds, &node, Moment(0) + Duration::from_millis(batch));
         }
         audit.cursor
+    }
+
+    #[test]
+    fn a_hundred_worlds_get_no_more_checking_than_a_few() {
+        let (node, now) = (
+            AuditAllowance::default(),
+            Moment(0) + Duration::from_millis(1),
+        );
+        let given: isize = (0..100)
+            .map(|_| node.take(FEED_AUDIT_WORK_PER_MS, now))
+            .sum();
+        assert_eq!(given, FEED_AUDIT_WORK_PER_MS * FEED_AUDIT_WORLDS);
     }
 
     #[test]

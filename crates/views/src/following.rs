@@ -4,19 +4,21 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Advance, CatalogVersion, Done, Effect, Published, Ran, ReadLimiter, Reader, ReplicatorEvent,
-    Switch, ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
+    Advance, CatalogVersion, Done, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter,
+    Reader, ReplicatorEvent, Switch, ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
 };
-use reprise_query::{Catalog, LiveQuery, Passage};
+use reprise_query::{Catalog, ChangeLog, LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position};
 
 use super::Place;
 use super::audit::FeedAudit;
+use super::lanes::{Lanes, Prompt, Request};
 use super::laps::Laps;
 use super::rows::Rows;
 use super::watches::Watches;
+use crate::limits::MAX_MERGED_BYTES;
 
 pub(super) struct Following {
     place: Place,
@@ -24,7 +26,13 @@ pub(super) struct Following {
     catalog_version: CatalogVersion,
     /// The catalog version in which `watches` began. Feeds outlive an upgrade.
     first_catalog_version: CatalogVersion,
+    /// Those of the prompt lane.
     watches: Watches,
+    lanes: Lanes,
+    /// What the executor has run and this has yet to follow, as one, with all of the changes beside it.
+    queued: Option<Ran>,
+    queued_changes: Vec<Arc<ChangeLog>>,
+    queued_bytes: usize,
     rows: Rows,
     /// Requests that wait for a table to be mirrored. A connection has one at a time.
     waiting: VecDeque<ToViews>,
@@ -47,7 +55,11 @@ impl Following {
         let news = || ToGateway::Catalog(catalog_version, published.catalog.clone());
         effects.extend(place.gateways().map(|gateway| place.tell(gateway, news())));
         Self {
-            watches: Watches::new(place.clone(), position, seed),
+            watches: Watches::new(place.clone(), LaneId::PROMPT, position, seed),
+            lanes: Lanes::new(place.clone(), seed),
+            queued: None,
+            queued_changes: Vec::new(),
+            queued_bytes: 0,
             place,
             position,
             catalog_version,
@@ -72,14 +84,19 @@ impl Following {
         std::mem::replace(&mut self.catalog, published.catalog.clone()).audit();
         self.waiting.clear();
         self.laps.clear();
+        let ended = self.watches.carry_over(passage, self.position).into_iter();
+        let ended = ended.map(|feed| (LaneId::PROMPT, feed));
         let switch = Arc::new(Switch {
             catalog_version: self.catalog_version,
             position: self.position,
             catalog: published.catalog.clone(),
             passage: passage.clone(),
-            ended: self.watches.carry_over(passage, self.position),
+            ended: ended
+                .chain(self.lanes.carry_over(passage, self.position))
+                .collect(),
         });
-        self.rows.want_only(self.watches.feeds().tables());
+        self.rows
+            .want_only(self.watches.feeds().tables().chain(self.lanes.tables()));
         self.rows.restart(published.tables.clone(), effects);
 
         let place = &self.place;
@@ -99,10 +116,30 @@ impl Following {
         effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
     }
 
+    /// Changes that have queued are followed together, so a view actor does less for each as it gets busier.
     pub(super) fn on_ran(&mut self, mut ran: Ran, now: Moment, effects: &mut Vec<Effect>) {
-        self.position = ran.position;
-        self.feed_audit.before_changes(self.watches.feeds(), now);
-        let tables = self.rows.follow(&ran.changes, || {
+        if let Some(mut earlier) = self.queued.take() {
+            earlier.notices.append(&mut ran.notices);
+            (ran.notices, ran.waiting_since) = (earlier.notices, earlier.waiting_since);
+        }
+        self.queued_bytes += ran.changes.bytes();
+        self.queued_changes.push(ran.changes.clone());
+        self.queued = Some(ran);
+        if self.queued_bytes >= MAX_MERGED_BYTES {
+            self.follow_queued(now, effects);
+        }
+    }
+
+    /// Must come before anything else that reads the tables or speaks to a gateway.
+    pub(super) fn follow_queued(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        let Some(mut ran) = self.queued.take() else {
+            return;
+        };
+        let logs = std::mem::take(&mut self.queued_changes);
+        (self.position, self.queued_bytes) = (ran.position, 0);
+        self.feed_audit
+            .before_changes(self.watches.feeds(), &self.place.audits, now);
+        let tables = self.rows.follow(&logs, || {
             let problem = "a row, as a view actor had it".to_owned();
             let verdict = ToReplicator::Corrupted(self.catalog_version.generation, problem);
             effects.push(Effect::Replicator(ReplicatorEvent::Local(
@@ -111,7 +148,7 @@ impl Following {
             )));
         });
         let waited = now.since(ran.waiting_since);
-        let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes, waited));
+        let changes = tables.map(|tables| self.watches.advance(tables, &logs, waited));
         let advance = Advance {
             position: ran.position,
             waiting_since: ran.waiting_since,
@@ -120,7 +157,9 @@ impl Following {
         };
         self.hand_out(advance, now, effects);
 
-        self.watches.remember(&ran.changes);
+        self.lanes
+            .on_changes(&logs, ran.waiting_since, &mut self.watches, now);
+        logs.iter().for_each(|log| self.watches.remember(log));
         (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
@@ -189,14 +228,17 @@ impl Following {
             ToViews::Release {
                 ticket,
                 catalog_version,
-                ref feeds,
-                ..
+                lane,
+                feeds,
             } => {
-                if catalog_version >= self.first_catalog_version {
-                    self.watches.release(ticket, feeds);
-                }
-                return;
+                return match lane {
+                    _ if catalog_version < self.first_catalog_version => {}
+                    LaneId::PROMPT => self.watches.release(ticket, &feeds),
+                    _ => self.lanes.release(lane, ticket, feeds),
+                };
             }
+            ToViews::RoundEnded(lane) => return self.lanes.on_round_ended(lane, effects),
+            ToViews::RoundWritten(lane, gateway) => return self.lanes.on_written(lane, gateway),
             ToViews::Watch(watch) if watch.catalog_version == self.catalog_version => {
                 if let Some(watch) = self.laps.admit(watch) {
                     self.on_watch(watch, now, effects);
@@ -229,7 +271,7 @@ impl Following {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
             let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
             effects.extend(self.watches.do_slice(&reader));
-            self.tell_of_displaced(effects);
+            self.watches.tell_of_displaced(effects);
         }
         // In a quiet world, the next change would otherwise wait for those of every slice to be bound.
         let tables = self.rows.tables().filter(|_| self.watches.is_opening());
@@ -251,24 +293,21 @@ impl Following {
     }
 
     fn serve(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
-        let Some(tables) = self.rows.tables() else {
+        if self.rows.tables().is_none() {
             reached("views: a change of view waits for a table");
             self.waiting.push_back(request);
             return self.ask_for_tables(effects);
+        }
+        let Some((request, tables)) = self.divert(request).zip(self.rows.tables()) else {
+            return;
         };
         let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
         let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
         let watches = &mut self.watches;
         match request {
             ToViews::Watch(watch) => {
-                let asker = watch.viewer;
-                let permit = (self.read_limiter).permit(asker, watch.purpose, tuning, now, effects);
-                match permit.map(|it| it.sent_to(watch.recipient.clone())) {
-                    Ok(permit) => effects.extend(watches.watch(watch, permit, &reader)),
-                    Err(error) => {
-                        effects.push(watch.ticket.done(world, Done::Watching(Err(error))))
-                    }
-                }
+                let effect = watches.admit(watch, &self.read_limiter, &reader, now, effects);
+                effects.extend(effect);
             }
             ToViews::Loaded { ticket, rows, .. } => {
                 effects.extend(watches.on_loaded(ticket, rows, &reader))
@@ -277,20 +316,55 @@ impl Following {
                 let finish = |(ticket, missed)| watches.on_resumed(ticket, missed, &reader);
                 effects.extend(views.into_iter().map(finish));
             }
-            ToViews::Release { .. } | ToViews::NextLap | ToViews::AuditMore => {
-                unreachable!("it reads no table")
-            }
+            _ => unreachable!("it reads no table"),
         }
-        self.tell_of_displaced(effects);
+        self.watches.tell_of_displaced(effects);
     }
 
-    /// This follows whatever opens feeds, so that no one is given a feed that has stopped unannounced.
-    fn tell_of_displaced(&mut self, effects: &mut Vec<Effect>) {
-        if let Some(changes) = self.watches.take_displaced() {
-            let (place, feeds) = (&self.place, changes.overrun());
-            let tell = |gateway| place.tell(gateway, ToGateway::Displaced(feeds.to_vec()));
-            effects.extend(place.gateways().map(tell));
+    /// Whether the executor's next news must wait for the paced lanes. A new schema is for all of a
+    /// gateway's views at once, so each must first have had all the changes before it.
+    pub(super) fn must_defer(&self, news: &FromExecutor) -> bool {
+        match news {
+            FromExecutor::Published(published) => {
+                published.passage.is_some() && !self.lanes.are_current()
+            }
+            FromExecutor::Ran(_) => self.lanes.are_full(),
+            _ => false,
         }
+    }
+
+    pub(super) fn poll_lanes(&mut self, is_draining: bool, now: Moment, effects: &mut Vec<Effect>) {
+        // A lane is given no view until the mirror has its tables, so it never waits for the executor.
+        let Some(tables) = self.rows.mirrored().filter(|_| !self.lanes.is_empty()) else {
+            return;
+        };
+        let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
+        let prompt = Prompt {
+            watches: &mut self.watches,
+            reader: &Reader::new(world, tables, self.position, self.catalog_version, tuning),
+            read_limiter: &self.read_limiter,
+        };
+        self.lanes.poll(prompt, is_draining, now, effects);
+    }
+
+    /// Hands a step of a paced connection's change of view to its lane, and gives back any other.
+    fn divert(&mut self, request: ToViews) -> Option<ToViews> {
+        let (ToViews::Watch(Watch { ticket, .. }) | ToViews::Loaded { ticket, .. }) = request
+        else {
+            return Some(request);
+        };
+        match (self.lanes.requests_of(ticket), request) {
+            // A paced lane keeps no history.
+            (Some(requests), ToViews::Watch(watch)) => requests.push(Request::Watch(Watch {
+                resume_from: None,
+                ..watch
+            })),
+            (Some(requests), ToViews::Loaded { rows, .. }) => {
+                requests.push(Request::Loaded(ticket, rows))
+            }
+            (_, request) => return Some(request),
+        }
+        None
     }
 
     pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
@@ -299,7 +373,7 @@ impl Following {
             let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
             self.watches.resume(&reader, effects);
         }
-        self.tell_of_displaced(effects);
+        self.watches.tell_of_displaced(effects);
         // A round in which every view had to be loaded has no job, whose end would begin the next.
         let has_work = self.watches.has_due_resumes() || self.watches.has_slices();
         if self.waiting.is_empty()
@@ -316,8 +390,12 @@ impl Following {
         }
     }
 
+    /// Whether the mirror must keep tables that the prompt lane's feeds may not read.
     fn has_waiting_views(&self) -> bool {
-        !self.waiting.is_empty() || self.watches.has_waiting_resumes() || self.watches.is_opening()
+        !self.lanes.is_empty()
+            || !self.waiting.is_empty()
+            || self.watches.has_waiting_resumes()
+            || self.watches.is_opening()
     }
 
     fn ask_for_tables(&mut self, effects: &mut Vec<Effect>) {

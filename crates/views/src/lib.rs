@@ -5,10 +5,12 @@
 //!
 //! All that an executor tells a gateway goes through that gateway's view actor, in order. So a
 //! reply, the result of a query or a new schema never overtakes the changes before it (promises 5
-//! and 9), however far behind the view actor is.
+//! and 9), however far behind the view actor is. Watchers who cost too much to keep prompt are followed
+//! on other threads, in [`lanes`], and their gateways hold their answers back instead.
 
 mod audit;
 mod following;
+mod lanes;
 mod laps;
 mod limits;
 mod memory;
@@ -18,14 +20,16 @@ mod rows;
 mod unindexed;
 mod watches;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, Now, Process,
-    StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
+    Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, LaneChange, Now,
+    Process, StateGeneration, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
 };
 use reprise_types::{Moment, WorldId};
 
+use self::audit::AuditAllowance;
 use self::following::Following;
 use self::memory::FeedPools;
 
@@ -34,6 +38,7 @@ use self::memory::FeedPools;
 pub struct ViewActors {
     process: Arc<Process>,
     rooms: FeedPools,
+    audits: AuditAllowance,
     seed: u64,
 }
 
@@ -48,6 +53,8 @@ pub struct ViewActor {
     has_ended: bool,
     /// `None` until that state has a module.
     following: Option<Box<Following>>,
+    /// News that waits for the paced lanes. The executor's pings wait with it, which bounds it.
+    deferred: VecDeque<FromExecutor>,
 }
 
 /// Which view actor this is.
@@ -57,6 +64,7 @@ struct Place {
     id: ViewActorId,
     process: Arc<Process>,
     rooms: FeedPools,
+    audits: AuditAllowance,
 }
 
 impl ViewActors {
@@ -66,6 +74,7 @@ impl ViewActors {
         Self {
             process,
             rooms,
+            audits: AuditAllowance::default(),
             seed,
         }
     }
@@ -84,11 +93,13 @@ impl ViewActors {
                 id,
                 process,
                 rooms,
+                audits: self.audits.clone(),
             },
             seed: self.seed,
             generation: StateGeneration::default(),
             has_ended: false,
             following: None,
+            deferred: VecDeque::new(),
         }
     }
 }
@@ -105,20 +116,25 @@ impl Actor for ViewActor {
                     (self.generation, self.has_ended) = (generation, false);
                 }
                 if !self.has_ended {
-                    self.on_news(news, now.steady, effects);
+                    self.deferred.push_back(news);
+                    self.take_news(now.steady, effects);
                 }
             }
             ViewEvent::Local(request) => {
                 // Otherwise the gateways are told that there is no state, and give up what they asked.
                 if let Some(following) = &mut self.following {
+                    following.follow_queued(now.steady, effects);
                     following.on_request(request, now.steady, effects);
                 }
             }
         }
     }
 
-    fn poll(&mut self, _: Now, effects: &mut Vec<Effect>) {
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.take_news(now.steady, effects);
         if let Some(following) = &mut self.following {
+            following.follow_queued(now.steady, effects);
+            following.poll_lanes(!self.deferred.is_empty(), now.steady, effects);
             following.end_turn(effects);
         }
     }
@@ -147,7 +163,23 @@ impl ViewActor {
 
     fn end_state(&mut self, effects: &mut Vec<Effect>) {
         self.has_ended = true;
+        self.deferred.clear();
         effects.extend(self.following.take().map(Effect::discard));
+    }
+
+    fn take_news(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        while let Some(news) = self.deferred.pop_front() {
+            if let Some(following) = &mut self.following {
+                if !matches!(news, FromExecutor::Ran(_)) {
+                    following.follow_queued(now, effects);
+                }
+                if following.must_defer(&news) {
+                    reprise_types::probe::reached("views: news waits for a paced lane");
+                    return self.deferred.push_front(news);
+                }
+            }
+            self.on_news(news, now, effects);
+        }
     }
 
     fn on_news(&mut self, news: FromExecutor, now: Moment, effects: &mut Vec<Effect>) {
@@ -225,6 +257,13 @@ impl Place {
 
     fn tell(&self, gateway: GatewayId, news: ToGateway) -> Effect {
         Effect::Gateway(gateway, GatewayEvent::Local(self.world, news))
+    }
+
+    fn tell_of_lane(&self, change: LaneChange) -> Effect {
+        self.tell(
+            change.ticket.gateway(),
+            ToGateway::JoinedLane(Box::new(change)),
+        )
     }
 
     fn tell_executor(&self, message: ToExecutor) -> Effect {

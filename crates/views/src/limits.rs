@@ -60,3 +60,28 @@ pub(crate) const ROWS_PER_RESUME: usize = 1000;
 pub(crate) const FEED_AUDIT_SLICE: isize = 10_000;
 /// ...and that the passing of time earns, while the world changes.
 pub(crate) const FEED_AUDIT_WORK_PER_MS: isize = 100;
+/// All of a node's view actors together earn this many times that, however many worlds it has.
+pub(crate) const FEED_AUDIT_WORLDS: isize = 2;
+
+/// What watchers cost is added up over this long before any is moved to another lane.
+pub(crate) const LOAD_WINDOW: Duration = Duration::from_millis(100);
+/// Watchers are taken to be why changes are late if each change costs more than this for them.
+pub(crate) const COSTLY_CHANGE_NS: usize = 2000;
+/// The paced lanes of one view actor, each of which may keep a job's thread busy.
+pub(crate) const MAX_PACED_LANES: u8 = 6;
+/// One divides when its matching comes to this many of `Tuning::prompt_view_work`.
+pub(crate) const LANE_BUDGETS: usize = 2;
+/// Watchers return to the prompt lane until it uses one part in this many of its budget...
+pub(crate) const RETURN_DIVISOR: usize = 3;
+/// ...and only this many at once, since each costs more there than in a paced lane...
+pub(crate) const MAX_RETURNS_PER_WINDOW: usize = 16;
+/// ...from a lane that is no more than this many changes behind.
+pub(crate) const MAX_RETURN_CHANGES: usize = 24_000;
+/// A view in a paced lane may read this many times `Tuning::inline_rows` before it needs a job of its own.
+pub(crate) const LANE_ROWS_FACTOR: usize = 16;
+/// The changes that may wait for a lane's next round, before the world waits too.
+pub(crate) const MAX_LANE_BACKLOG_BYTES: usize = 64 << 20;
+/// The changes that have queued for the prompt lane are followed together, up to this many bytes.
+pub(crate) const MAX_MERGED_BYTES: usize = 128 << 10;
+/// Watchers are closed for their updates only once changes have waited this many of `Tuning::peer_timeout`.
+pub(crate) const HOPELESS_TIMEOUTS: u32 = 20;

@@ -118,6 +118,11 @@ impl Resumes {
         self.running.values()
     }
 
+    pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        let waiting = self.waiting.iter().map(|(_, watch, _)| watch.ticket);
+        waiting.chain(self.running.keys().copied())
+    }
+
     pub(super) fn into_running(self) -> impl Iterator<Item = Resume> {
         self.running.into_values()
     }

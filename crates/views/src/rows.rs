@@ -7,6 +7,7 @@
 //! Either way its copies are first compared with the executor's rows, since nothing else checks them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use reprise_actor::{Effect, Ran, Tuning};
 use reprise_query::ChangeLog;
@@ -43,15 +44,21 @@ impl Rows {
         self.mirror.as_ref().filter(is_whole).map(Mirror::tables)
     }
 
+    /// The tables, of which those that any open feed reads are there.
+    pub(super) fn mirrored(&self) -> Option<&Tables> {
+        self.mirror.as_ref().map(Mirror::tables)
+    }
+
     /// Returns the tables after the changes. Those that the open feeds read are there.
     pub(super) fn follow(
         &mut self,
-        changes: &ChangeLog,
+        changes: &[Arc<ChangeLog>],
         on_corrupted: impl FnOnce(),
     ) -> Option<&Tables> {
         let mirror = self.mirror.as_mut()?;
         // A flipped bit may have been shown, so it must not be written over unnoticed.
-        if !changes.write_to(mirror) && !planted("trust-any-mirror") {
+        let unsound = changes.iter().filter(|it| !it.write_to(mirror)).count();
+        if unsound > 0 && !planted("trust-any-mirror") {
             on_corrupted();
         }
         Some(mirror.tables())
@@ -107,8 +114,6 @@ impl Rows {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use reprise_store::Store;
     use reprise_types::{Field, Index, Position, Schema, Table, TableKind, Type, Visibility};
 

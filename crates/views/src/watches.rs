@@ -3,20 +3,22 @@
 //! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
+mod adoption;
 mod loading;
 mod slices;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, GatewayId, Missed, Permit, Reader, Tallied, Ticket, ToViews, Unloaded, Watch,
-    Watching, is_too_costly,
+    Done, Effect, GatewayId, LaneId, Missed, Permit, ReadLimiter, Reader, Tallied, Ticket,
+    ToGateway, ToViews, Unloaded, Watch, Watching, is_too_costly,
 };
-use reprise_query::{ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
+use reprise_query::{ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position};
+use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId};
 
 use self::loading::{Loading, join, load};
 use self::slices::{Slices, watcher_of};
@@ -26,14 +28,16 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, IDLE_WORK_WINDOW, LAP_ROWS,
-    LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HOPELESS_TIMEOUTS,
+    IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
+    MAX_HISTORY_BYTES, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
 
 pub(super) struct Watches {
     place: Place,
+    lane: LaneId,
     feeds: Feeds,
     history: History,
     /// What that takes, and what comes with it, when it was last aged.
@@ -53,7 +57,7 @@ pub(super) struct Watches {
 }
 
 impl Watches {
-    pub(super) fn new(place: Place, position: Position, seed: u64) -> Self {
+    pub(super) fn new(place: Place, lane: LaneId, position: Position, seed: u64) -> Self {
         let config = &place.process.config;
         let mut watches = Self {
             feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.rooms.clone()),
@@ -68,6 +72,7 @@ impl Watches {
             slices: Slices::default(),
             doubted: None,
             place,
+            lane,
         };
         watches.history.record(position, position, &[], []);
         watches
@@ -129,6 +134,14 @@ impl Watches {
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
             self.cost.set((bytes + beside) as u64);
         }
+        self.forgive(now);
+    }
+
+    pub(super) fn clear_costs(&mut self) {
+        self.feeds.clear_costs();
+    }
+
+    pub(super) fn forgive(&mut self, now: Moment) {
         if now >= self.forgive_at {
             self.feeds.forgive();
             self.forgive_at = now + IDLE_WORK_WINDOW;
@@ -138,13 +151,16 @@ impl Watches {
     pub(super) fn advance(
         &mut self,
         tables: &Tables,
-        changes: &ChangeLog,
+        changes: &[Arc<ChangeLog>],
         waited: Duration,
     ) -> FeedChanges {
         #[cfg(debug_assertions)]
         super::audit::sabotage(&mut self.feeds);
-        (self.feeds).set_behind(waited > self.place.process.config.tuning.peer_timeout);
-        let changes = self.feeds.advance_by(tables, changes);
+        let timeout = self.place.process.config.tuning.peer_timeout;
+        self.feeds.set_behind(waited > timeout * HOPELESS_TIMEOUTS);
+        let changes = self
+            .feeds
+            .advance_by(tables, changes.iter().map(Arc::as_ref));
         self.keep(changes)
     }
 
@@ -154,9 +170,12 @@ impl Watches {
         Some(self.keep(changes))
     }
 
-    /// The feeds that have had to give way to new ones, if any have.
-    pub(super) fn take_displaced(&mut self) -> Option<FeedChanges> {
-        self.feeds.take_displaced().map(|it| self.keep(it))
+    /// This follows whatever opens feeds, so that no one is given a feed that has stopped unannounced.
+    pub(super) fn tell_of_displaced(&mut self, effects: &mut Vec<Effect>) {
+        if let Some(changes) = self.feeds.take_displaced().map(|it| self.keep(it)) {
+            let news = || ToGateway::Displaced(self.lane, changes.overrun().to_vec());
+            effects.extend(self.place.gateways().map(|it| self.place.tell(it, news())));
+        }
     }
 
     fn keep(&mut self, changes: FeedChanges) -> FeedChanges {
@@ -186,12 +205,24 @@ impl Watches {
             .collect()
     }
 
-    pub(super) fn watch(
+    /// Begins a change of view, if its player may read.
+    pub(super) fn admit(
         &mut self,
         watch: Watch,
-        permit: Permit,
+        read_limiter: &ReadLimiter,
         reader: &Reader<'_>,
+        now: Moment,
+        effects: &mut Vec<Effect>,
     ) -> Option<Effect> {
+        let tuning = &self.place.process.config.tuning;
+        let permit = read_limiter.permit(watch.viewer, watch.purpose, tuning, now, effects);
+        match permit.map(|it| it.sent_to(watch.recipient.clone())) {
+            Ok(permit) => self.watch(watch, permit, reader),
+            Err(error) => Some(watch.ticket.done(reader.world, Done::Watching(Err(error)))),
+        }
+    }
+
+    fn watch(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Option<Effect> {
         permit.charge(opening_cost(&watch));
         let weight = weight(&watch);
         if weight > LAP_ROWS {
@@ -259,13 +290,7 @@ impl Watches {
             return self.load(watch, permit, reader);
         };
         reached("node: a view is resumed");
-        self.finish(
-            (ticket, watch.viewer.identity()),
-            feeds,
-            Ok(missed),
-            true,
-            reader,
-        )
+        self.finish(ticket, feeds, Ok(missed), true, reader)
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
@@ -291,7 +316,7 @@ impl Watches {
             && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
         {
             let rows = rows.map_err(|it| restoring.refusal(it));
-            return self.finish((ticket, viewer), feeds, rows, false, reader);
+            return self.finish(ticket, feeds, rows, false, reader);
         }
         let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
         let starts_late = |it: &LiveQuery| it.is_on_events() && !planted("load-leaks-events");
@@ -322,7 +347,7 @@ impl Watches {
                 );
                 job
             }
-            Err(error) => self.finish((ticket, viewer), feeds, Err(error.into()), false, reader),
+            Err(error) => self.finish(ticket, feeds, Err(error.into()), false, reader),
         }
     }
 
@@ -332,17 +357,12 @@ impl Watches {
         rows: Result<Vec<Bytes>, Unloaded>,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let Loading {
-            viewer,
-            feeds,
-            backlog,
-            ..
-        } = self.loading.remove(&ticket)?;
+        let Loading { feeds, backlog, .. } = self.loading.remove(&ticket)?;
         let operations = rows.and_then(|rows| {
             let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY))?;
             Ok(join(rows, backlog))
         });
-        Some(self.finish((ticket, viewer), feeds, operations, false, reader))
+        Some(self.finish(ticket, feeds, operations, false, reader))
     }
 
     fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
@@ -361,16 +381,30 @@ impl Watches {
     }
 
     fn open_whole(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
-        let (ticket, queries, watcher) = (watch.ticket, &watch.queries, watcher_of(watch));
+        let opened = self.open_queries(watcher_of(watch), watch.session, &watch.queries);
+        // What a query counts for depends on the other feeds, so the same view may have fitted before.
+        opened.map_err(|refusal| match refusal.error.code.is_transient() {
+            true => refusal.error.into(),
+            false => Restoring::of(watch).refusal(refusal),
+        })
+    }
+
+    fn open_queries(
+        &mut self,
+        watcher: Watcher,
+        session: SessionId,
+        queries: &[LiveQuery],
+    ) -> Result<Vec<FeedId>, Unloaded> {
+        let ticket = Ticket(watcher.connection);
         let mut feeds = Vec::with_capacity(queries.len());
         let opened = queries.iter().try_for_each(|query| {
             feeds.push(self.feeds.open_for(watcher, query.clone())?);
             Ok(())
         });
         self.held[usize::from(ticket.gateway().0)] += feeds.len();
-        self.feeds.note_session(ticket.0, watch.session);
+        self.feeds.note_session(ticket.0, session);
 
-        let counted = self.unindexed.add(watch.viewer, &feeds, &self.feeds);
+        let counted = self.unindexed.add(watcher.principal, &feeds, &self.feeds);
         let costliest = |&place: &usize| self.feeds.unindexed_comparisons(feeds[place]);
         let (error, culprit) = match (counted, opened) {
             (Ok(()), Ok(())) => return Ok(feeds),
@@ -378,16 +412,12 @@ impl Watches {
             (_, Err(error)) => (error, Some(feeds.len())),
         };
         self.release(ticket, &feeds);
-        // What a query counts for depends on the other feeds, so the same view may have fitted before.
-        Err(match error.code.is_transient() {
-            true => error.into(),
-            false => Restoring::of(watch).refusal(Unloaded { error, culprit }),
-        })
+        Err(Unloaded { error, culprit })
     }
 
     fn finish(
         &mut self,
-        (ticket, viewer): (Ticket, Identity),
+        ticket: Ticket,
         feeds: Vec<FeedId>,
         operations: Result<Vec<Bytes>, Unloaded>,
         resumed: bool,
@@ -400,7 +430,7 @@ impl Watches {
             Ok(operations) => Done::Watching(Ok(Watching {
                 position: reader.position,
                 catalog_version: reader.catalog_version,
-                viewer,
+                lane: self.lane,
                 resumed,
                 feeds: feeds.into_iter().zip(operations).collect(),
             })),

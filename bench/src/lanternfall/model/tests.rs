@@ -107,6 +107,7 @@ impl Story {
             centre: HERE,
             chats_heard: Some(1),
             rows: Rows {
+                guilds: None,
                 locations: vec![(1, HERE.0, 20, 20), (2, HERE.0, 20, 20)],
                 avatars: vec![(1, ANN.name(), 1), (2, BOB.name(), 0)],
                 veins: (HERE.surroundings().flat_map(Chunk::veins).map(vein)).collect(),

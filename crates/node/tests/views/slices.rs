@@ -26,7 +26,7 @@ impl Rig {
         self.inbox.push_back(ViewEvent::Local(ToViews::Release {
             ticket: ticket(),
             catalog_version: self.catalog.as_ref().unwrap().0,
-            viewer: self.viewer,
+            lane: Default::default(),
             feeds: self.view.drain(..).map(|it| it.0).collect(),
         }));
     }

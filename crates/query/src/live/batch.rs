@@ -14,6 +14,7 @@ use super::finder::Finder;
 use super::join::{Join, PartialSteps};
 use super::open::OpenFeeds;
 use super::query::{OUTPUT, PARTNER};
+use super::sorted::sort_from;
 use super::step::{Event, NetSteps, Step};
 use super::{FeedChanges, FeedId, Feeds};
 use crate::plan::RowRef;
@@ -75,6 +76,7 @@ impl Feeds {
             self.pass_on(&mut changes, tables, &net);
         }
         self.name_overrun(&mut changes);
+        self.count_sending(&changes, steps.len());
         changes
     }
 
@@ -198,9 +200,9 @@ impl Watched {
         feeds.clear();
         if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
             self.plain.candidates(row, |feed| feeds.push(feed));
-            feeds.sort_unstable();
-            feeds.dedup();
-            feeds.retain(|&feed| open.test(feed, OUTPUT, row));
+            sort_from(feeds, 0);
+            let mut point = None;
+            feeds.retain(|&feed| open.test_at(feed, OUTPUT, row, &mut point));
         }
     }
 }

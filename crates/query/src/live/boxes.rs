@@ -2,25 +2,35 @@
 
 use std::ops::ControlFlow;
 
-use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
+use rstar::{RStarInsertionStrategy, RTree, RTreeParams};
 
 use super::FeedId;
 use super::anchor::{Anchor, Mark};
 
 type Entry = GeomWithData<Rectangle<[f64; 2]>, FeedId>;
 
+/// In a crowd a point is in hundreds of boxes, and wide nodes find those in a few straight runs.
+struct WideNodes;
+
+impl RTreeParams for WideNodes {
+    const MIN_SIZE: usize = 8;
+    const MAX_SIZE: usize = 24;
+    const REINSERTION_COUNT: usize = 2;
+    type DefaultInsertionStrategy = RStarInsertionStrategy;
+}
+
 /// Boxes whose anchors have the same hash.
 pub(super) struct Boxes {
     /// Where distances are measured from. The ranks of small signed numbers are near 2^63, where
     /// an `f64` could not tell them apart.
     origin: Mark,
-    tree: RTree<Entry>,
+    tree: RTree<Entry, WideNodes>,
 }
 
 impl Boxes {
     pub(super) fn around(origin: Mark) -> Self {
-        let tree = RTree::new();
+        let tree = RTree::new_with_params();
         Self { origin, tree }
     }
 

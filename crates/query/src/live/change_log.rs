@@ -4,12 +4,13 @@
 //! key, so it is never empty, and a length of zero stands for no row. An event has no key.
 
 use std::slice::SliceIndex;
+use std::sync::Arc;
 
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::{Position, TableId};
 
 use super::step::{Event, Step};
-use super::{FeedChanges, Feeds, History};
+use super::{FeedChanges, Feeds, History, Past};
 use crate::limits::MAX_KEPT_LOG_BYTES;
 
 /// The table and the key's length in two bytes each, and each row's length in four.
@@ -66,6 +67,11 @@ impl ChangeLog {
         self.len == 0 && self.entries.iter().all(|entry| entry.from == entry.to)
     }
 
+    /// How many changes and events there are.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         self.steps.len() + size_of_val(&self.entries[..])
@@ -107,9 +113,20 @@ impl ChangeLog {
 }
 
 impl Feeds {
-    /// As [`Feeds::advance`], for the entries of a change log.
-    pub fn advance_by(&mut self, tables: &Tables, log: &ChangeLog) -> FeedChanges {
-        self.follow(tables, log.read(..))
+    /// As [`Feeds::advance`], for the entries of consecutive change logs.
+    pub fn advance_by<'a>(
+        &mut self,
+        tables: &Tables,
+        logs: impl IntoIterator<Item = &'a ChangeLog>,
+    ) -> FeedChanges {
+        self.follow(tables, logs.into_iter().flat_map(|log| log.read(..)))
+    }
+}
+
+impl Past {
+    /// What happened in consecutive change logs.
+    pub fn of_logs(logs: &[Arc<ChangeLog>]) -> Self {
+        Self::of(logs.iter().flat_map(|log| log.read(..)))
     }
 }
 

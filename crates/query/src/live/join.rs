@@ -30,6 +30,7 @@ use super::finder::Finder;
 use super::open::OpenFeeds;
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
+use super::sorted::sort_from;
 use super::step::Step;
 use super::{FeedId, LiveQuery};
 use crate::Budget;
@@ -376,8 +377,7 @@ impl<'a> Pass<'a> {
         members.retain(|&feed| rows.iter().any(|&row| self.open.test(feed, PARTNER, row)));
 
         members.extend_from_slice(&self.feeds[partners.feeds.clone()]);
-        members.sort_unstable();
-        members.dedup();
+        sort_from(members, 0);
         if let Some(far) = self.exceptable(OUTPUT, row) {
             members.retain(|&feed| !is_excepted(self.open, feed, OUTPUT, far));
         }

@@ -6,6 +6,7 @@ use super::LiveQuery;
 use super::anchor::Anchors;
 use super::audit::{check, seal_of};
 use super::query::PARTNER;
+use super::usage::Usage;
 use super::watchers::{Lease, Watchers};
 use super::work_budget::WorkBudget;
 use crate::limits::{
@@ -57,6 +58,9 @@ enum Shortcut {
     None,
 }
 
+/// The places of two columns, and a row's [coordinates](coordinate) there.
+pub(super) type Point = ([u16; 2], [u128; 2]);
+
 #[derive(Default)]
 pub(super) struct OpenFeeds {
     /// By id.
@@ -64,6 +68,7 @@ pub(super) struct OpenFeeds {
     free: Vec<FeedId>,
     pub(super) watchers: Watchers,
     pub(super) work_budget: WorkBudget,
+    pub(super) usage: Usage,
     /// Those that have been given up on, and have yet to be silenced.
     pub(super) unsilenced: Vec<FeedId>,
 }
@@ -163,6 +168,7 @@ impl OpenFeeds {
         self.free.pop().unwrap_or_else(|| {
             self.feeds.push(None);
             self.work_budget.add_id();
+            self.usage.add_id();
             FeedId(self.feeds.len() as u32 - 1)
         })
     }
@@ -212,6 +218,7 @@ impl OpenFeeds {
         let feed = slot.take_if(|feed| feed.holders == 0)?;
         check(feed.followers.is_empty(), "followers");
         self.work_budget.forget(id);
+        self.usage.forget(id);
         self.free.push(id);
         Some(feed)
     }
@@ -219,6 +226,18 @@ impl OpenFeeds {
     /// Whether a row passes one side of a feed's filter.
     #[inline]
     pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
+        self.test_at(id, side, row, &mut None)
+    }
+
+    /// The same for one of many feeds. The row's `point` is read for the first box, and kept for the rest.
+    #[inline(always)]
+    pub(super) fn test_at(
+        &mut self,
+        id: FeedId,
+        side: usize,
+        row: RowRef<'_>,
+        point: &mut Option<Point>,
+    ) -> bool {
         let feed = self.feeds[id.place()].as_ref().expect("the feed is open");
         if feed.is_given_up {
             return false;
@@ -227,9 +246,13 @@ impl OpenFeeds {
             Shortcut::Always => true,
             Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
             Shortcut::Within { places, ranges } => {
-                places.into_iter().zip(ranges).all(|(place, [least, most])| {
-                    matches!(row.datum(place), Datum::Number(it) if (least.into()..=most.into()).contains(&it))
-                })
+                let known = point.filter(|(known, _)| *known == places);
+                let (_, [x, y]) = *point.insert(
+                    known.unwrap_or_else(|| (places, places.map(|it| coordinate(row, it)))),
+                );
+                let within =
+                    |at, [least, most]: [u64; 2]| (least.into()..=most.into()).contains(&at);
+                within(x, ranges[0]) && within(y, ranges[1])
             }
             Shortcut::None => {
                 let filter = &feed.query.side(side).filter;
@@ -266,6 +289,14 @@ impl OpenFeeds {
     #[inline]
     pub(super) fn is_interrupted(&self) -> bool {
         !self.unsilenced.is_empty()
+    }
+}
+
+/// What is not a number lies outside every box.
+fn coordinate(row: RowRef<'_>, place: u16) -> u128 {
+    match row.datum(place) {
+        Datum::Number(number) => number,
+        _ => u128::MAX,
     }
 }
 

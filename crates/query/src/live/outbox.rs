@@ -6,6 +6,7 @@ use reprise_types::Table;
 use reprise_types::protocol::delta::{self, Operation};
 
 use super::FeedId;
+use super::sorted::select;
 use super::step::Step;
 use crate::limits::{
     MAX_BATCH_UPDATES, MAX_DOUBLED_DELIVERIES, MAX_KEPT_DELIVERIES, MAX_KEPT_OUTBOX_BYTES,
@@ -94,11 +95,10 @@ impl Outbox {
                 mask,
                 values: &values,
             };
-            self.send(
-                patch,
-                have.iter()
-                    .filter(|feed| is_same || had.binary_search(feed).is_ok()),
-            );
+            match is_same {
+                true => self.send(patch, have.iter()),
+                false => self.send(patch, select(have, had, true)),
+            }
             self.patch_values = values;
         }
     }
@@ -111,15 +111,9 @@ impl Outbox {
         had: &[FeedId],
         have: &[FeedId],
     ) {
-        self.send(
-            Operation::Remove(key),
-            had.iter().filter(|feed| have.binary_search(feed).is_err()),
-        );
+        self.send(Operation::Remove(key), select(had, have, false));
         if let Some(row) = row {
-            self.send(
-                Operation::Put(row),
-                have.iter().filter(|feed| had.binary_search(feed).is_err()),
-            );
+            self.send(Operation::Put(row), select(have, had, false));
         }
     }
 

@@ -107,6 +107,17 @@ impl Watchers {
         self.all.get(&connection).map(|(watcher, ..)| *watcher)
     }
 
+    /// In order.
+    pub(super) fn connections(&self) -> impl Iterator<Item = u64> {
+        self.all.keys().copied()
+    }
+
+    pub(super) fn session(&self, connection: u64) -> Option<SessionId> {
+        self.all
+            .get(&connection)
+            .map(|(.., it)| SessionId(it.session))
+    }
+
     pub(super) fn add(&mut self, watcher: Watcher, feed: &mut Feed) {
         self.arrivals += 1;
         let priority = Priority {

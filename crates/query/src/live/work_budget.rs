@@ -6,12 +6,14 @@
 
 use super::FeedId;
 use super::open::{Feed, OpenFeeds};
+use super::sorted::select;
 use super::watchers::Scope;
 use crate::limits::{
     BLAMED_DIVISOR, BLAMINGS_BEFORE_THE_HEAVY, BLAMINGS_OF_ADDRESSES, BLAMINGS_OF_PLAYERS,
-    BLAMINGS_OF_THE_NEWER, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, LASTING_LATE_SECONDS,
-    LEAST_GREEDY_UPDATES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND, MODEST_REACH,
-    MODEST_REACH_PER_CONNECTION, PASSING_REACH_PER_CONNECTION, PICKS_PER_BLAMING,
+    BLAMINGS_OF_THE_NEWER, COMPARISON_NS, IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES,
+    LASTING_LATE_SECONDS, LEAST_GREEDY_UPDATES, MAX_BATCH_UPDATES, MAX_UPDATES_WHEN_BEHIND,
+    MODEST_REACH, MODEST_REACH_PER_CONNECTION, PASSING_REACH_PER_CONNECTION, PICKS_PER_BLAMING,
+    UPDATE_NS,
 };
 
 #[derive(Default)]
@@ -148,8 +150,7 @@ impl WorkBudget {
     /// A feed that had a row and has it still has been charged for both, and gets one update. Both
     /// lists are sorted.
     pub(super) fn count_once(&mut self, had: &[FeedId], have: &[FeedId]) {
-        let is_same = had == have;
-        for &id in (had.iter()).filter(|id| is_same || have.binary_search(id).is_ok()) {
+        for &id in select(had, have, true) {
             let refunded = self.updates.take(id, 1);
             self.batch.updates = self.batch.updates.saturating_sub(refunded);
         }
@@ -167,6 +168,7 @@ impl OpenFeeds {
         if self.get(id).is_given_up {
             return;
         }
+        self.usage.add_matching(id, work * COMPARISON_NS);
         let work_budget = &mut self.work_budget;
         work_budget.idle.add(id, work);
         let changes = work_budget.window_changes.max(IDLE_WINDOW_CHANGES);
@@ -183,6 +185,7 @@ impl OpenFeeds {
         if self.get(id).is_given_up {
             return;
         }
+        self.usage.add_matching(id, updates * UPDATE_NS);
         let work_budget = &mut self.work_budget;
         work_budget.updates.add(id, updates);
         work_budget.batch.updates += updates;

@@ -129,7 +129,7 @@ fn a_change_log_and_a_mirror_of_the_watched_tables_give_the_same_operations() {
             history.record_all(&log);
 
             let expected = feeds.advance(story.tables(), &changes, as_events(&events));
-            let found = others.advance_by(mirror.tables(), &log);
+            let found = others.advance_by(mirror.tables(), [&log]);
             assert!(found.iter().eq(expected.iter()));
         }
 

@@ -30,6 +30,12 @@ pub(super) struct Early {
     holds: Vec<(FeedId, usize, usize)>,
 }
 
+impl Slices {
+    pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.opening.iter().map(|(_, watch, ..)| watch.ticket)
+    }
+}
+
 impl Early {
     /// A feed that is given up on has to be opened again with the view, so that loading can say what is
     /// wrong with it. If that is too much for one step, this is the place of the query to leave out.

@@ -6,8 +6,8 @@ use reprise_types::Error;
 
 use super::excepted::is_excepted;
 use super::{Partners, Pass, departed_from};
-use crate::live::FeedId;
 use crate::live::query::{OUTPUT, PARTNER};
+use crate::live::sorted::sort_from;
 use crate::plan::{Datum, RowRef};
 
 impl<'a> Pass<'a> {
@@ -64,18 +64,16 @@ impl<'a> Pass<'a> {
             if self.open.is_interrupted() {
                 break;
             }
+            let mut point = None;
             self.join.matchers[PARTNER].candidates(row, |feed| {
                 if !far.is_some_and(|it| is_excepted(self.open, feed, OUTPUT, it))
-                    && self.open.test(feed, PARTNER, row)
+                    && self.open.test_at(feed, PARTNER, row, &mut point)
                 {
                     self.feeds.push(feed);
                 }
             });
         }
-        self.feeds[first..].sort_unstable();
-        let mut previous = None;
-        let is_repeat = |feed: &mut FeedId| previous.replace(*feed) == Some(*feed);
-        self.feeds.extract_if(first.., is_repeat).for_each(drop);
+        sort_from(&mut self.feeds, first);
         Partners {
             rows: start..self.rows.len(),
             feeds: first..self.feeds.len(),

@@ -1,0 +1,70 @@
+//! Sorted lists of feeds. In a crowd each change has lists of hundreds, so all of this takes linear time.
+
+use smallvec::{SmallVec, smallvec};
+
+use super::FeedId;
+
+/// A list that is shorter than this, or sparser than one id in this many, is sorted by comparison.
+const LEAST_DENSE: usize = 48;
+const MOST_SPARSE: usize = 512;
+
+/// Sorts the end of a list, from the place `start`, and drops its repeats.
+pub(super) fn sort_from(feeds: &mut Vec<FeedId>, start: usize) {
+    let part = &mut feeds[start..];
+    if part.is_sorted_by(|left, right| left < right) {
+        return;
+    }
+    let highest = part.iter().map(|it| it.0).max().unwrap_or(0) as usize;
+    if part.len() < LEAST_DENSE || highest > part.len() * MOST_SPARSE {
+        part.sort_unstable();
+        let mut previous = None;
+        let is_repeat = |feed: &mut FeedId| previous.replace(*feed) == Some(*feed);
+        return feeds.extract_if(start.., is_repeat).for_each(drop);
+    }
+
+    let mut bits: SmallVec<[u64; 256]> = smallvec![0; highest / 64 + 1];
+    let (bits, mut end) = (&mut bits[..], 0);
+    part.iter()
+        .for_each(|it| bits[it.place() / 64] |= 1 << (it.0 % 64));
+    for (first, mut word) in (0..).step_by(64).zip(bits.iter().copied()) {
+        while word != 0 {
+            part[end] = FeedId(first + word.trailing_zeros());
+            (end, word) = (end + 1, word & (word - 1));
+        }
+    }
+    feeds.truncate(start + end);
+}
+
+/// Those of `feeds` that are among `others` or, unless `is_shared`, those that are not. Both are sorted.
+pub(super) fn select<'a>(
+    feeds: &'a [FeedId],
+    mut others: &'a [FeedId],
+    is_shared: bool,
+) -> impl Iterator<Item = &'a FeedId> {
+    feeds.iter().filter(move |&feed| {
+        while let [other, rest @ ..] = others
+            && other < feed
+        {
+            others = rest;
+        }
+        (others.first() == Some(feed)) == is_shared
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn short_long_dense_and_sparse_lists_are_all_sorted_alike() {
+        for (count, spread) in [(0, 1), (9, 7), (900, 701), (900, 10_000_019)] {
+            let drawn = (0..count).map(|it: u32| FeedId(it.wrapping_mul(2_654_435_761) % spread));
+            let mut feeds = Vec::from_iter([FeedId(5)].into_iter().chain(drawn.clone()));
+            sort_from(&mut feeds, 1);
+            assert_eq!(feeds[0], FeedId(5));
+            assert_eq!(feeds[1..], Vec::from_iter(BTreeSet::from_iter(drawn)));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What each watcher costs, so that the costliest can be sent fewer updates when there is too much to do.
+//!
+//! Costs are counted in nominal nanoseconds and not timed, so the simulator reaches the same verdicts.
+
+use rustc_hash::FxHashMap;
+
+use super::{FeedChanges, FeedId, Feeds, LiveQuery, Watcher};
+use crate::limits::{COPY_NS, SENT_BYTES_PER_NS};
+use reprise_types::SessionId;
+
+/// The work that feeds have caused since it was last cleared.
+#[derive(Default)]
+pub(super) struct Usage {
+    /// By feed. Its watchers share this.
+    matching: Vec<usize>,
+    /// By feed. Each of its watchers causes this.
+    sending: Vec<usize>,
+    total: Cost,
+}
+
+/// Work in nominal nanoseconds, by where it is done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    /// Finding the feeds that changes concern.
+    pub matching: usize,
+    /// Copying the updates to each watcher, and writing them.
+    pub sending: usize,
+    /// The changes that caused it.
+    pub changes: usize,
+}
+
+/// All that is needed to open a connection's feeds somewhere else.
+pub struct Holdings {
+    /// Whose they are.
+    pub watcher: Watcher,
+    /// See [`Feeds::note_session`].
+    pub session: SessionId,
+    /// One for each hold, in the order of their ids.
+    pub feeds: Vec<FeedId>,
+    /// The query of each.
+    pub queries: Vec<LiveQuery>,
+}
+
+impl Usage {
+    pub(super) fn add_id(&mut self) {
+        self.matching.push(0);
+        self.sending.push(0);
+    }
+
+    pub(super) fn forget(&mut self, id: FeedId) {
+        (self.matching[id.place()], self.sending[id.place()]) = (0, 0);
+    }
+
+    #[inline]
+    pub(super) fn add_matching(&mut self, id: FeedId, nanos: usize) {
+        self.matching[id.place()] += nanos;
+        self.total.matching += nanos;
+    }
+}
+
+impl Feeds {
+    /// What all feeds have cost since [`clear_costs`](Self::clear_costs).
+    pub fn cost(&self) -> Cost {
+        self.open.usage.total
+    }
+
+    /// Each connection's part of that, in the order of the connections. One that has cost nothing is left out.
+    pub fn costs_by_connection(&self) -> Vec<(usize, u64)> {
+        let (usage, mut costs) = (&self.open.usage, FxHashMap::<u64, usize>::default());
+        for (place, feed) in self.open.feeds.iter().enumerate() {
+            let (matching, sending) = (usage.matching[place], usage.sending[place]);
+            let Some(feed) = feed.as_ref().filter(|_| matching + sending > 0) else {
+                continue;
+            };
+            let followers = || feed.followers.iter().map(|&it| &self.open.get(it).watchers);
+            let payers = feed.watchers.len() + followers().map(|it| it.len()).sum::<usize>();
+            let share = matching.div_ceil(payers.max(1));
+            for (&connection, &holds) in &feed.watchers {
+                *costs.entry(connection).or_default() += share + sending * holds as usize;
+            }
+            for &connection in followers().flat_map(|it| it.keys()) {
+                *costs.entry(connection).or_default() += share;
+            }
+        }
+        let connections = self.open.watchers.connections();
+        connections
+            .filter_map(|it| Some((*costs.get(&it)?, it)))
+            .collect()
+    }
+
+    /// Starts counting afresh.
+    pub fn clear_costs(&mut self) {
+        let usage = &mut self.open.usage;
+        let total = std::mem::take(&mut usage.total);
+        if total.matching + total.sending > 0 {
+            usage.matching.fill(0);
+            usage.sending.fill(0);
+        }
+    }
+
+    /// What these connections hold, in the same order. One is left out if it holds nothing, or a feed
+    /// that gets no more changes.
+    pub fn holdings(&self, connections: &[u64]) -> Vec<Holdings> {
+        let mut held: FxHashMap<_, _> = connections.iter().map(|&it| (it, Vec::new())).collect();
+        for (id, feed) in (0..).map(FeedId).zip(&self.open.feeds) {
+            for (connection, &holds) in feed.iter().flat_map(|it| &it.watchers) {
+                if let Some(feeds) = held.get_mut(connection) {
+                    feeds.extend(std::iter::repeat_n(id, holds as usize));
+                }
+            }
+        }
+        let query = |&id: &FeedId| {
+            let feed = self.open.get(id);
+            (!feed.is_given_up && !feed.has_ended).then(|| feed.query.clone())
+        };
+        let holdings = |connection: &u64| {
+            let feeds = held.remove(connection)?;
+            Some(Holdings {
+                watcher: self.watcher(*connection)?,
+                session: self.open.watchers.session(*connection)?,
+                queries: feeds.iter().map(query).collect::<Option<_>>()?,
+                feeds,
+            })
+        };
+        connections.iter().filter_map(holdings).collect()
+    }
+
+    /// Ends a batch of so many changes.
+    pub(super) fn count_sending(&mut self, sent: &FeedChanges, changes: usize) {
+        let usage = &mut self.open.usage;
+        usage.total.changes += changes;
+        for (id, range) in &sent.feeds {
+            let nanos = COPY_NS + range.len() / SENT_BYTES_PER_NS;
+            let feed = self.open.feeds[id.place()].as_ref();
+            usage.sending[id.place()] += nanos;
+            usage.total.sending += nanos * feed.map_or(0, |it| it.holders - it.followers.len());
+        }
+    }
+}
