@@ -221,6 +221,8 @@ impl Player {
                 }
                 ServerMessage::Update { .. }
                 | ServerMessage::Spoilt(_)
+                | ServerMessage::TakesHashes
+                | ServerMessage::Kept(_)
                 | ServerMessage::Pong
                 | ServerMessage::Nodes(_) => {}
                 ServerMessage::Upgraded(upgraded) => self.upgrade(link, &upgraded)?,

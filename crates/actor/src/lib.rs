@@ -77,5 +77,7 @@ pub use to_gateway::{
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };
-pub use to_views::{FromExecutor, Missed, Published, Ran, ToViews, Unloaded, ViewEvent, Watch};
+pub use to_views::{
+    FirstRows, FromExecutor, Missed, Published, Ran, ToViews, Unloaded, ViewEvent, Watch,
+};
 pub use waiting_writes::WaitingWrites;

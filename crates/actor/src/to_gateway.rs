@@ -158,6 +158,9 @@ pub struct Watching {
     pub catalog_version: CatalogVersion,
     pub lane: LaneId,
     pub resumed: bool,
+    /// If it is not resumed, see [`FirstRows::kept`](crate::FirstRows::kept).
+    pub kept: Vec<usize>,
+    pub has_every_event: bool,
     pub feeds: Vec<(FeedId, Bytes)>,
 }
 

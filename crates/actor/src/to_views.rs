@@ -10,6 +10,7 @@ use std::sync::Arc;
 use reprise_limits::Principal;
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
 use reprise_store::Tables;
+use reprise_types::protocol::HeldRows;
 use reprise_types::{Bytes, Error, Moment, Position, SessionId};
 use reprise_world::Notice;
 
@@ -84,7 +85,7 @@ pub enum ToViews {
     Loaded {
         ticket: Ticket,
         catalog_version: CatalogVersion,
-        rows: Result<Vec<Bytes>, Unloaded>,
+        rows: Result<FirstRows, Unloaded>,
     },
     /// A job has worked out what some views had missed.
     Resumed {
@@ -113,7 +114,16 @@ pub struct Watch {
     pub recipient: Recipient,
     pub queries: Arc<[LiveQuery]>,
     pub resume_from: Option<Position>,
+    pub held: Option<HeldRows>,
     pub purpose: Purpose,
+}
+
+/// What loading a view's queries found.
+pub struct FirstRows {
+    /// For each query, as operations.
+    pub rows: Vec<Bytes>,
+    /// The places, in order, of those whose rows are left out, since the client's hash shows that it has them.
+    pub kept: Vec<usize>,
 }
 
 /// Why a view's rows were not loaded.

@@ -10,7 +10,7 @@ use reprise_limits::Principal;
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
-use reprise_types::protocol::{ClientMessage, ServerMessage};
+use reprise_types::protocol::{ClientMessage, HASHING_MINOR, ServerMessage};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
 };
@@ -43,6 +43,8 @@ pub(super) struct Connection {
     pub unread: Unread,
     /// Set if the client gave no minor version.
     pub unversioned: Option<Unversioned>,
+    /// Whether the client can vouch for its rows by their hashes.
+    pub knows_hashes: bool,
 }
 
 /// What became of a client's message.
@@ -133,6 +135,7 @@ impl Gateway {
             progress: Progress::default(),
             unread: Unread::new(),
             unversioned: Unversioned::of(minor),
+            knows_hashes: minor >= HASHING_MINOR,
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
@@ -202,7 +205,12 @@ impl Gateway {
             (ClientMessage::Adopted { position }, true) => {
                 self.connections[slot].player().informed = Informed::at(position);
             }
-            (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
+            (ClientMessage::Subscribe(subscribe), true) => {
+                self.on_subscribe(slot, subscribe, None)?
+            }
+            (ClientMessage::Resubscribe(subscribe, held), true) => {
+                self.on_subscribe(slot, subscribe, Some(held))?
+            }
             (
                 ClientMessage::Query {
                     request,

@@ -227,6 +227,9 @@ impl Gateway {
                 .clone(),
             nodes: self.directory.urls(world, &self.process.config),
         }));
+        if connection.knows_hashes {
+            connection.outbox.say(&ServerMessage::TakesHashes);
+        }
         connection.outbox.say_at(position, &welcome);
         let principal = Principal::new(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {

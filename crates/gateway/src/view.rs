@@ -10,7 +10,7 @@ use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::protocol::{ResultShape, ServerMessage, Subscribe, Swap};
+use reprise_types::protocol::{HeldRows, Kept, ResultShape, ServerMessage, Subscribe, Swap};
 use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId, WorldId, wire};
 
 use super::Gateway;
@@ -23,7 +23,7 @@ use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CH
 pub(super) struct View {
     queries: BTreeMap<QueryId, (FeedId, Planned)>,
     /// The first is with the view actor. The others wait, since each depends on the one before.
-    changes: VecDeque<Subscribe>,
+    changes: VecDeque<(Subscribe, Option<HeldRows>)>,
     /// The size of their text.
     waiting_bytes: usize,
     /// The rows of the first, once it is with the view actor.
@@ -177,9 +177,10 @@ impl View {
     }
 }
 
-fn bytes_of(change: &Subscribe) -> usize {
+fn bytes_of(change: &Subscribe, held: Option<&HeldRows>) -> usize {
+    let hashes = held.map_or(0, |it| size_of_val(&it.hashes[..]));
     let texts = change.add.iter().map(|(_, sql)| sql.len());
-    size_of_val(&change.add[..]) + size_of_val(&change.remove[..]) + texts.sum::<usize>()
+    size_of_val(&change.add[..]) + size_of_val(&change.remove[..]) + texts.sum::<usize>() + hashes
 }
 
 impl Draft {
@@ -205,7 +206,18 @@ impl Draft {
 }
 
 impl Gateway {
-    pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
+    pub(super) fn on_subscribe(
+        &mut self,
+        slot: usize,
+        change: Subscribe,
+        held: Option<HeldRows>,
+    ) -> Result<(), Error> {
+        if held
+            .as_ref()
+            .is_some_and(|it| it.hashes.len() != change.add.len())
+        {
+            return Err(ErrorCode::Malformed.because("give one hash for each added query"));
+        }
         let View {
             changes,
             unnoted,
@@ -219,8 +231,8 @@ impl Gateway {
             let message = "too many changes of view are waiting; wait for each to be answered";
             return Err(ErrorCode::Overloaded.because(message));
         }
-        *waiting_bytes += bytes_of(&change);
-        changes.push_back(change);
+        *waiting_bytes += bytes_of(&change, held.as_ref());
+        changes.push_back((change, held));
         let is_first = changes.len() == 1;
         if self.connections[slot].outgrows_room() {
             return Err(ErrorCode::Overloaded.because("too many large changes of view are waiting"));
@@ -235,7 +247,7 @@ impl Gateway {
         let ticket = self.connections[slot].ticket;
         self.planning.forget(ticket);
         let player = self.connections[slot].player();
-        let Some(change) = player.view.changes.front() else {
+        let Some((change, _)) = player.view.changes.front() else {
             return;
         };
         let world = player.world;
@@ -252,7 +264,8 @@ impl Gateway {
         let ticket = self.connections[slot].ticket;
         let player = self.connections[slot].player();
         let (world, viewer, view) = (player.world, player.identity, &mut player.view);
-        let (Some(mut draft), Some(change)) = (view.draft.take(), view.changes.front()) else {
+        let (Some(mut draft), Some((change, held))) = (view.draft.take(), view.changes.front())
+        else {
             return;
         };
         let route = self.routes.get(world);
@@ -270,6 +283,7 @@ impl Gateway {
                     recipient: view.awaited.insert(awaited).recipient(),
                     queries: draft.queries.into(),
                     resume_from: change.resume_from,
+                    held: held.clone(),
                     purpose: view.purpose(change),
                 };
                 self.tell_view_actor(world, ToViews::Watch(watch));
@@ -286,7 +300,7 @@ impl Gateway {
     pub(super) fn on_spoilt(&mut self, world: WorldId, ticket: Ticket, place: usize, error: Error) {
         if let Some(slot) = self.slot_of(ticket)
             && let is_unversioned = self.connections[slot].unversioned.is_some()
-            && let Some(change) = self.connections[slot].player().view.changes.front()
+            && let Some((change, _)) = self.connections[slot].player().view.changes.front()
         {
             if !is_unversioned {
                 let query = change.add[place].0;
@@ -319,10 +333,20 @@ impl Gateway {
         };
         let player = self.connections[slot].player();
         let view = &mut player.view;
-        let change = (view.changes.pop_front()).expect("the view actor answers each change once");
-        view.waiting_bytes -= bytes_of(&change);
+        let (change, held) =
+            (view.changes.pop_front()).expect("the view actor answers each change once");
+        view.waiting_bytes -= bytes_of(&change, held.as_ref());
         let awaited = view.awaited.take();
         let request = change.request;
+        if let (Some(_), Ok(watching @ Watching { resumed: false, .. })) = (held, &result) {
+            let kept = Kept {
+                queries: watching.kept.iter().map(|&it| change.add[it].0).collect(),
+                has_every_event: watching.has_every_event,
+            };
+            self.connections[slot]
+                .outbox
+                .say(&ServerMessage::Kept(kept));
+        }
 
         match result.map(|watching| self.swap(world, ticket, change, watching)) {
             Ok(swap) => {
@@ -357,8 +381,18 @@ impl Gateway {
             catalog_version,
             lane,
             resumed,
-            feeds,
+            mut feeds,
+            kept,
+            ..
         } = watching;
+        // A query that is kept in place of itself has had its changes all along.
+        let replaced = BTreeSet::from_iter(change.remove.iter().filter(|_| !kept.is_empty()));
+        for &place in kept
+            .iter()
+            .filter(|&&it| replaced.contains(&change.add[it].0))
+        {
+            feeds[place].1.clear();
+        }
         let slot = ticket.slot() as u32;
         let view = &mut self.connections[ticket.slot()].player().view;
         let watchers = &mut self.routes.get(world).lanes.get(lane).watchers;

@@ -351,6 +351,7 @@ impl Rig {
             recipient: AWAITED.recipient(),
             queries: queries.iter().map(plan).collect(),
             resume_from,
+            held: None,
             purpose: Purpose::FirstView,
         })));
     }

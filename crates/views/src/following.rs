@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Advance, CatalogVersion, Done, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter,
-    Reader, ReplicatorEvent, Switch, ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
+    Advance, CatalogVersion, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter, Reader,
+    ReplicatorEvent, Switch, ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
 };
 use reprise_query::{Catalog, ChangeLog, LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
@@ -110,7 +110,8 @@ impl Following {
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
-        self.watches.age(world_bytes, self.position, now);
+        self.watches
+            .age(world_bytes, self.rows.wanted(), self.position, now);
         self.catalog.audit();
         let has_more = self.feed_audit.begin(self.watches.feeds());
         effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
@@ -160,7 +161,12 @@ impl Following {
         self.lanes
             .on_changes(&logs, ran.waiting_since, &mut self.watches, now);
         logs.iter().for_each(|log| self.watches.remember(log));
-        (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
+        (self.watches).age(
+            ran.world_bytes,
+            self.rows.wanted(),
+            ran.position,
+            ran.waiting_since,
+        );
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
         if self.rows.is_due_to_restart(&ran, feeds.len(), tuning) {

@@ -12,13 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, GatewayId, LaneId, Missed, Permit, ReadLimiter, Reader, Tallied, Ticket,
-    ToGateway, ToViews, Unloaded, Watch, Watching, is_too_costly,
+    Done, Effect, FirstRows, GatewayId, LaneId, Missed, Permit, ReadLimiter, Reader, Tallied,
+    Ticket, ToGateway, ToViews, Unloaded, Watch, Watching, is_too_costly,
 };
-use reprise_query::{ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher};
+use reprise_query::{
+    Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
+};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId};
+use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId, TableId};
 
 use self::loading::{Loading, join, load};
 use self::slices::{Slices, watcher_of};
@@ -28,9 +30,10 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HOPELESS_TIMEOUTS,
-    IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
-    MAX_HISTORY_BYTES, ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HISTORY_DIVISOR,
+    HOPELESS_TIMEOUTS, IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS,
+    MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, ROWS_PER_RESUME,
+    UNWATCHED_HISTORY_BYTES,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -123,12 +126,21 @@ impl Watches {
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
-    pub(super) fn age(&mut self, world_bytes: usize, position: Position, now: Moment) {
+    pub(super) fn age(
+        &mut self,
+        world_bytes: usize,
+        watched: &BTreeSet<TableId>,
+        position: Position,
+        now: Moment,
+    ) {
         if (self.ageing.back()).is_none_or(|&(_, at)| now >= at + AGEING_INTERVAL) {
             let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
-            (self.history).age(LEAST_HISTORY_BYTES.max(world_bytes) / sharers, through);
+            let bytes = LEAST_HISTORY_BYTES.max(world_bytes / HISTORY_DIVISOR);
+            self.history.age(bytes / sharers, through);
+            self.history
+                .trim_rows(UNWATCHED_HISTORY_BYTES, |table| !watched.contains(&table));
             self.ageing.push_back((position, now));
             let bytes = self.history.bytes();
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
@@ -249,7 +261,7 @@ impl Watches {
         let (mut round, mut size) = (Vec::new(), 0);
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
-            let Some(past) = self.history.since(from) else {
+            let Some(past) = self.history.since_for(from, &watch.queries) else {
                 effects.push(self.load(watch, permit, reader));
                 continue;
             };
@@ -290,7 +302,8 @@ impl Watches {
             return self.load(watch, permit, reader);
         };
         reached("node: a view is resumed");
-        self.finish(ticket, feeds, Ok(missed), true, reader)
+        let watching = self.watching(feeds, missed, reader);
+        ticket.done(reader.world, Done::Watching(Ok(watching)))
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
@@ -309,20 +322,27 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Effect {
         let restoring = Restoring::of(&watch);
-        let (ticket, viewer, queries) = (watch.ticket, watch.viewer.identity(), watch.queries);
+        let loading = self.begin_loading(&watch, feeds, &permit, reader);
+        let (ticket, queries, held) = (watch.ticket, watch.queries, watch.held);
 
-        let inline = || load(&queries, reader.tables, reader.inline.clone(), &permit);
+        let inline = || {
+            load(
+                &queries,
+                held.as_ref(),
+                reader.tables,
+                reader.inline.clone(),
+                &permit,
+            )
+        };
         if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
             && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
         {
             let rows = rows.map_err(|it| restoring.refusal(it));
-            return self.finish(ticket, feeds, rows, false, reader);
+            return self.finish(ticket, loading, rows, reader);
         }
         let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
-        let starts_late = |it: &LiveQuery| it.is_on_events() && !planted("load-leaks-events");
-        let start_late = queries.iter().map(starts_late).collect();
         let job = reader.elsewhere(permit, move |tables, budget, permit| {
-            let rows = load(&queries, tables, budget, permit);
+            let rows = load(&queries, held.as_ref(), tables, budget, permit);
             place.tell_self(ToViews::Loaded {
                 ticket,
                 catalog_version,
@@ -335,34 +355,73 @@ impl Watches {
                 if let Effect::Run(job) = &mut job {
                     job.vital_to = Some(reader.world);
                 }
-                let backlog = Some(vec![Vec::new(); feeds.len()]);
-                self.loading.insert(
-                    ticket,
-                    Loading {
-                        viewer,
-                        feeds,
-                        start_late,
-                        backlog,
-                    },
-                );
+                self.loading.insert(ticket, loading);
                 job
             }
-            Err(error) => self.finish(ticket, feeds, Err(error.into()), false, reader),
+            Err(error) => self.finish(ticket, loading, Err(error.into()), reader),
         }
+    }
+
+    fn begin_loading(
+        &mut self,
+        watch: &Watch,
+        feeds: Vec<FeedId>,
+        permit: &Permit,
+        reader: &Reader<'_>,
+    ) -> Loading {
+        let missed = self.missed_events(watch, permit, reader);
+        let events_from = watch.resume_from.filter(|_| missed.is_some());
+        let starts_late = |it: &LiveQuery| {
+            it.is_on_events() && events_from.is_none() && !planted("load-leaks-events")
+        };
+        let mut missed = missed.into_iter().flatten().map(Vec::from);
+        let backlog = |it: &LiveQuery| {
+            it.is_on_events()
+                .then(|| missed.next())
+                .flatten()
+                .unwrap_or_default()
+        };
+        Loading {
+            viewer: watch.viewer.identity(),
+            feeds,
+            start_late: watch.queries.iter().map(starts_late).collect(),
+            backlog: Some(watch.queries.iter().map(backlog).collect()),
+            events_from,
+        }
+    }
+
+    /// Rows can be read again and events cannot, so a view that is not resumed whole may still have those.
+    /// They are by query of events. Only a client that vouches for its rows can be told of this.
+    fn missed_events(
+        &mut self,
+        watch: &Watch,
+        permit: &Permit,
+        reader: &Reader<'_>,
+    ) -> Option<Vec<Bytes>> {
+        let from = watch
+            .resume_from
+            .filter(|_| watch.held.is_some() && watch.resume_from > self.doubted)?;
+        let queries = Vec::from_iter(watch.queries.iter().filter(|it| it.is_on_events()).cloned());
+        let past = self
+            .history
+            .since_for(from, &queries)
+            .filter(|_| !is_slow_to_plan(&queries))?;
+        let rows = reader.inline.rows * RESUME_ROWS_FACTOR;
+        let budget = Budget {
+            rows: rows.min(LAP_ROWS),
+            ..reader.inline.clone()
+        };
+        permit.spend(budget, |left| past.resume(reader.tables, &queries, left))
     }
 
     pub(super) fn on_loaded(
         &mut self,
         ticket: Ticket,
-        rows: Result<Vec<Bytes>, Unloaded>,
+        rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let Loading { feeds, backlog, .. } = self.loading.remove(&ticket)?;
-        let operations = rows.and_then(|rows| {
-            let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY))?;
-            Ok(join(rows, backlog))
-        });
-        Some(self.finish(ticket, feeds, operations, false, reader))
+        let loading = self.loading.remove(&ticket)?;
+        Some(self.finish(ticket, loading, rows, reader))
     }
 
     fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
@@ -418,24 +477,43 @@ impl Watches {
     fn finish(
         &mut self,
         ticket: Ticket,
-        feeds: Vec<FeedId>,
-        operations: Result<Vec<Bytes>, Unloaded>,
-        resumed: bool,
+        loading: Loading,
+        rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
     ) -> Effect {
-        if operations.is_err() {
-            self.release(ticket, &feeds);
-        }
-        let done = match operations {
-            Ok(operations) => Done::Watching(Ok(Watching {
-                position: reader.position,
-                catalog_version: reader.catalog_version,
-                lane: self.lane,
-                resumed,
-                feeds: feeds.into_iter().zip(operations).collect(),
+        let backlog = loading
+            .backlog
+            .ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY));
+        let done = match rows.and_then(|rows| Ok((rows, backlog?))) {
+            Ok((FirstRows { rows, kept }, backlog)) => Done::Watching(Ok(Watching {
+                resumed: false,
+                kept,
+                has_every_event: loading.events_from > self.doubted,
+                ..self.watching(loading.feeds, join(rows, backlog), reader)
             })),
-            Err(refusal) => refused(refusal),
+            Err(refusal) => {
+                self.release(ticket, &loading.feeds);
+                refused(refusal)
+            }
         };
         ticket.done(reader.world, done)
+    }
+
+    /// The answer for a view that is resumed.
+    fn watching(
+        &self,
+        feeds: Vec<FeedId>,
+        operations: Vec<Bytes>,
+        reader: &Reader<'_>,
+    ) -> Watching {
+        Watching {
+            position: reader.position,
+            catalog_version: reader.catalog_version,
+            lane: self.lane,
+            resumed: true,
+            kept: Vec::new(),
+            has_every_event: true,
+            feeds: feeds.into_iter().zip(operations).collect(),
+        }
     }
 }

@@ -14,7 +14,7 @@ pub struct LinkId(pub u32);
 /// Something for the driver to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// Open a WebSocket to the world on this node, at `/v1/worlds/NAME/connect?minor=1`.
+    /// Open a WebSocket to the world on this node, at `/v1/worlds/NAME/connect?minor=2`.
     Open {
         /// What to call it.
         link: LinkId,

@@ -6,10 +6,11 @@
 
 import { malformed } from "./errors.js";
 import { RowSet } from "./rows.js";
-import { Reader } from "./wire/bytes.js";
+import { Reader, Writer } from "./wire/bytes.js";
 import type { ColumnSource } from "./wire/messages.js";
+import { hashRows } from "./wire/rows-hash.js";
 import { readFields, type Schema, type TableSchema } from "./wire/schema.js";
-import { type Fields, isSame, packKey, setField, unpack, unpackFields } from "./wire/values.js";
+import { type Fields, isSame, pack, packKey, setField, unpack, unpackFields } from "./wire/values.js";
 
 /** One live query's rows, by key. */
 interface Source {
@@ -111,6 +112,21 @@ export class Cache {
       while (operations.remaining > 0) this.#apply(source, operations);
     }
     this.#notes.forEach(settle);
+  }
+
+  /** The hash of one query's rows. A value that does not pack as it came only has them sent again. */
+  hash(query: number, seed: number): bigint {
+    const source = this.#sources.get(query);
+    const packed = [...(source?.rows.values() ?? [])].map((row) => {
+      const writer = new Writer();
+      try {
+        for (const { name, type } of source?.table.columns ?? []) pack(writer, type, row[name], name);
+      } catch {
+        // The game has written to a row that it was shown, so the hash should differ.
+      }
+      return writer.finish();
+    });
+    return hashRows(seed, packed);
   }
 
   /** Moves every query's rows to a new schema. */

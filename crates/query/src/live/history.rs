@@ -6,6 +6,7 @@ use reprise_store::Change;
 use reprise_types::{Position, TableId};
 use triomphe::Arc;
 
+use super::LiveQuery;
 use super::past::Past;
 use super::segment::{Segment, Time};
 use super::step::{Event, Step};
@@ -21,6 +22,8 @@ pub struct History {
     boundaries: VecDeque<Position>,
     /// Oldest first, and never empty.
     tables: BTreeMap<TableId, VecDeque<Arc<Segment>>>,
+    /// For each table, the position of the latest change that is no longer kept.
+    forgotten: BTreeMap<TableId, Position>,
 }
 
 impl History {
@@ -31,6 +34,7 @@ impl History {
             bytes: 0,
             boundaries: VecDeque::new(),
             tables: BTreeMap::new(),
+            forgotten: BTreeMap::new(),
         }
     }
 
@@ -94,27 +98,58 @@ impl History {
         self.shrink(bytes, through);
     }
 
-    /// Forgets its oldest changes until it holds no more than `bytes`, but none after `through`.
+    /// Forgets changes until it holds no more than `bytes`, but none after `through`. The table that holds
+    /// most gives way first, so a job that rewrites one does not cost the others their history.
     pub fn shrink(&mut self, bytes: usize, through: Position) {
         while let Some((position, table)) = self.oldest_segment()
-            && (self.bytes > bytes && position <= through || position <= self.boundaries[0])
+            && position <= self.boundaries[0]
         {
-            let segments = self.tables.get_mut(&table).expect("it was just found");
-            segments.pop_front();
-            if segments.is_empty() {
-                self.tables.remove(&table);
-            }
-            self.count_bytes();
-            let stale = self
-                .boundaries
-                .partition_point(|&boundary| boundary < position);
-            self.boundaries.drain(..stale);
+            self.forget_segment(table);
+        }
+        while self.bytes > bytes
+            && let Some(table) = self.largest_table(through)
+        {
+            self.forget_segment(table);
         }
     }
 
+    /// Forgets the oldest changes of some tables of rows, until each has no more than `bytes`. Events are
+    /// spared, since they cannot be read again.
+    pub fn trim_rows(&mut self, bytes: usize, is_chosen: impl Fn(TableId) -> bool) {
+        let is_over = |(&table, segments): (&TableId, &VecDeque<Arc<Segment>>)| {
+            (is_chosen(table) && !segments[0].has_events() && size_of_all(segments) > bytes)
+                .then_some(table)
+        };
+        while let Some(table) = self.tables.iter().find_map(is_over) {
+            self.forget_segment(table);
+        }
+    }
+
+    fn forget_segment(&mut self, table: TableId) {
+        let segments = self.tables.get_mut(&table).expect("it was just found");
+        let oldest = segments.pop_front().expect("no table is empty");
+        if segments.is_empty() {
+            self.tables.remove(&table);
+        }
+        self.forgotten.insert(table, oldest.last_position());
+        self.count_bytes();
+    }
+
     /// What has happened since `from`, in a form that another thread can read while this goes on.
-    /// There is no answer if `from` is not the start or end of a record that is still kept.
+    /// There is no answer if `from` is not the start or end of a record, or anything since is forgotten.
     pub fn since(&mut self, from: Position) -> Option<Past> {
+        let is_whole = self.forgotten.values().all(|&it| it <= from);
+        is_whole.then(|| self.remains_since(from))?
+    }
+
+    /// The same, for resuming only these queries. What has been forgotten of other tables does not matter.
+    pub fn since_for(&mut self, from: Position, queries: &[LiveQuery]) -> Option<Past> {
+        let mut tables = queries.iter().flat_map(LiveQuery::tables);
+        let is_whole = tables.all(|it| self.forgotten.get(&it).is_none_or(|&it| it <= from));
+        is_whole.then(|| self.remains_since(from))?
+    }
+
+    fn remains_since(&mut self, from: Position) -> Option<Past> {
         self.boundaries.binary_search(&from).ok()?;
         self.count_bytes();
 
@@ -156,6 +191,17 @@ impl History {
         self.bytes += segment.size();
     }
 
+    /// Among those that have a segment with nothing after `through`.
+    fn largest_table(&self, through: Position) -> Option<TableId> {
+        let tables = self
+            .tables
+            .iter()
+            .filter(|(_, it)| it[0].last_position() <= through);
+        tables
+            .max_by_key(|(_, it)| size_of_all(it))
+            .map(|(&table, _)| table)
+    }
+
     /// The segment whose loss costs the fewest positions, as its last position and its table.
     fn oldest_segment(&self) -> Option<(Position, TableId)> {
         self.tables
@@ -163,4 +209,8 @@ impl History {
             .map(|(&table, segments)| (segments[0].last_position(), table))
             .min()
     }
+}
+
+fn size_of_all(segments: &VecDeque<Arc<Segment>>) -> usize {
+    segments.iter().map(|it| it.size()).sum()
 }

@@ -151,7 +151,7 @@ impl Simulation {
             connection,
             world,
             address: super::address_of(player),
-            minor: reprise_types::protocol::MINOR,
+            minor: reprise_types::protocol::HASHING_MINOR,
         };
         self.deliver(node, Mail::Gateway(gateway, opened));
         self.pass_to_player(connection, PlayerEvent::Opened);

@@ -4,12 +4,14 @@
 //! The order of variants and fields is the protocol: add new variants last.
 
 pub mod delta;
+mod rows_hash;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::rows_hash::RowsHash;
 use crate::data::pack_bytes;
 use crate::input::{Claim, Invocation};
 use crate::limits::MAX_COLUMNS;
@@ -26,6 +28,9 @@ pub const VERSION: u32 = 1;
 /// What a client gives as `minor` in its URL, if it does all that the protocol asks under that number.
 /// A client that gives none is told to update at the first point where that matters.
 pub const MINOR: u32 = 1;
+
+/// What it gives if it also reads [`ServerMessage::TakesHashes`] and [`ServerMessage::Kept`].
+pub const HASHING_MINOR: u32 = 2;
 
 /// From a client. It says `Hello`, and nothing else but `Ping` until it is welcomed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +83,8 @@ pub enum ClientMessage {
         /// That of the `Upgraded`.
         position: Position,
     },
+    /// A `Subscribe` whose added queries the client holds rows for. Rows that are right are not sent again.
+    Resubscribe(Subscribe, HeldRows),
 }
 
 impl ClientMessage {
@@ -108,6 +115,24 @@ pub struct Subscribe {
     pub remove: Vec<QueryId>,
     /// The client already holds the added queries' rows as of this position.
     pub resume_from: Option<Position>,
+}
+
+/// What a client holds of the queries that it adds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldRows {
+    /// Of each hash.
+    pub seed: u32,
+    /// A [`RowsHash`] for each added query, in order.
+    pub hashes: Vec<u64>,
+}
+
+/// What a swap that is not resumed spares its client.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    /// The added queries that carry on from the rows which the client holds. The others start empty.
+    pub queries: Vec<QueryId>,
+    /// Whether the swap has every event since `resume_from`.
+    pub has_every_event: bool,
 }
 
 /// How recent a query's answer must be.
@@ -165,6 +190,10 @@ pub enum ServerMessage {
     /// The `Subscribed` that comes next is a refusal for what this query now finds, and the others
     /// may load without it. It is sent only to a client of [`MINOR`].
     Spoilt(QueryId),
+    /// This node takes `Resubscribe`. It comes just before the `Welcome` of a client of [`HASHING_MINOR`].
+    TakesHashes,
+    /// Comes just before the answer to a `Resubscribe`, unless that is resumed or refused.
+    Kept(Kept),
 }
 
 impl ServerMessage {

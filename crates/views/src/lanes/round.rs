@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    CatalogVersion, Effect, GatewayId, LaneChange, LaneId, ReadLimiter, Reader, Ticket, ToGateway,
-    Unloaded, Watch,
+    CatalogVersion, Effect, FirstRows, GatewayId, LaneChange, LaneId, ReadLimiter, Reader, Ticket,
+    ToGateway, Unloaded, Watch,
 };
 use reprise_query::{ChangeLog, FeedId, Holdings};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Moment, Position};
+use reprise_types::{Moment, Position};
 
 use crate::Place;
 use crate::limits::LANE_ROWS_FACTOR;
@@ -31,7 +31,7 @@ pub(super) struct Inbox {
 /// A step of a change of view.
 pub(crate) enum Request {
     Watch(Watch),
-    Loaded(Ticket, Result<Vec<Bytes>, Unloaded>),
+    Loaded(Ticket, Result<FirstRows, Unloaded>),
 }
 
 pub(super) struct Round {

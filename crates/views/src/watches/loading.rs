@@ -1,21 +1,26 @@
 //! A view's first rows, and the changes that are made while a job reads them.
 
-use reprise_actor::{Permit, Unloaded};
+use reprise_actor::{FirstRows, Permit, Unloaded};
 use reprise_query::{Budget, FeedChanges, FeedId, LiveQuery};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Identity};
+use reprise_types::probe::planted;
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::protocol::{HeldRows, RowsHash};
+use reprise_types::{Bytes, Identity, Position};
 
 use crate::limits::MAX_LOAD_BACKLOG_BYTES;
 use crate::refusals::load_each;
 
-/// Feeds whose first rows a job is reading.
+/// Feeds whose first rows are being read.
 pub(super) struct Loading {
     pub(super) viewer: Identity,
     pub(super) feeds: Vec<FeedId>,
     /// Which of them carry events that are not being resumed. Those start at the swap, however long the others take to load.
     pub(super) start_late: Vec<bool>,
-    /// Each feed's operations since the job's view was frozen. `None` if there were too many.
+    /// Each feed's operations that follow its rows. `None` if there were too many.
     pub(super) backlog: Option<Vec<Vec<u8>>>,
+    /// Set if those begin with every event since the position that the client asked to resume from.
+    pub(super) events_from: Option<Position>,
 }
 
 impl Loading {
@@ -43,12 +48,34 @@ impl Loading {
 
 pub(super) fn load(
     queries: &[LiveQuery],
+    held: Option<&HeldRows>,
     tables: &Tables,
     budget: Budget,
     permit: &Permit,
-) -> Result<Vec<Bytes>, Unloaded> {
-    let rows = permit.spend(budget, |left| load_each(queries, tables, left))?;
-    Ok(permit.keep(rows)?)
+) -> Result<FirstRows, Unloaded> {
+    let mut rows = permit.spend(budget, |left| load_each(queries, tables, left))?;
+    let mut kept = Vec::new();
+    if let Some(HeldRows { seed, hashes }) = held {
+        for (place, (rows, &hash)) in rows.iter_mut().zip(hashes).enumerate() {
+            if hash_of(rows, *seed) == hash || planted("trust-any-view-hash") {
+                *rows = Bytes::new();
+                kept.push(place);
+            }
+        }
+    }
+    let rows = permit.keep(rows)?;
+    Ok(FirstRows { rows, kept })
+}
+
+fn hash_of(puts: &[u8], seed: u32) -> u64 {
+    let mut hash = RowsHash::new(seed);
+    for operation in delta::operations(puts) {
+        let Ok(Operation::Put(row)) = operation else {
+            unreachable!("a query is loaded as whole rows");
+        };
+        hash.add(row);
+    }
+    hash.finish()
 }
 
 /// Puts each feed's operations after its rows.

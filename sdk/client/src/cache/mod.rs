@@ -13,6 +13,7 @@ mod result;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use reprise_types::protocol::RowsHash;
 use reprise_types::{Data, KeyPart, Malformed, QueryId, Schema, TableId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -109,6 +110,24 @@ impl Cache {
                 .into_iter()
                 .flat_map(LiveResult::packed),
         )
+    }
+
+    /// The hash of each of these queries' rows.
+    pub(crate) fn hashes(&self, queries: &[QueryId], seed: u32) -> Vec<u64> {
+        let (mut hashes, empty) = (FxHashMap::default(), RowsHash::new(seed));
+        let entries = self.tables.iter().flat_map(|table| table.rows.values());
+        for (query, row) in entries.flat_map(|entry| &entry.copies) {
+            hashes.entry(query).or_insert(empty).add(row);
+        }
+        for (query, result) in &self.results {
+            result
+                .packed()
+                .for_each(|row| hashes.entry(query).or_insert(empty).add(row));
+        }
+        queries
+            .iter()
+            .map(|it| hashes.get(it).unwrap_or(&empty).finish())
+            .collect()
     }
 
     /// What the latest update did: each row's net change once, and every event in order.

@@ -181,6 +181,8 @@ impl Core {
             }
             ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
             ServerMessage::Spoilt(query) => self.view.spoilt.named = Some(query),
+            ServerMessage::TakesHashes => self.view.vouching.is_offered = true,
+            ServerMessage::Kept(kept) => self.view.vouching.kept = kept,
             ServerMessage::Pong => self.watch.ponged(self.is_catching_up(), now),
             ServerMessage::Closing(error) => self.turned_away(error, now),
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
@@ -334,6 +336,7 @@ impl Core {
         let link = self.link.take()?;
         self.calls.link_lost();
         self.view.link_lost();
+        self.view.vouching.link_lost();
         self.queries.link_lost();
         self.outbox.push(Output::Close { link: link.id });
         Some(link)

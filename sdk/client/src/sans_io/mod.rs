@@ -12,6 +12,7 @@ mod refusals;
 mod spoilt;
 mod verdicts;
 mod view;
+mod vouching;
 mod watch;
 
 use std::sync::Arc;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use reprise_types::protocol::{ClientMessage, Subscribe, Swap};
+use reprise_types::protocol::{ClientMessage, Kept, Subscribe, Swap};
 use reprise_types::upgrade::Source;
 use reprise_types::{
     Error, ErrorCode, Malformed, Moment, Position, QueryId, RequestId, Schema, probe,
@@ -16,6 +16,7 @@ use reprise_types::{
 use super::refresh::Refresh;
 use super::refusals::Refusals;
 use super::spoilt::Spoilt;
+use super::vouching::Vouching;
 use super::{Outbox, ViewChange, pause_after};
 use crate::limits::{MAX_QUEUED_REQUESTS, REFUSED_BEFORE_MOVING};
 use crate::{Cache, Event};
@@ -39,6 +40,7 @@ pub(super) struct View {
     pub(super) is_set_aside: bool,
     pub(super) refresh: Refresh,
     pub(super) spoilt: Spoilt,
+    pub(super) vouching: Vouching,
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +61,7 @@ impl View {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             refresh: Refresh::new(seed),
+            vouching: Vouching::new((seed >> 32) as u32),
             ..Self::default()
         }
     }
@@ -169,7 +172,12 @@ impl View {
             }
             _ => None,
         };
-        self.in_flight.clone().map(ClientMessage::Subscribe)
+        let asked = self.in_flight.clone()?;
+        let is_refresh = asked.request == RESTORATION && !asked.remove.is_empty();
+        Some(match is_refresh || asked.resume_from.is_some() {
+            true => self.vouching.vouch(asked, &self.cache),
+            false => ClientMessage::Subscribe(asked),
+        })
     }
 
     /// If the view keeps being refused, this asks for what the next change would make of it.
@@ -261,12 +269,15 @@ impl View {
         let asked = self.in_flight.take_if(|asked| asked.request == request);
         let asked = asked.ok_or(Malformed("a change of view was answered out of turn"))?;
 
+        let kept = std::mem::take(&mut self.vouching.kept);
         let named = self.spoilt.named.take();
         let culprit = named.filter(|it| self.queries.contains_key(it));
         let is_retry = request == RESTORATION && asked.remove.is_empty();
 
         match (result, &mut self.state) {
-            (Ok(swap), State::Restoring { .. }) => self.restore(asked, &swap, now, outbox)?,
+            (Ok(swap), State::Restoring { .. }) => {
+                self.restore(asked, &swap, &kept, now, outbox)?
+            }
             (Err(error), State::Restoring { .. }) if culprit.is_some() => {
                 self.spoilt.omitted.extend(culprit.zip(Some(error)));
             }
@@ -291,7 +302,7 @@ impl View {
             }
             (Ok(swap), _) if request == RESTORATION => {
                 self.refresh.loaded();
-                self.swap(&asked.remove, asked.add, &swap)?;
+                self.swap(&self.all_but(&kept), asked.add, &swap)?;
                 self.arrive(swap.position, false, outbox);
             }
             (Err(_), _) if request == RESTORATION => {}
@@ -309,6 +320,7 @@ impl View {
         &mut self,
         asked: Subscribe,
         swap: &Swap,
+        kept: &Kept,
         now: Moment,
         outbox: &mut Outbox,
     ) -> Result<(), Malformed> {
@@ -320,10 +332,11 @@ impl View {
         let omitted = std::mem::take(&mut self.spoilt.omitted);
         let dropped: Vec<_> = match is_resumed {
             true => omitted.keys().copied().collect(),
-            false => self.queries.keys().copied().collect(),
+            false => self.all_but(kept),
         };
         match is_resumed {
             true => probe::reached("client: view resumed"),
+            false if kept.has_every_event => probe::reached("client: view checked by its hashes"),
             false => probe::reached("client: view reloaded"),
         }
 
@@ -332,7 +345,7 @@ impl View {
 
         self.go_live();
         self.swap(&dropped, asked.add, swap)?;
-        self.arrive(swap.position, !is_resumed, outbox);
+        self.arrive(swap.position, !is_resumed && !kept.has_every_event, outbox);
         for (sql, error) in omitted {
             self.spoilt.wait(sql, error, now, outbox);
         }
@@ -340,6 +353,15 @@ impl View {
             self.finish_change(Ok(swap.position), outbox);
         }
         Ok(())
+    }
+
+    /// The queries whose rows are replaced.
+    fn all_but(&self, kept: &Kept) -> Vec<QueryId> {
+        self.queries
+            .keys()
+            .copied()
+            .filter(|it| !kept.queries.contains(it))
+            .collect()
     }
 
     /// Empties the view, which then has nothing to be restored.

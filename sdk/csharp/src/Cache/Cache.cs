@@ -89,6 +89,8 @@ namespace Reprise
             sources.Remove(query);
         }
 
+        public long Hash(int query, uint seed) => RowsHash.Of(seed, sources[query].Rows.Values);
+
         public void Apply(Slice delta)
         {
             for (var reader = new Reader(delta); !reader.IsAtEnd;)

@@ -169,6 +169,8 @@ namespace Reprise
                 case NodeMessage.Nodes: ToldOfNodes(reader.List(it => it.String())); break;
                 case NodeMessage.Upgraded: Upgraded(Upgrade.Read(reader)); break;
                 case NodeMessage.Spoilt: View.Spoilt.Named = reader.Int(); break;
+                case NodeMessage.TakesHashes: View.MayVouch = true; break;
+                case NodeMessage.Kept: View.Kept = Kept.Read(reader); break;
                 default: throw RepriseException.Malformed("a message is of an unknown kind");
             }
         }
@@ -310,6 +312,7 @@ namespace Reprise
             link?.Socket.Close();
             link = null;
             View.LinkLost();
+            View.MayVouch = false;
             Calls.LinkLost();
             Queries.LinkLost();
         }

@@ -36,6 +36,10 @@ namespace Reprise
         public Action<bool> Updated;
         public Action<RepriseException> Lost;
         public readonly Spoilt Spoilt = new Spoilt();
+        /// <summary>Whether the link's node takes hashes in place of sending rows again.</summary>
+        public bool MayVouch;
+        /// <summary>What that node has said of the swap that comes next.</summary>
+        public Kept Kept = new Kept();
 
         private readonly Cache cache;
         private readonly Dictionary<int, string> queries = new Dictionary<int, string>();
@@ -124,6 +128,7 @@ namespace Reprise
             IsLive = false;
             RefusedHereSince = null;
             Spoilt.Named = null;
+            Kept = new Kept();
             restoration = null;
             inFlight = null;
         }
@@ -139,7 +144,17 @@ namespace Reprise
             {
                 inFlight = NextAttempt(now);
             }
-            if (inFlight != null) socket.Send(Encode.Subscribe(inFlight));
+            if (inFlight != null) socket.Send(Encoded(inFlight));
+        }
+
+        /// <summary>Vouches for the rows that the cache has, unless the view nearly fills a frame without that.</summary>
+        private byte[] Encoded(Subscribe asked)
+        {
+            var plain = Encode.Subscribe(asked);
+            var hasRows = asked.Request == refreshRequest || asked.ResumeFrom.HasValue;
+            if (!hasRows || !MayVouch || plain.Length > Limits.MaxFrameBytes / 2) return plain;
+            var seed = BitConverter.ToUInt32(Guid.NewGuid().ToByteArray(), 0);
+            return Encode.Resubscribe(asked, seed, asked.Add.Select(it => cache.Hash(it.Key, seed)).ToList());
         }
 
         /// <summary>If the view keeps being refused, this asks for what the next change would make of it.</summary>
@@ -239,6 +254,8 @@ namespace Reprise
             var asked = inFlight;
             if (asked?.Request != request) throw RepriseException.Malformed("a view was changed out of turn");
             inFlight = null;
+            var kept = Kept;
+            Kept = new Kept();
             var named = Spoilt.Named;
             Spoilt.Named = null;
 
@@ -251,14 +268,14 @@ namespace Reprise
             {
                 if (result.Error != null) return;
                 Loaded();
-                Exchange(asked.Remove, asked, result.Value, false);
+                Exchange(asked.Remove.Except(kept.Queries).ToList(), asked, result.Value, false);
             }
             else if (IsLive)
             {
                 if (result.Error == null) Exchange(asked.Remove, asked, result.Value, false);
                 FinishChange(result.Error);
             }
-            else if (result.Error == null) Restore(asked, result.Value, now);
+            else if (result.Error == null) Restore(asked, result.Value, kept, now);
             else if (named != null && queries.ContainsKey(named.Value)) Spoilt.Omitted[named.Value] = result.Error;
             else if (result.Error.IsTransient || restoration.IsChanging) Refused(result.Error, now);
             else Abandon(result.Error);
@@ -287,7 +304,7 @@ namespace Reprise
             if (restoration.IsChanging) changes.Dequeue().Finish(error);
         }
 
-        private void Restore(Subscribe asked, Swap swap, double now)
+        private void Restore(Subscribe asked, Swap swap, Kept kept, double now)
         {
             var isResumed = swap.IsResumed && asked.ResumeFrom.HasValue;
             if (isResumed) refreshAt = refreshAt ?? now + refreshDelay;
@@ -295,7 +312,8 @@ namespace Reprise
             var isChanging = restoration.IsChanging;
             GoLive();
             var omitted = Spoilt.Omitted.ToDictionary(it => queries[it.Key], it => it.Value);
-            Exchange(isResumed ? Spoilt.Omitted.Keys.ToList() : queries.Keys.ToList(), asked, swap, !isResumed);
+            var dropped = isResumed ? Spoilt.Omitted.Keys : queries.Keys.Except(kept.Queries);
+            Exchange(dropped.ToList(), asked, swap, !isResumed && !kept.HasEveryEvent);
             Spoilt.Omitted.Clear();
             foreach (var query in omitted) Spoilt.Wait(query.Key, query.Value, now);
             if (isChanging) FinishChange(null);

@@ -33,11 +33,16 @@ namespace Reprise
 
         public static byte[] Withdraw(long sequence) => new Writer().Uint(2).Uint(sequence).ToArray();
 
-        public static byte[] Subscribe(Subscribe change) =>
-            new Writer().Uint(3).Uint(change.Request)
+        public static byte[] Subscribe(Subscribe change) => Change(3, change).ToArray();
+
+        public static byte[] Resubscribe(Subscribe change, uint seed, IReadOnlyCollection<long> hashes) =>
+            Change(9, change).Uint(seed).List(hashes, (writer, hash) => writer.Uint(hash)).ToArray();
+
+        private static Writer Change(int kind, Subscribe change) =>
+            new Writer().Uint(kind).Uint(change.Request)
                 .List(change.Add, (writer, query) => writer.Uint(query.Key).String(query.Value))
                 .List(change.Remove, (writer, query) => writer.Uint(query))
-                .Nullable(change.ResumeFrom, (writer, position) => writer.Uint(position)).ToArray();
+                .Nullable(change.ResumeFrom, (writer, position) => writer.Uint(position));
 
         public static byte[] Query(long request, string sql, Freshness freshness) =>
             new Writer().Uint(4).Uint(request).String(sql).Uint((long)freshness).ToArray();
@@ -52,7 +57,18 @@ namespace Reprise
         public long? ResumeFrom;
     }
 
-    internal enum NodeMessage { Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt }
+    internal enum NodeMessage { Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept }
+
+    /// <summary>What a swap that is not resumed spares the client.</summary>
+    internal sealed class Kept
+    {
+        /// <summary>The added queries that carry on from the rows that it holds.</summary>
+        public IReadOnlyList<int> Queries = new int[0];
+        public bool HasEveryEvent;
+
+        public static Kept Read(Reader reader) =>
+            new Kept { Queries = reader.List(it => it.Int()), HasEveryEvent = reader.Bool() };
+    }
 
     internal sealed class Welcome
     {

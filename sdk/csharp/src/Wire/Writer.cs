@@ -83,8 +83,9 @@ namespace Reprise
 
         internal Writer Uint(long value)
         {
-            for (; value >= 128; value >>= 7) U8((byte)(value & 127 | 128));
-            return U8((byte)value);
+            var rest = unchecked((ulong)value);
+            for (; rest >= 128; rest >>= 7) U8((byte)(rest & 127 | 128));
+            return U8((byte)rest);
         }
 
         internal Writer Raw(Slice slice)

@@ -211,6 +211,12 @@ export class Session {
       case "spoilt":
         this.view.spoilt.named = message.query;
         return;
+      case "takesHashes":
+        this.view.mayVouch = true;
+        return;
+      case "kept":
+        this.view.kept = message.kept;
+        return;
       case "rows":
         return this.queries.answered(message.request, message.result);
       case "pong":

@@ -15,7 +15,7 @@ import {
   REFUSED_BEFORE_MOVING_MS,
 } from "../limits.js";
 import { Signal } from "../signal.js";
-import { encode, type Subscribe, type Swap, type Upgrade } from "../wire/messages.js";
+import { encode, type Kept, type Subscribe, type Swap, type Upgrade } from "../wire/messages.js";
 import type { Schema } from "../wire/schema.js";
 import { isSame } from "../wire/values.js";
 import { checkSql } from "./queries.js";
@@ -49,6 +49,10 @@ export class View {
   refusedHereSince = Infinity;
   /** The cache has been emptied, and the queries are still to be restored. */
   isSetAside = false;
+  /** Whether the link's node takes hashes in place of sending rows again. */
+  mayVouch = false;
+  /** What that node has said of the swap that comes next. */
+  kept: Kept | undefined;
   readonly updated = new Signal<[Update]>();
   readonly lost = new Signal<[RepriseError]>();
   readonly spoilt = new Spoilt();
@@ -140,6 +144,8 @@ export class View {
 
   linkLost(): void {
     this.#notesOwed = 0;
+    this.mayVouch = false;
+    this.kept = undefined;
     this.spoilt.named = undefined;
     this.refusedHereSince = Infinity;
     this.#state = { name: "adrift" };
@@ -158,7 +164,24 @@ export class View {
       const mayResume = hasRows && isSame(state.schema, this.#cache.schema);
       this.#inFlight = this.#restoration(mayResume, now);
     }
-    if (this.#inFlight) yield encode.subscribe(this.#inFlight);
+    if (this.#inFlight) yield this.#encode(this.#inFlight);
+  }
+
+  /** Vouches for the rows that the cache has, unless the view nearly fills a frame without that. */
+  #encode(asked: Subscribe): Uint8Array {
+    const plain = encode.subscribe(asked);
+    const hasRows = asked.request === this.#refreshRequest || asked.resumeFrom !== undefined;
+    if (!hasRows || !this.mayVouch || plain.length > MAX_FRAME_BYTES / 2) return plain;
+    const seed = Math.floor(Math.random() * 2 ** 32);
+    const hashes = asked.add.map(([query]) => this.#cache.hash(query, seed));
+    return encode.subscribe(asked, { seed, hashes });
+  }
+
+  /** The queries whose rows are replaced by the swap that has come. */
+  #takeReplaced(): number[] {
+    const kept = new Set(this.kept?.queries);
+    this.kept = undefined;
+    return [...this.#queries.keys()].filter((query) => !kept.has(query));
   }
 
   /** If the view keeps being refused, this asks for what the next change would make of it. */
@@ -305,7 +328,7 @@ export class View {
   #finishRefresh(asked: Subscribe, result: Swap | RepriseError): void {
     if (result instanceof RepriseError) return;
     this.#loaded();
-    this.#swap(asked.remove, asked.add, result);
+    this.#swap(this.#takeReplaced(), asked.add, result);
     this.#arrive(result.position, false);
   }
 
@@ -314,10 +337,11 @@ export class View {
     if (isResumed) this.#refreshAt = Math.min(this.#refreshAt, now + this.#refreshDelay);
     else this.#loaded();
     this.#goLive();
-    this.#swap([...(isResumed ? this.spoilt.omitted : this.#queries).keys()], asked.add, swap);
+    const missedEvents = !isResumed && !this.kept?.hasEveryEvent;
+    this.#swap(isResumed ? [...this.spoilt.omitted.keys()] : this.#takeReplaced(), asked.add, swap);
     const omitted = this.spoilt.restored(now);
     if (this.#isChanging) this.#changeMade();
-    this.#arrive(swap.position, !isResumed);
+    this.#arrive(swap.position, missedEvents);
     for (const [sql, reason] of omitted) this.spoilt.lost.emit(sql, reason);
   }
 

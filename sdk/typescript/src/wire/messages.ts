@@ -17,6 +17,19 @@ export interface Subscribe {
   resumeFrom?: number | undefined;
 }
 
+/** What the client holds of the queries that it adds: a hash for each, in order. */
+export interface HeldRows {
+  seed: number;
+  hashes: bigint[];
+}
+
+/** What a swap that is not resumed spares the client. */
+export interface Kept {
+  /** The added queries that carry on from the rows that it holds. */
+  queries: number[];
+  hasEveryEvent: boolean;
+}
+
 /** Whether a query sees every acknowledged write, or whatever the node's own copy has. */
 export type Freshness = "latest" | "local";
 
@@ -38,11 +51,13 @@ export const encode = {
     return new Writer().uint(2).uint(sequence).finish();
   },
 
-  subscribe({ request, add, remove, resumeFrom }: Subscribe): Uint8Array {
-    const writer = new Writer().uint(3).uint(request);
+  subscribe({ request, add, remove, resumeFrom }: Subscribe, held?: HeldRows): Uint8Array {
+    const writer = new Writer().uint(held ? 9 : 3).uint(request);
     writer.list(add, ([query, sql]) => writer.uint(query).string(sql));
     writer.list(remove, (query) => writer.uint(query));
-    return writer.option(resumeFrom, (position) => writer.uint(position)).finish();
+    writer.option(resumeFrom, (position) => writer.uint(position));
+    if (held) writer.uint(held.seed).list(held.hashes, (hash) => writer.uint(hash));
+    return writer.finish();
   },
 
   query(request: number, sql: string, freshness: Freshness): Uint8Array {
@@ -104,7 +119,9 @@ export type NodeMessage =
   | { kind: "closing"; error: RepriseError }
   | { kind: "nodes"; urls: string[] }
   | { kind: "upgraded"; upgrade: Upgrade }
-  | { kind: "spoilt"; query: number };
+  | { kind: "spoilt"; query: number }
+  | { kind: "takesHashes" }
+  | { kind: "kept"; kept: Kept };
 
 export function readMessage(reader: Reader): NodeMessage {
   switch (reader.uint()) {
@@ -128,6 +145,10 @@ export function readMessage(reader: Reader): NodeMessage {
       return { kind: "upgraded", upgrade: readUpgrade(reader) };
     case 9:
       return { kind: "spoilt", query: reader.uint() };
+    case 10:
+      return { kind: "takesHashes" };
+    case 11:
+      return { kind: "kept", kept: readKept(reader) };
     default:
       throw malformed("a message is of an unknown kind");
   }
@@ -162,6 +183,10 @@ function readAnswer(reader: Reader): Answer {
   // The failure's kind is also in its message.
   reader.uint();
   return { kind, position, result: new RepriseError("reducer_failed", reader.string()) };
+}
+
+function readKept(reader: Reader): Kept {
+  return { queries: reader.list(() => reader.uint()), hasEveryEvent: reader.bool() };
 }
 
 function readSwap(reader: Reader): Swap {
