@@ -13,6 +13,7 @@ use reprise_world::NoticeBody;
 
 use super::Gateway;
 use super::pacing::Held;
+use crate::limits::PREFETCHED_COPIES;
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
@@ -62,8 +63,23 @@ impl Gateway {
         let watchers = &self.routes.get(world).lanes.get(lane).watchers;
         let (mut full, mut woken) = (BTreeSet::new(), Vec::new());
 
-        for (feed, operations) in changes.iter() {
-            for watcher in watchers.of(feed) {
+        changes.iter().for_each(|(feed, _)| watchers.prefetch(feed));
+        let mut copies = changes
+            .iter()
+            .flat_map(|(feed, bytes)| watchers.of(feed).iter().map(move |it| (*it, bytes)));
+        let mut next = Vec::with_capacity(PREFETCHED_COPIES);
+
+        // Each copy would miss the cache twice, so a run of them waits for memory together.
+        while let Some(first) = copies.next() {
+            next.extend(
+                [first]
+                    .into_iter()
+                    .chain(copies.by_ref().take(PREFETCHED_COPIES - 1)),
+            );
+            for (watcher, _) in &next {
+                self.connections[watcher.slot as usize].outbox.prefetch();
+            }
+            for (watcher, operations) in next.drain(..) {
                 let slot = watcher.slot as usize;
                 let connection = &mut self.connections[slot];
                 let is_refused = connection.outbox.len() >= SMALL_UNSENT_BYTES

@@ -4,20 +4,25 @@
 //! updates, which can no longer be merged. So a WebSocket ping follows a write now and then. Its pong
 //! shows that the client has read that far, and writing goes on for only a *window* of time without
 //! it. A late pong closes the window, so that each write waits for the last to be read, and each
-//! prompt one opens it a little.
+//! prompt one opens it a little. A second of a crowd's updates may take a slow reader a minute, so the
+//! window also closes early once many bytes have followed a ping whose pong is later than usual.
 
 use std::time::Duration;
 
 use reprise_actor::Tuning;
 use reprise_types::Moment;
 
-use crate::limits::{PINGS_PER_MERGE_BYTES, WINDOW_STEPS};
+use crate::limits::{
+    LATE_PONG_DIVISOR, LATE_PONG_FACTOR, PINGS_PER_MERGE_BYTES, UNCONFIRMED_MERGES, WINDOW_STEPS,
+};
 
 #[derive(Default)]
 pub(super) struct FlowControl {
     /// `None` until the first pong, so that a client that answers no ping is never kept waiting.
     window: Option<Duration>,
     pinged_at: Moment,
+    /// How long the last prompt pong took.
+    round_trip: Duration,
     is_pong_owed: bool,
     bytes_since_ping: usize,
     /// The next write goes ahead, whatever the window.
@@ -39,9 +44,16 @@ impl FlowControl {
     pub(super) fn on_write(&mut self, bytes: usize, tuning: &Tuning, now: Moment) -> bool {
         self.is_exempt = false;
         self.bytes_since_ping += bytes;
-        let is_suspect = self.window.is_some_and(|it| it < tuning.read_timeout);
+        let is_much = self.bytes_since_ping >= tuning.merge_bytes * UNCONFIRMED_MERGES;
+        if is_much && self.is_pong_owed {
+            let usual =
+                (self.round_trip * LATE_PONG_FACTOR).max(tuning.read_timeout / LATE_PONG_DIVISOR);
+            self.window = self.window.map(|it| it.min(usual));
+        }
+        // The first ping follows the welcome, since behind a view it could wait for longer than the buffers last.
+        let is_suspect = self.window.is_none_or(|it| it < tuning.read_timeout);
         let is_due = !self.is_pong_owed
-            && now >= self.pinged_at + self.window.unwrap_or_default()
+            && (is_much || now >= self.pinged_at + self.window.unwrap_or_default())
             && (is_suspect || self.bytes_since_ping >= tuning.merge_bytes / PINGS_PER_MERGE_BYTES);
         if is_due {
             (self.pinged_at, self.is_pong_owed, self.bytes_since_ping) = (now, true, 0);
@@ -54,6 +66,9 @@ impl FlowControl {
             let widest = tuning.read_timeout;
             let wider = (self.window.unwrap_or(widest) + widest / WINDOW_STEPS).min(widest);
             let is_late = now.since(self.pinged_at) > widest;
+            if !is_late {
+                self.round_trip = now.since(self.pinged_at);
+            }
             self.window = Some(if is_late { Duration::ZERO } else { wider });
         }
     }
@@ -104,6 +119,22 @@ mod tests {
     fn a_client_that_reads_half_as_fast_as_changes_come_stays_within_seconds() {
         let (oldest, held) = play(BYTES_PER_TICK / 2, Some(1));
         assert!(oldest < Duration::from_secs(3) && held > 0, "{oldest:?}");
+    }
+
+    #[test]
+    fn little_is_written_to_a_client_in_a_crowd_that_stops_reading_after_its_welcome() {
+        let (tuning, mut flow) = (Tuning::default(), FlowControl::default());
+        if flow.on_write(100, &tuning, Moment(0)) {
+            flow.on_pong(&tuning, Moment(0));
+        }
+        let mut written = 0;
+        for now in (0..500).map(|tick| Moment(0) + TICK * tick) {
+            if flow.behind_since(now).is_none() {
+                flow.on_write(6000, &tuning, now);
+                written += 6000;
+            }
+        }
+        assert!(written < 300_000, "{written}");
     }
 
     #[test]

@@ -56,6 +56,12 @@ pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
 pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
 /// A client that keeps up is pinged at most this often in each `Tuning::merge_bytes` written to it.
 pub(crate) const PINGS_PER_MERGE_BYTES: usize = 4;
+/// It is pinged at least once in this many of those, and no more than as much again is written...
+pub(crate) const UNCONFIRMED_MERGES: usize = 4;
+/// ...once the pong has taken this many times as long as the last...
+pub(crate) const LATE_PONG_FACTOR: u32 = 3;
+/// ...and one part in this many of `Tuning::read_timeout`.
+pub(crate) const LATE_PONG_DIVISOR: u32 = 5;
 /// The prompt pongs that it takes to open a slow reader's window fully again.
 pub(crate) const WINDOW_STEPS: u32 = 8;
 /// How often a client hears that its frame is still arriving. Ours leave a node after 200 ms.
@@ -67,6 +73,8 @@ pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 /// The same for the writes of a paced lane, which are larger.
 pub(crate) const PACED_WRITES_PER_POLL: usize = 4;
+/// The outboxes that are fetched into the cache together, before changes are copied to them.
+pub(crate) const PREFETCHED_COPIES: usize = 32;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 

@@ -42,6 +42,14 @@ impl Outbox {
         self.due.is_none()
     }
 
+    /// Starts to fetch the memory that the next [`add`](Self::add) will write.
+    #[inline]
+    pub(super) fn prefetch(&mut self) {
+        let spare = self.delta.spare_capacity_mut();
+        reprise_store::prefetch(&spare[..spare.len().min(32)]);
+        reprise_store::prefetch(self);
+    }
+
     /// Each query gets its own copy of a change, so a view can multiply it a thousand times.
     #[inline]
     pub(super) fn has_room_for_changes(&self) -> bool {

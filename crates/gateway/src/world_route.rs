@@ -236,6 +236,11 @@ impl Watchers {
         watchers
     }
 
+    pub(super) fn prefetch(&self, feed: FeedId) {
+        let first = self.0.get(feed.0 as usize).and_then(|it| it.0.first());
+        first.into_iter().for_each(reprise_store::prefetch);
+    }
+
     /// For closing them all, one by one, which would take too long if each had the list checked.
     pub(super) fn first_of(&self, feed: FeedId) -> Option<Watcher> {
         self.0.get(feed.0 as usize)?.0.first().copied()

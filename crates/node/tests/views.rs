@@ -1,6 +1,8 @@
 //! What gateways hear from an executor through its view actor, when that actor is behind or has
 //! panicked. A client would have to act within a very short window to notice, so no seed does.
 
+#[path = "views/lanes.rs"]
+mod lanes;
 mod rig;
 #[path = "views/slices.rs"]
 mod slices;
@@ -11,8 +13,8 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Advance, Awaited, CatalogVersion, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Now, Pending, Process, Purpose, ReplicatorEvent, State, StateGeneration, Ticket, ToExecutor,
-    ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
+    LaneId, Now, Pending, Process, Purpose, ReplicatorEvent, State, StateGeneration, Ticket,
+    ToExecutor, ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_directory::{Duty, Newcomer, calls};
 use reprise_executor::Executor;
@@ -20,6 +22,7 @@ use reprise_limits::MemoryPool;
 use reprise_query::{Catalog, FeedId};
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
+use reprise_types::protocol::{HeldRows, delta};
 use reprise_types::{
     Bytes, Data, Epoch, ErrorCode, Identity, LogIndex, Moment, Position, SessionId, Timestamp,
     WorldId, wire,
@@ -167,7 +170,10 @@ fn a_world_that_has_fallen_quiet_forgets_its_history_as_it_is_audited() {
             rig.catch_up();
         }
 
-        assert_eq!(rig.watch("SELECT * FROM note", Some(from)), [expected]);
+        assert_eq!(
+            rig.watch("SELECT * FROM shout WHERE text = ''", Some(from)),
+            [expected]
+        );
     }
 }
 
@@ -226,6 +232,11 @@ fn shout() -> Action {
 enum Heard {
     Watching,
     Resumed,
+    KeptWithEvents(Vec<usize>),
+    LeftLane,
+    /// These two come with so many operations.
+    JoinedLane(LaneId, usize),
+    Round(usize),
     Throttled,
     Spoilt(usize),
     ChangesAndReply(Position),
@@ -252,6 +263,7 @@ struct Rig {
     executed: LogIndex,
     jobs: usize,
     viewer: Identity,
+    held: Option<HeldRows>,
     now: Now,
 }
 
@@ -299,6 +311,7 @@ impl Rig {
             executed: LogIndex(0),
             jobs: 0,
             viewer: Identity::OWNER,
+            held: None,
             now,
         }
     }
@@ -351,7 +364,7 @@ impl Rig {
             recipient: AWAITED.recipient(),
             queries: queries.iter().map(plan).collect(),
             resume_from,
-            held: None,
+            held: self.held.clone(),
             purpose: Purpose::FirstView,
         })));
     }
@@ -476,6 +489,20 @@ impl Rig {
             }
             ToGateway::Advanced(it) if !it.changes.overrun().is_empty() => return,
             ToGateway::Done(_, Done::Watching(Ok(it))) if it.resumed => Heard::Resumed,
+            ToGateway::Done(_, Done::Watching(Ok(it))) if it.has_every_event => {
+                Heard::KeptWithEvents(it.kept)
+            }
+            ToGateway::LeftLane(_) => Heard::LeftLane,
+            ToGateway::JoinedLane(it) => Heard::JoinedLane(
+                it.lane,
+                delta::operations(&it.feeds.unwrap()[0].operations).count(),
+            ),
+            ToGateway::Round(.., changes) => Heard::Round(
+                changes
+                    .iter()
+                    .flat_map(|it| delta::operations(it.1))
+                    .count(),
+            ),
             ToGateway::Done(_, Done::Watching(Ok(_))) => Heard::Watching,
             ToGateway::Done(_, Done::Watching(Err(it))) if it.code == ErrorCode::Throttled => {
                 Heard::Throttled

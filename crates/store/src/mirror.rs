@@ -9,6 +9,7 @@ use reprise_types::TableId;
 
 use crate::Tables;
 use crate::table::{Scratch, StoredTable};
+use crate::tree::Tree;
 
 /// Some of a store's tables. The others read as if they were empty.
 pub struct Mirror {
@@ -82,6 +83,43 @@ impl Mirror {
             }
         }
         stored.reindex(key, (before, row), now, scratch);
+    }
+
+    /// Fetches the rows of the next few changes into the cache, side by side.
+    pub fn warm<'a>(&'a self, keys: impl Iterator<Item = (TableId, &'a [u8])>) {
+        let tree = |(table, key)| Some((self.tables.table(table).trees.first()?, key));
+        Tree::warm_each(keys.filter_map(tree));
+    }
+
+    /// [Writes](Self::write) a change, and says whether the row that it replaced [was right](Self::has).
+    /// Most alter no index and no length, and those take a single search.
+    #[inline]
+    pub fn follow(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        before: Option<&[u8]>,
+        after: Option<&[u8]>,
+    ) -> bool {
+        let now = self.tables.generation;
+        let stored = &mut self.tables.tables[usize::from(table.0)];
+        if stored.trees.is_empty() {
+            return true;
+        }
+        if let (Some(before), Some(after), None) = (before, after, &stored.partial)
+            && (stored.trees.len() == 1 || stored.keeps_indexes(before, after))
+            && let Some((path, found)) = stored.find_of_size(key, after.len(), None)
+            && found == before
+        {
+            self.is_written = true;
+            self.own_bytes += stored.trees[0].unwritten_bytes_at(path, now);
+            // Nothing reads a mirror's hashes, so they are left behind.
+            stored.trees[0].overwrite(path, now).copy_from_slice(after);
+            return true;
+        }
+        let was_right = self.has(table, key, before);
+        self.write(table, key, after);
+        was_right
     }
 
     /// Whether the row that a change is about to replace is as the store had it.

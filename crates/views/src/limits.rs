@@ -52,6 +52,11 @@ pub(crate) const MAX_BUFFER_BYTES: usize = 12 << 20;
 /// A resume may read this many times what a query may on an actor's own thread, since a player in
 /// a crowd misses thousands of changes in a second.
 pub(crate) const RESUME_ROWS_FACTOR: usize = 25;
+/// A client that vouches for its rows gets only this many times. It loses no event if its rows are read
+/// again, and in a crowd that is less work than going through all that they have missed.
+pub(crate) const VOUCHED_RESUME_ROWS_FACTOR: usize = 2;
+/// A view that has to be loaded counts as this many more in its round, since that is done at once.
+pub(crate) const RESUMES_PER_LOAD: usize = 16;
 /// Views that wait to be resumed. More are reloaded.
 pub(crate) const MAX_WAITING_RESUMES: usize = 1 << 15;
 /// The views that are resumed from one frozen state, and by one job.

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::Place;
 use crate::limits::{
     MAX_LOAD_BACKLOG_BYTES, MAX_WAITING_RESUMES, RESUME_ROWS_FACTOR, RESUMES_PER_JOB,
-    RESUMES_PER_ROUND,
+    RESUMES_PER_ROUND, VOUCHED_RESUME_ROWS_FACTOR,
 };
 
 #[derive(Default)]
@@ -42,6 +42,7 @@ struct Task {
     queries: Arc<[LiveQuery]>,
     permit: Permit,
     past: Past,
+    budget: Budget,
 }
 
 impl Resumes {
@@ -74,14 +75,19 @@ impl Resumes {
         reader: &Reader<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let budget = Budget {
-            rows: reader.inline.rows * RESUME_ROWS_FACTOR,
-            ..reader.inline.clone()
-        };
         let mut tasks = Vec::new();
         for (resume, past) in round {
             let ticket = resume.watch.ticket;
+            let factor = resume
+                .watch
+                .held
+                .as_ref()
+                .map_or(RESUME_ROWS_FACTOR, |_| VOUCHED_RESUME_ROWS_FACTOR);
             tasks.push(Task {
+                budget: Budget {
+                    rows: reader.inline.rows * factor,
+                    ..reader.inline.clone()
+                },
                 ticket,
                 queries: resume.watch.queries.clone(),
                 permit: resume.permit.clone(),
@@ -92,7 +98,7 @@ impl Resumes {
         }
         while !tasks.is_empty() {
             let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
-            effects.push(job(share.collect(), budget.clone(), place.clone(), reader));
+            effects.push(job(share.collect(), place.clone(), reader));
         }
     }
 
@@ -141,13 +147,13 @@ impl Resumes {
 }
 
 /// It is vital, since no other round could begin if it never answered.
-fn job(tasks: Vec<Task>, budget: Budget, place: Place, reader: &Reader<'_>) -> Effect {
+fn job(tasks: Vec<Task>, place: Place, reader: &Reader<'_>) -> Effect {
     let (world, catalog_version, tables) =
         (reader.world, reader.catalog_version, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
             let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
-            (task.ticket, task.permit.spend(budget.clone(), read))
+            (task.ticket, task.permit.spend(task.budget.clone(), read))
         };
         let views = tasks.iter().map(resume).collect();
         place.tell_self(ToViews::Resumed {

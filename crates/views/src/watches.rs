@@ -32,7 +32,7 @@ use super::unindexed::Unindexed;
 use crate::limits::{
     AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HISTORY_DIVISOR,
     HOPELESS_TIMEOUTS, IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS,
-    MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, ROWS_PER_RESUME,
+    MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD, ROWS_PER_RESUME,
     UNWATCHED_HISTORY_BYTES,
 };
 
@@ -262,6 +262,7 @@ impl Watches {
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
             let Some(past) = self.history.since_for(from, &watch.queries) else {
+                size += RESUMES_PER_LOAD;
                 effects.push(self.load(watch, permit, reader));
                 continue;
             };
@@ -408,7 +409,7 @@ impl Watches {
             .filter(|_| !is_slow_to_plan(&queries))?;
         let rows = reader.inline.rows * RESUME_ROWS_FACTOR;
         let budget = Budget {
-            rows: rows.min(LAP_ROWS),
+            rows,
             ..reader.inline.clone()
         };
         permit.spend(budget, |left| past.resume(reader.tables, &queries, left))

@@ -10,7 +10,15 @@ import { Reader, Writer } from "./wire/bytes.js";
 import type { ColumnSource } from "./wire/messages.js";
 import { hashRows } from "./wire/rows-hash.js";
 import { readFields, type Schema, type TableSchema } from "./wire/schema.js";
-import { type Fields, isSame, pack, packKey, setField, unpack, unpackFields } from "./wire/values.js";
+import {
+  type Fields,
+  isSame,
+  pack,
+  packKey,
+  setField,
+  unpack,
+  unpackFields,
+} from "./wire/values.js";
 
 /** One live query's rows, by key. */
 interface Source {
@@ -120,7 +128,8 @@ export class Cache {
     const packed = [...(source?.rows.values() ?? [])].map((row) => {
       const writer = new Writer();
       try {
-        for (const { name, type } of source?.table.columns ?? []) pack(writer, type, row[name], name);
+        for (const { name, type } of source?.table.columns ?? [])
+          pack(writer, type, row[name], name);
       } catch {
         // The game has written to a row that it was shown, so the hash should differ.
       }

@@ -22,7 +22,7 @@ impl Rig {
         self.executor.world().unwrap().position()
     }
 
-    fn release_view(&mut self) {
+    pub(super) fn release_view(&mut self) {
         self.inbox.push_back(ViewEvent::Local(ToViews::Release {
             ticket: ticket(),
             catalog_version: self.catalog.as_ref().unwrap().0,

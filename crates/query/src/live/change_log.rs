@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::{Position, TableId};
+use smallvec::SmallVec;
 
 use super::step::{Event, Step};
 use super::{FeedChanges, Feeds, History, Past};
@@ -15,6 +16,8 @@ use crate::limits::MAX_KEPT_LOG_BYTES;
 
 /// The table and the key's length in two bytes each, and each row's length in four.
 const HEADER_BYTES: usize = 12;
+/// The changes whose rows a mirror fetches together.
+const WARMED_STEPS: usize = 32;
 
 /// What some consecutive log entries did to the tables, under one schema.
 #[derive(Default)]
@@ -81,10 +84,13 @@ impl ChangeLog {
     /// that they replaced was as the world had it.
     #[must_use]
     pub fn write_to(&self, mirror: &mut Mirror) -> bool {
-        let mut is_sound = true;
-        for step in self.read(..) {
-            is_sound &= mirror.has(step.table, step.key, step.before);
-            mirror.write(step.table, step.key, step.after);
+        let (mut is_sound, mut steps) = (true, self.read(..));
+        while !steps.bytes.is_empty() {
+            let next: SmallVec<[_; WARMED_STEPS]> = steps.by_ref().take(WARMED_STEPS).collect();
+            mirror.warm(next.iter().map(|it| (it.table, it.key)));
+            for step in &next {
+                is_sound &= mirror.follow(step.table, step.key, step.before, step.after);
+            }
         }
         is_sound
     }

@@ -14,6 +14,7 @@ mod leaf;
 mod search;
 mod spill;
 mod sweep;
+mod warming;
 mod write;
 
 use triomphe::Arc;

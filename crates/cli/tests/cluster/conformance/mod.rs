@@ -19,5 +19,6 @@ mod untyped;
 mod upgrades;
 mod values;
 mod views;
+mod vouching;
 mod waiting;
 mod world;

@@ -34,6 +34,7 @@ pub(super) struct ScriptedNode {
     socket: Option<WebSocket<TcpStream>>,
     unread: VecDeque<ClientMessage>,
     attachment: u64,
+    pub(super) takes_hashes: bool,
     /// What it welcomes the player with.
     pub(super) schema: Arc<Schema>,
     /// The player's queries, in the order that it first asked for them.
@@ -95,6 +96,7 @@ impl ScriptedNode {
             socket: None,
             unread: VecDeque::new(),
             attachment: 0,
+            takes_hashes: false,
             schema: SCHEMA.clone(),
             queries: Vec::new(),
             tables: Vec::new(),
@@ -154,6 +156,9 @@ impl ScriptedNode {
     /// The same, and welcomes it.
     pub(super) fn welcome(&mut self, position: u64) -> Claim {
         let claim = self.greet();
+        if self.takes_hashes {
+            self.say(&ServerMessage::TakesHashes);
+        }
         self.say(&ServerMessage::Welcome(Box::new(Welcome {
             identity: PLAYER,
             token: Some("key".to_owned()),

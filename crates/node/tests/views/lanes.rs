@@ -1,0 +1,107 @@
+//! A costly watcher is paced in place of being closed, and keeps no one else waiting.
+
+use std::time::Duration;
+
+use reprise_actor::{GatewayId, LaneId, ToViews, Tuning, ViewEvent};
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::protocol::{HeldRows, RowsHash};
+
+use super::{Heard, Rig, note, shout, ticket};
+
+const LANE: LaneId = LaneId(1);
+
+impl Rig {
+    /// Writes a note a tenth of a second later.
+    fn write(&mut self, length: usize) -> Vec<Heard> {
+        self.now.steady = self.now.steady + Duration::from_millis(100);
+        self.log([note(length)]);
+        self.catch_up()
+    }
+
+    fn tell_views(&mut self, message: ToViews) -> Vec<Heard> {
+        self.inbox.push_back(ViewEvent::Local(message));
+        self.catch_up()
+    }
+
+    fn ask_for_round(&mut self) -> Vec<Heard> {
+        self.tell_views(ToViews::RoundWritten(LANE, GatewayId(0)))
+    }
+
+    /// Its one watcher has been paced for the long notes that it is sent.
+    fn paced() -> Self {
+        let mut rig = Self::with_tuned_mischief(Tuning {
+            prompt_view_work: Duration::from_micros(10),
+            ..Tuning::default()
+        });
+        rig.watch("SELECT * FROM note", None);
+        let heard = Vec::from_iter((0..3).flat_map(|_| rig.write(10_000)));
+        assert_eq!(heard[3..], [Heard::LeftLane, Heard::JoinedLane(LANE, 0)]);
+
+        let (catalog_version, feeds) = (rig.catalog.as_ref().unwrap().0, vec![rig.view[0].0]);
+        rig.tell_views(ToViews::Release {
+            ticket: ticket(),
+            catalog_version,
+            lane: LaneId::PROMPT,
+            feeds,
+        });
+        rig
+    }
+}
+
+#[test]
+fn replies_stay_prompt_while_a_lane_waits_for_its_gateway_and_its_next_round_has_all_since() {
+    let mut rig = Rig::paced();
+    assert!(matches!(
+        rig.write(10_000)[..],
+        [Heard::Reply(_), Heard::Round(1)]
+    ));
+
+    for _ in 0..5 {
+        assert!(matches!(rig.write(10_000)[..], [Heard::Reply(_)]));
+    }
+    assert_eq!(rig.ask_for_round(), [Heard::Round(5)]);
+}
+
+#[test]
+fn a_watcher_who_has_become_cheap_returns_with_the_changes_that_its_lane_had_yet_to_send() {
+    let mut rig = Rig::paced();
+    (0..3).for_each(|_| drop(rig.write(1)));
+    assert_eq!(
+        rig.ask_for_round(),
+        [Heard::LeftLane, Heard::JoinedLane(LaneId::PROMPT, 2)]
+    );
+    assert!(matches!(rig.write(1)[..], [Heard::ChangesAndReply(_)]));
+}
+
+#[test]
+fn a_view_that_cannot_be_resumed_is_sent_its_events_and_only_the_rows_that_differ() {
+    let mut rig = Rig::with_mischief();
+    rig.write(1);
+    let view =
+        ["note WHERE id = 1", "note WHERE id = 2", "shout"].map(|it| format!("SELECT * FROM {it}"));
+    rig.ask_for_view(&view, None);
+    rig.catch_up();
+    let hash = |operations: &[u8]| {
+        let mut hash = RowsHash::new(9);
+        for operation in delta::operations(operations) {
+            let Ok(Operation::Put(row)) = operation else {
+                panic!()
+            };
+            hash.add(row);
+        }
+        hash.finish()
+    };
+    let hashes = rig.view.iter().map(|it| hash(&it.1)).collect();
+    let from = rig.executor.world().unwrap().position();
+    rig.release_view();
+
+    // No one watches these notes, so their history is soon forgotten.
+    rig.log([shout()]);
+    (0..100).for_each(|_| drop(rig.write(5000)));
+    rig.held = Some(HeldRows { seed: 9, hashes });
+    rig.ask_for_view(&view, Some(from));
+
+    assert_eq!(rig.catch_up(), [Heard::KeptWithEvents(vec![0, 2])]);
+    let sent = rig.view.iter().map(|it| delta::operations(&it.1).count());
+    assert_eq!(Vec::from_iter(sent), [0, 1, 1]);
+}
