@@ -190,9 +190,9 @@ pub(crate) const MAX_SEGMENT_INDEXES: usize = 8;
 pub(crate) const AUDIT_BYTES_PER_WORK: usize = 32;
 
 /// About how many nanoseconds it takes to find an update, to make a comparison that leads to none...
-pub(crate) const UPDATE_NS: usize = 12;
+pub(crate) const UPDATE_NS: usize = 30;
 pub(crate) const COMPARISON_NS: usize = 3;
-/// ...and to copy a feed's operations to one watcher...
-pub(crate) const COPY_NS: usize = 10;
+/// ...and to copy a feed's operations to one watcher, which counts for less since several gateways share it...
+pub(crate) const COPY_NS: usize = 5;
 /// ...beside the time for their bytes.
-pub(crate) const SENT_BYTES_PER_NS: usize = 2;
+pub(crate) const SENT_BYTES_PER_NS: usize = 12;

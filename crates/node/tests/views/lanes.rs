@@ -30,11 +30,11 @@ impl Rig {
     /// Its one watcher has been paced for the long notes that it is sent.
     fn paced() -> Self {
         let mut rig = Self::with_tuned_mischief(Tuning {
-            prompt_view_work: Duration::from_micros(10),
+            prompt_view_work: Duration::from_nanos(1000),
             ..Tuning::default()
         });
         rig.watch("SELECT * FROM note", None);
-        let heard = Vec::from_iter((0..3).flat_map(|_| rig.write(10_000)));
+        let heard = Vec::from_iter((0..3).flat_map(|_| rig.write(1000)));
         assert_eq!(heard[3..], [Heard::LeftLane, Heard::JoinedLane(LANE, 0)]);
 
         let (catalog_version, feeds) = (rig.catalog.as_ref().unwrap().0, vec![rig.view[0].0]);
@@ -52,12 +52,12 @@ impl Rig {
 fn replies_stay_prompt_while_a_lane_waits_for_its_gateway_and_its_next_round_has_all_since() {
     let mut rig = Rig::paced();
     assert!(matches!(
-        rig.write(10_000)[..],
+        rig.write(1000)[..],
         [Heard::Reply(_), Heard::Round(1)]
     ));
 
     for _ in 0..5 {
-        assert!(matches!(rig.write(10_000)[..], [Heard::Reply(_)]));
+        assert!(matches!(rig.write(1000)[..], [Heard::Reply(_)]));
     }
     assert_eq!(rig.ask_for_round(), [Heard::Round(5)]);
 }
@@ -66,6 +66,7 @@ fn replies_stay_prompt_while_a_lane_waits_for_its_gateway_and_its_next_round_has
 fn a_watcher_who_has_become_cheap_returns_with_the_changes_that_its_lane_had_yet_to_send() {
     let mut rig = Rig::paced();
     (0..3).for_each(|_| drop(rig.write(1)));
+    rig.now.steady = rig.now.steady + Duration::from_secs(1);
     assert_eq!(
         rig.ask_for_round(),
         [Heard::LeftLane, Heard::JoinedLane(LaneId::PROMPT, 2)]
@@ -97,7 +98,7 @@ fn a_view_that_cannot_be_resumed_is_sent_its_events_and_only_the_rows_that_diffe
 
     // No one watches these notes, so their history is soon forgotten.
     rig.log([shout()]);
-    (0..100).for_each(|_| drop(rig.write(5000)));
+    (0..200).for_each(|_| drop(rig.write(1000)));
     rig.held = Some(HeldRows { seed: 9, hashes });
     rig.ask_for_view(&view, Some(from));
 

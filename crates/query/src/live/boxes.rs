@@ -1,9 +1,7 @@
 //! The feeds that are anchored by two ranges, in an R-tree.
 
-use std::ops::ControlFlow;
-
 use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{RStarInsertionStrategy, RTree, RTreeParams};
+use rstar::{ParentNode, RStarInsertionStrategy, RTree, RTreeNode, RTreeParams};
 
 use super::FeedId;
 use super::anchor::{Anchor, Mark};
@@ -49,12 +47,7 @@ impl Boxes {
 
     #[inline]
     pub(super) fn find(&self, mark: Mark, mut visit: impl FnMut(FeedId)) {
-        let _: ControlFlow<()> = self
-            .tree
-            .locate_all_at_point_int(self.point(mark), |entry| {
-                visit(entry.data);
-                ControlFlow::Continue(())
-            });
+        find_under(self.tree.root(), self.point(mark), &mut visit);
     }
 
     fn entry(&self, feed: FeedId, anchor: &Anchor) -> Entry {
@@ -69,5 +62,21 @@ impl Boxes {
             distance(mark.rank, self.origin.rank),
             distance(mark.cross, self.origin.cross),
         ]
+    }
+}
+
+/// The tree's own search makes several calls for each box, and those were most of a crowd's matching.
+fn find_under(parent: &ParentNode<Entry>, [x, y]: [f64; 2], visit: &mut impl FnMut(FeedId)) {
+    let holds = |low: [f64; 2], high: [f64; 2]| {
+        (low[0] <= x) & (x <= high[0]) & (low[1] <= y) & (y <= high[1])
+    };
+    for node in parent.children() {
+        match node {
+            RTreeNode::Leaf(it) if holds(it.geom().lower(), it.geom().upper()) => visit(it.data),
+            RTreeNode::Parent(it) if holds(it.envelope().lower(), it.envelope().upper()) => {
+                find_under(it, [x, y], visit)
+            }
+            _ => {}
+        }
     }
 }

@@ -30,7 +30,7 @@ use super::finder::Finder;
 use super::open::OpenFeeds;
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
-use super::sorted::sort_from;
+use super::sorted::{select, sort_from};
 use super::step::Step;
 use super::{FeedId, LiveQuery};
 use crate::Budget;
@@ -336,6 +336,7 @@ impl<'a> Pass<'a> {
                 self.join.link[OUTPUT].collect(self.tables, &value, &mut self.budget, &mut rows)?;
             }
 
+            let [before, after] = self.differences(before, after, !rows.is_empty());
             for row in rows.drain(..).filter(|row| !changed.contains(row.bytes)) {
                 self.find(row, &before, &mut had)?;
                 self.find(row, &after, &mut have)?;
@@ -349,6 +350,27 @@ impl<'a> Pass<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A row that has not changed enters or leaves only the feeds that have gained or lost its partners.
+    /// In a crowd those are a few of hundreds, so the others are left out of both moments.
+    fn differences(&mut self, before: Partners, after: Partners, is_needed: bool) -> [Partners; 2] {
+        let has_far_side = self.join.link.iter().any(|end| end.is_far);
+        if !is_needed || has_far_side || !self.join.feeds[OUTPUT].is_empty() {
+            return [before, after];
+        }
+        [(&before, &after), (&after, &before)].map(|(own, other)| {
+            let [ours, theirs] = [own, other].map(|it| &self.feeds[it.feeds.clone()]);
+            let (only, first) = (
+                Vec::from_iter(select(ours, theirs, false).copied()),
+                self.feeds.len(),
+            );
+            self.feeds.extend(only);
+            Partners {
+                rows: own.rows.clone(),
+                feeds: first..self.feeds.len(),
+            }
+        })
     }
 
     /// Leaves in `members`, sorted, the feeds that have `row` when it has these partners.
