@@ -33,11 +33,7 @@ impl Gateway {
     pub(super) fn note_wait(&mut self, world: WorldId) {
         let (route, now) = (self.routes.get(world), self.now);
         let timeout = self.process.config.tuning.peer_timeout;
-        // Every copy has its part of a crowd, so while one is being paced, moving players would only add work.
-        let is_slow = route.admission.wait() > timeout / SLOW_WAITS_PER_TIMEOUT
-            && !route
-                .lanes
-                .were_used_within(timeout * LEAST_STAY_TIMEOUTS, now);
+        let is_slow = route.admission.wait() > timeout / SLOW_WAITS_PER_TIMEOUT;
         route.slow_since = is_slow.then(|| route.slow_since.unwrap_or(now));
         if (route.slow_since.take_if(|since| now >= *since + timeout)).is_some() {
             self.tell_replicator(world, ToReplicator::Slow);

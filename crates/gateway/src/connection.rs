@@ -219,22 +219,25 @@ impl Gateway {
                 },
                 true,
             ) => {
-                // Another node will answer it, where this one would refuse.
-                let world = self.connections[slot].player().world;
-                if let Some(refusal) = self.routes.get(world).refusal() {
-                    return Err(refusal);
-                }
-                self.run_query(
-                    slot,
-                    SocketQuery {
-                        request,
-                        sql,
-                        freshness,
-                    },
-                );
+                let query = SocketQuery {
+                    request,
+                    sql,
+                    freshness,
+                };
+                self.on_query(slot, query)?;
             }
         }
         Ok(Reading::Done)
+    }
+
+    fn on_query(&mut self, slot: usize, query: SocketQuery) -> Result<(), Error> {
+        // Another node will answer it, where this one would refuse.
+        let world = self.connections[slot].player().world;
+        if let Some(refusal) = self.routes.get(world).refusal() {
+            return Err(refusal);
+        }
+        self.run_query(slot, query);
+        Ok(())
     }
 
     fn on_call(

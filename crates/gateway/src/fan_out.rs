@@ -8,7 +8,7 @@ use reprise_query::{FeedChanges, FeedId};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
-use reprise_types::{Answer, ErrorCode, Position, WorldId};
+use reprise_types::{Answer, ErrorCode, Position, Sequence, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
@@ -157,6 +157,21 @@ impl Gateway {
             .is_some()
     }
 
+    /// Sends a reply once the connection's view has reached `position`.
+    fn reply_at(&mut self, slot: usize, position: Position, sequence: Sequence, answer: Answer) {
+        let connection = &mut self.connections[slot];
+        let world = connection.player().world;
+        if connection.player().pace.is_prompt() {
+            connection.outbox.reach(position);
+            return self.reply(slot, world, sequence, answer);
+        }
+        if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
+            self.count_refusal(Some(world), error);
+        }
+        let reply = ServerMessage::Reply { sequence, answer };
+        self.hold_until(slot, position, Held::Message(reply));
+    }
+
     pub(super) fn on_notice(
         &mut self,
         world: WorldId,
@@ -173,17 +188,7 @@ impl Gateway {
                     .calls
                     .settle(*sequence, answer, route, self.now)
                 {
-                    let (sequence, answer) = (*sequence, answer.clone());
-                    if connection.player().pace.is_prompt() {
-                        connection.outbox.reach(position);
-                        self.reply(slot, world, sequence, answer);
-                    } else {
-                        if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
-                            self.count_refusal(Some(world), error);
-                        }
-                        let reply = ServerMessage::Reply { sequence, answer };
-                        self.hold_until(slot, position, Held::Message(reply));
-                    }
+                    self.reply_at(slot, position, *sequence, answer.clone());
                 }
                 self.try_again(slot);
             }

@@ -5,7 +5,6 @@
 //! as they took before it asks for the next round, so a crowd gets no more than half of its time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use reprise_actor::{LaneChange, LaneId, MovedFeed, Ticket, ToViews};
 use reprise_query::FeedChanges;
@@ -77,11 +76,6 @@ impl Pace {
 }
 
 impl Lanes {
-    /// Whether a paced lane has lately had a round.
-    pub(super) fn were_used_within(&self, time: Duration, now: Moment) -> bool {
-        self.0.iter().skip(1).any(|lane| now < lane.asked_at + time)
-    }
-
     /// Every lane has caught up with the world, as it must for a switch of module.
     pub(super) fn reach(&mut self, position: Position) {
         self.0.iter_mut().for_each(|lane| lane.position = position);

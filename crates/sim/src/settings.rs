@@ -248,10 +248,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         played_audit_interval: dice.millis(500..=10_000),
         snapshot_replay: dice.micros(200..=50_000),
         snapshot_log_bytes: dice.magnitude(512..=256 << 10),
-        snapshots: SnapshotOptions {
-            step_bytes: dice.magnitude(500..=100_000) as usize,
-            shard_bytes: dice.magnitude(500..=100_000) as usize,
-        },
+        snapshots: draw_snapshot_options(dice),
         snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
         quota_bytes: usual.quota_bytes,
@@ -273,6 +270,13 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         prompt_view_work: Duration::from_nanos(dice.magnitude(100..=100_000)),
         round_gap: ping_interval / 2,
         drop_absent_after: usual.drop_absent_after,
+    }
+}
+
+fn draw_snapshot_options(dice: &mut Dice) -> SnapshotOptions {
+    SnapshotOptions {
+        step_bytes: dice.magnitude(500..=100_000) as usize,
+        shard_bytes: dice.magnitude(500..=100_000) as usize,
     }
 }
 

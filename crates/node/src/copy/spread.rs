@@ -21,6 +21,9 @@ use crate::peers::message::Message;
 const PROMPT_ROUNDS: u32 = 6;
 /// A peer's word that it is slow is believed for this many.
 const SLOW_ROUNDS: u32 = 2;
+/// A copy that has itself been slow within this many relieves no peer. Copies that are all nearly full take
+/// turns at being slow, and each move would only add the work of restoring a view.
+const RECOVERY_ROUNDS: u32 = 30;
 /// In one round a copy invites at most one in this many of the world's players, so that moving them
 /// costs a small part of what serving them does.
 const INVITED_DIVISOR: usize = 64;
@@ -31,6 +34,7 @@ const TOLERATED_DIVISOR: usize = 8;
 pub(crate) struct Spread {
     slow_until: BTreeMap<NodeId, Moment>,
     is_gateway_slow: bool,
+    recovered_at: Option<Moment>,
     prompt_since: Option<Moment>,
     /// When it may next invite players, or say that it is slow.
     next_round: Moment,
@@ -56,6 +60,12 @@ impl Spread {
         self.slow_until.retain(|_, until| now < *until);
         let is_slow = std::mem::take(&mut self.is_gateway_slow)
             || (delivery.behind_since()).is_some_and(|since| context.has_come(since + round));
+        if is_slow {
+            self.recovered_at = Some(now + round * RECOVERY_ROUNDS);
+        }
+        if self.recovered_at.is_some_and(|at| now < at) {
+            self.slow_until.clear();
+        }
         self.prompt_since = (is_serving && !is_slow).then(|| self.prompt_since.unwrap_or(now));
 
         let own = players_at(context.config().node, delivery, context);

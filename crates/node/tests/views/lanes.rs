@@ -34,8 +34,8 @@ impl Rig {
             ..Tuning::default()
         });
         rig.watch("SELECT * FROM note", None);
-        let heard = Vec::from_iter((0..3).flat_map(|_| rig.write(1000)));
-        assert_eq!(heard[3..], [Heard::LeftLane, Heard::JoinedLane(LANE, 0)]);
+        let heard = Vec::from_iter((0..2).flat_map(|_| rig.write(1000)));
+        assert_eq!(heard[2..], [Heard::LeftLane, Heard::JoinedLane(LANE, 0)]);
 
         let (catalog_version, feeds) = (rig.catalog.as_ref().unwrap().0, vec![rig.view[0].0]);
         rig.tell_views(ToViews::Release {

@@ -112,6 +112,9 @@ impl Matcher {
     /// Every feed that might want `row`. Some may come more than once.
     #[inline]
     pub(super) fn candidates(&self, row: RowRef<'_>, mut visit: impl FnMut(FeedId)) {
+        if self.sharers.is_empty() {
+            return self.reach(row, visit);
+        }
         self.reach(row, |feed| {
             if (self.sharers.get(&feed)).is_none_or(|rule| rule.accepts(row)) {
                 visit(feed);

@@ -246,10 +246,14 @@ impl OpenFeeds {
             Shortcut::Always => true,
             Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
             Shortcut::Within { places, ranges } => {
-                let known = point.filter(|(known, _)| *known == places);
-                let (_, [x, y]) = *point.insert(
-                    known.unwrap_or_else(|| (places, places.map(|it| coordinate(row, it)))),
-                );
+                let [x, y] = match point {
+                    Some((known, coordinates)) if *known == places => *coordinates,
+                    _ => {
+                        point
+                            .insert((places, places.map(|it| coordinate(row, it))))
+                            .1
+                    }
+                };
                 let within =
                     |at, [least, most]: [u64; 2]| (least.into()..=most.into()).contains(&at);
                 within(x, ranges[0]) && within(y, ranges[1])
