@@ -54,11 +54,12 @@ The corrections were measured only on 16 cores of a machine whose load average w
 ## Wrong guesses
 
 - **That sending is dear.** We priced a byte at half a nanosecond. So a crowd that watched chunks was paced though the gateways had time for it, and its watchers waited twice as long as before.
-  A byte now counts for a sixth of that, which by calculation leaves that crowd prompt. That was not run again.
+  A byte now counts for a sixth of that, and a run on the busy machine then gave the lanes no work.
 - **That matching is cheap.** At 12 ns an update, a full view actor was not far enough over its budget, and stayed just late enough for calls to be refused. It is now 30.
 - **That wider nodes would make the R-tree quick.** They did nothing we could see. The time was in the library's calls for each box, so we walk its nodes ourselves.
 - **That reading a row's point once for all boxes is free.** The first version copied the cached point for each box, and half of that loop's time was one stalled load.
 - **That pacing would end the moves between copies.** Copies that are all nearly full take turns at being slow. One that has been slow within 5 s now relieves no peer.
+- **That a lane knows what its newest members cost.** They had cost nothing there yet, so they were the first to be sent back. A test found this after the last measurement. They now stay for a whole window.
 - **That the mirror's single search, and merging queued batches, would show.** `Tree::get` fell from 1.5% of a node's samples to 0.3%, and the actor's total did not move.
   Prefetching outboxes may have taken 4% off the gateways, which is within the noise of single runs.
 

@@ -30,7 +30,7 @@ impl Rig {
     /// Its one watcher has been paced for the long notes that it is sent.
     fn paced() -> Self {
         let mut rig = Self::with_tuned_mischief(Tuning {
-            prompt_view_work: Duration::from_nanos(1000),
+            prompt_view_work: Duration::from_nanos(500),
             ..Tuning::default()
         });
         rig.watch("SELECT * FROM note", None);

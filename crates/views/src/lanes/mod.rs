@@ -50,6 +50,8 @@ struct Lane {
     /// When the first of the inbox's changes was handed to the executor.
     waiting_since: Option<Moment>,
     members: BTreeSet<Ticket>,
+    /// Those who have joined in this window, and so seem cheaper than they are.
+    newcomers: BTreeSet<Ticket>,
     /// The gateways that have yet to ask for the next round.
     writing: BTreeSet<GatewayId>,
     window: Window,
@@ -225,6 +227,7 @@ impl Lane {
             inbox: Inbox::default(),
             waiting_since: None,
             members: BTreeSet::new(),
+            newcomers: BTreeSet::new(),
             writing: BTreeSet::new(),
             window: Window::default(),
             matching_rate: 0,

@@ -41,7 +41,9 @@ impl Lanes {
         let leaving = Vec::from_iter(leaving.map(|it| it.0));
         for holdings in prompt.watches.feeds().holdings(&leaving) {
             reached("views: a costly watcher is paced");
-            lane.members.insert(leave(&holdings, &self.place, effects));
+            let ticket = leave(&holdings, &self.place, effects);
+            lane.members.insert(ticket);
+            lane.newcomers.insert(ticket);
             lane.inbox.late.push(holdings);
         }
     }
@@ -99,7 +101,8 @@ impl Lane {
 
     /// Returns the members who could move, each with their cost for a second, the cheapest first.
     fn end_window(&mut self, window: Duration) -> Vec<(usize, u64)> {
-        let busy = self.changing_views();
+        let mut busy = self.changing_views();
+        busy.append(&mut self.newcomers);
         let watches = self.watches.as_mut().expect("it is between rounds");
         self.matching_rate = per_second(watches.feeds().cost().matching, window);
         let known = watches.feeds().costs_by_connection();
