@@ -30,7 +30,8 @@ pub(crate) struct Calendars {
     pub earliest: Timestamp,
     /// Of an even number, the earlier of the middle two.
     pub median: Timestamp,
-    /// Whether any of them is settled. If none is, they may all be wrong for only a moment.
+    /// Whether any of them is settled, and is not left alone by new ones that are far ahead of it. Otherwise
+    /// they may be wrong for only a moment.
     pub is_settled: bool,
     /// Whether they are those of a majority of the voters. A primary that is cut off reads only its own.
     pub is_majority: bool,
@@ -51,12 +52,17 @@ impl Calendars {
         let mut readings: Vec<_> = others.chain([own]).collect();
         readings.sort_unstable_by_key(|it| it.time);
         let latest_settled = readings.iter().rposition(|it| it.is_settled);
+        // One that is far beyond all that have settled may be about to be put right, so it bears out none.
+        let within_reach = readings.len();
+        if let Some(latest) = latest_settled.map(|it| readings[it].time) {
+            readings.retain(|it| it.time.since(latest) <= MAX_STEP);
+        }
         // Calendars that have not settled cannot carry the median beyond all that have.
         let middle = ((readings.len() - 1) / 2).min(latest_settled.unwrap_or(usize::MAX));
         Self {
             earliest: readings[0].time,
             median: readings[middle].time,
-            is_settled: latest_settled.is_some(),
+            is_settled: latest_settled.is_some() && readings.len() >= within_reach.min(2),
             is_majority: true,
         }
     }
@@ -231,6 +237,21 @@ mod tests {
         let wrong = reading(START + SECOND * 86_400, false);
         let calendars = Calendars::of(wrong, [wrong, reading(START, true)].into_iter());
         assert_eq!(calendars.median, START);
+    }
+
+    #[test]
+    fn new_calendars_that_are_far_ahead_do_not_bear_out_a_wrong_one_that_has_settled() {
+        let reading = |seconds, is_settled| Reading {
+            time: START + SECOND * seconds,
+            is_settled,
+        };
+        let (ahead, new) = (reading(1500, true), reading(86_400, false));
+        let with = |others: [Reading; 2]| Calendars::of(ahead, others.into_iter());
+        let time = |calendars| Primary::new().clock.read(calendars, Moment(0));
+
+        assert_eq!(time(with([new, new])), START);
+        assert_eq!(with([new, reading(0, true)]).median, START);
+        assert_eq!(time(with([new, reading(1501, false)])), ahead.time);
     }
 
     #[test]

@@ -80,10 +80,12 @@ pub(crate) fn start_clock(context: &mut Context<'_>) {
     context.world_clock().raise(start, now);
 }
 
-/// Whether a primary must log nothing as yet, because every voter has only just started and their calendars
+/// Whether a primary must log nothing as yet, because its voters have only just started and their calendars
 /// tell of an outage. Its entries could have only the time from before that, or one that may be wrong for good.
 pub(crate) fn awaits_calendars(progress: &Progress, context: &Context<'_>) -> bool {
-    if context.host.calendar.is_settled() {
+    let read = |peer| context.host.peers.vetted_calendar(peer, context.now());
+    let mut others = context.other_voters().filter_map(read);
+    if context.host.calendar.is_settled() && others.all(|it| it.is_settled) {
         return false;
     }
     // A new world is as old as the directory's entry that made it.
