@@ -3,7 +3,15 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import WebSocket from "ws";
-import { CALLER, CallError, type Piece, RepriseError, type Sample, World } from "bindings/world.js";
+import {
+  CALLER,
+  CallError,
+  type Piece,
+  RepriseError,
+  type Sample,
+  ShopError,
+  World,
+} from "bindings/world.js";
 import { misuse } from "./misuse.js";
 
 const PATIENT = { pingAfterMs: 600_000, leaveAfterMs: 600_000, idleMs: 600_000 };
@@ -50,6 +58,8 @@ const show = (piece?: Piece) => (piece ? `${piece.tag}/${piece.zone}/${piece.wor
 const byTag = <Row extends { tag: number }>(rows: Iterable<Row>) =>
   [...rows].sort((left, right) => left.tag - right.tag);
 
+let refreshToken: (() => Promise<string>) | undefined;
+
 async function connect(urls: string, name: string, token: string, patience: string) {
   world = await World.connect({
     nodes: urls.split(","),
@@ -57,6 +67,7 @@ async function connect(urls: string, name: string, token: string, patience: stri
     token: token === "-" ? null : token.replace(/^empty$/, ""),
     patience: patience === "patient" ? PATIENT : {},
     discover,
+    refreshToken,
     WebSocket: TrustingSocket,
   });
   world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
@@ -181,6 +192,10 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
   switch (command) {
     case "trust":
       return void (authority = readFileSync(words.join(" ")));
+    case "spare":
+      return void (refreshToken = async () => words[0] ?? "");
+    case "haggle":
+      return [String(await world.reducers.haggle({ offer: Number(words[0]) }).catch(ShopError.of))];
     case "confine":
       return void (discover = false);
     case "connect":
