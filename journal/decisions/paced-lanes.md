@@ -62,6 +62,8 @@ The corrections were measured only on 16 cores of a machine whose load average w
 - **That a lane knows what its newest members cost.** They had cost nothing there yet, so they were the first to be sent back. A test found this after the last measurement. They now stay for a whole window.
 - **That the mirror's single search, and merging queued batches, would show.** `Tree::get` fell from 1.5% of a node's samples to 0.3%, and the actor's total did not move.
   Prefetching outboxes may have taken 4% off the gateways, which is within the noise of single runs.
+- **That held answers are few.** A second reading found that they counted against nothing, and that each write gave a connection fresh room for its queries' rows while the last were still held.
+  They now wait in the outbox, encoded, and count against the pool for unsent bytes and that room. A held notice that did not close its connection also stranded the replies behind it.
 
 Also unmeasured by themselves: a crowd's lists of feeds are sorted by a bitmap and compared in one pass, and a join tries only the feeds that a partner has entered or left.
 

@@ -70,6 +70,14 @@ every settled calendar in reach had come to.** That is what a world needs in ord
 The price is that a node which has only ever seen a slow peer has no place to return to, so its own return from a fall waits for its peers or an operator.
 A node that has never heard a settled peer still keeps its old bar for up to two hours.
 
+## A new calendar is no witness
+
+A seed stepped the directory by 25 minutes. One settled calendar was that far ahead, on an operator's word. The other two nodes had just started during a glitch, and their last pings read five days ahead.
+So the earliest calendar in reach was the wrong one, and two calendars that were about to be put right had borne it out.
+
+Asking for two settled calendars would close that, but would make an idle world wait four seconds whenever one voter is down and another restarts. Instead, an unsettled calendar that is over a minute beyond every settled one
+is left out. If that leaves a single calendar, the world waits for the others to settle. Calendars that agree are treated as before.
+
 ## What checks it
 
 The simulator's storms put every calendar five days ahead for up to two seconds, beside their other faults, and leave that out of the bound on a world's time.

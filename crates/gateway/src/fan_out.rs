@@ -12,7 +12,8 @@ use reprise_types::{Answer, ErrorCode, Position, Sequence, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
-use super::pacing::Held;
+use super::outbox::Held;
+use super::world_route::Watcher;
 use crate::limits::PREFETCHED_COPIES;
 
 impl Gateway {
@@ -98,18 +99,16 @@ impl Gateway {
         woken
     }
 
+    fn first_watcher(&mut self, world: WorldId, lane: LaneId, feed: FeedId) -> Option<Watcher> {
+        let lane = self.routes.get(world).lanes.get(lane);
+        lane.watchers.first_of(feed)
+    }
+
     /// A feed that has missed changes can no longer be shown to anyone. What it costs depends on
     /// what others do, so its watchers may come back.
     pub(super) fn drop_overrun_watchers(&mut self, world: WorldId, lane: LaneId, feeds: &[FeedId]) {
         for &feed in feeds {
-            while let Some(watcher) = self
-                .routes
-                .get(world)
-                .lanes
-                .get(lane)
-                .watchers
-                .first_of(feed)
-            {
+            while let Some(watcher) = self.first_watcher(world, lane, feed) {
                 let viewer = self.connections[watcher.slot as usize].player().identity;
                 self.tell_executor(world, ToExecutor::Blame(viewer));
                 let message = format!("live query {} is too costly to follow", watcher.query);
@@ -127,14 +126,7 @@ impl Gateway {
         feeds: &[FeedId],
     ) {
         for &feed in feeds {
-            while let Some(watcher) = self
-                .routes
-                .get(world)
-                .lanes
-                .get(lane)
-                .watchers
-                .first_of(feed)
-            {
+            while let Some(watcher) = self.first_watcher(world, lane, feed) {
                 let query = watcher.query;
                 let message = format!("live query {query} has given way to a player who had less");
                 self.close(watcher.slot as usize, ErrorCode::Throttled.because(message));
@@ -169,7 +161,7 @@ impl Gateway {
             self.count_refusal(Some(world), error);
         }
         let reply = ServerMessage::Reply { sequence, answer };
-        self.hold_until(slot, position, Held::Message(reply));
+        self.hold_until(slot, position, Held::message(&reply, 0));
     }
 
     pub(super) fn on_notice(

@@ -4,8 +4,12 @@
 //! turn in the [`Schedule`](crate::schedule::Schedule), and others may join it. A reply goes at once,
 //! and takes the changes along. They are always written ahead of it, which is half of promise 9.
 
+use std::collections::VecDeque;
+
+use reprise_types::probe::planted;
 use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Moment, Position, QueryId, wire};
+use reprise_world::NoticeBody;
 
 use crate::limits::{MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES};
 
@@ -31,6 +35,31 @@ pub(super) struct Outbox {
     /// What was asked for and may be large: the rows of one-off queries, and the largest change of view.
     rows_bytes: usize,
     view_bytes: usize,
+    /// What waits for a [paced](crate::pacing) view, each with the position that it must reach first.
+    held: VecDeque<(Position, Held)>,
+    held_bytes: usize,
+    /// The part of `rows_bytes` that is held.
+    held_rows_bytes: usize,
+}
+
+pub(super) enum Held {
+    Message {
+        encoded: Vec<u8>,
+        rows_bytes: usize,
+    },
+    /// One that may end the connection, and must not overtake the replies before it.
+    Notice(NoticeBody),
+}
+
+impl Held {
+    /// `rows_bytes` is the room that it [has taken](Outbox::take_room_for_rows).
+    pub(super) fn message(message: &ServerMessage, rows_bytes: usize) -> Self {
+        let encoded = wire::encode(message);
+        Self::Message {
+            encoded,
+            rows_bytes,
+        }
+    }
 }
 
 impl Outbox {
@@ -80,6 +109,40 @@ impl Outbox {
         wire::write(&mut self.after, message);
     }
 
+    pub(super) fn hold(&mut self, position: Position, held: Held) {
+        if let Held::Message {
+            encoded,
+            rows_bytes,
+        } = &held
+        {
+            self.held_bytes += encoded.len();
+            self.held_rows_bytes += rows_bytes;
+        }
+        self.held.push_back((position, held));
+    }
+
+    pub(super) fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Lets go of the next thing that is held, if a view at `position` shows what it waits for. A message is
+    /// said, and a notice is left to the caller.
+    pub(super) fn release(&mut self, position: Position) -> Option<Held> {
+        let is_due = |it: &mut (Position, _)| it.0 <= position || planted("paced-reply-overtakes");
+        let (_, held) = self.held.pop_front_if(is_due)?;
+        self.reach(position);
+        if let Held::Message {
+            encoded,
+            rows_bytes,
+        } = &held
+        {
+            self.after.extend_from_slice(encoded);
+            self.held_bytes -= encoded.len();
+            self.held_rows_bytes -= rows_bytes;
+        }
+        Some(held)
+    }
+
     /// Adds a message that itself brings the view to `position`, so that no change may overtake it.
     pub(super) fn say_at(&mut self, position: Position, message: &ServerMessage) {
         self.seal();
@@ -115,7 +178,7 @@ impl Outbox {
         self.after.shrink_to(4096);
         self.due = None;
         self.last_write = now;
-        (self.answer_bytes, self.rows_bytes, self.view_bytes) = (0, 0, 0);
+        (self.answer_bytes, self.rows_bytes, self.view_bytes) = (0, self.held_rows_bytes, 0);
         Some(std::mem::take(&mut self.before)).filter(|frame| !frame.is_empty())
     }
 
@@ -135,13 +198,49 @@ impl Outbox {
         self.before.len() + self.delta.len() + self.after.len()
     }
 
+    /// The same, with what is held.
+    pub(super) fn memory(&self) -> usize {
+        self.len() + self.held_bytes + self.held.len() * size_of::<(Position, Held)>()
+    }
+
     /// How far behind the client is. The answers that it waits for have bounds of their own.
     pub(super) fn backlog(&self) -> usize {
-        self.len().saturating_sub(self.rows_bytes + self.view_bytes)
+        self.len()
+            .saturating_sub(self.rows_bytes - self.held_rows_bytes + self.view_bytes)
     }
 
     /// Whether this is the write that was last scheduled. If so, it is scheduled no more.
     pub(super) fn claim(&mut self, now: Moment) -> bool {
         self.due.take_if(|due| *due <= now).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_held_answer_takes_memory_and_room_until_it_is_written_and_is_no_backlog() {
+        let mut outbox = Outbox::default();
+        let (encoded, rows_bytes) = (vec![0; 1000], 1000);
+        assert!(outbox.take_room_for_rows(rows_bytes, 1500));
+        outbox.hold(
+            Position(2),
+            Held::Message {
+                encoded,
+                rows_bytes,
+            },
+        );
+
+        assert!(outbox.release(Position(1)).is_none());
+        assert_eq!(outbox.take_frame(Moment(0)), None);
+        assert!(outbox.memory() >= 1000);
+        assert!(!outbox.take_room_for_rows(1000, 1500));
+
+        assert!(outbox.release(Position(2)).is_some());
+        assert_eq!(outbox.backlog(), 0);
+        assert!(outbox.take_frame(Moment(0)).unwrap().len() > 1000);
+        assert_eq!(outbox.memory(), 0);
+        assert!(outbox.take_room_for_rows(1000, 1500));
     }
 }

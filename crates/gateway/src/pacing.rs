@@ -1,7 +1,7 @@
 //! Serving the connections whose views are in a [paced lane](reprise_actor::LaneId).
 //!
 //! Such a view is behind the world, so what its client must not hear before the view shows it is held
-//! here. A round's writes are made a few at a time, after everyone else's. The gateway then rests for as long
+//! back. A round's writes are made a few at a time, after everyone else's. The gateway then rests for as long
 //! as they took before it asks for the next round, so a crowd gets no more than half of its time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,11 +9,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use reprise_actor::{LaneChange, LaneId, MovedFeed, Ticket, ToViews};
 use reprise_query::FeedChanges;
 use reprise_types::probe::{planted, reached};
-use reprise_types::protocol::ServerMessage;
 use reprise_types::{Moment, Position, WorldId};
-use reprise_world::NoticeBody;
 
 use super::Gateway;
+use super::outbox::Held;
 use super::world_route::{Watcher, Watchers};
 use crate::limits::PACED_WRITES_PER_POLL;
 
@@ -21,14 +20,6 @@ use crate::limits::PACED_WRITES_PER_POLL;
 pub(super) struct Pace {
     /// `None` while it is between two lanes, and so holds no feed.
     pub lane: Option<LaneId>,
-    /// Each with the position that the view must reach first.
-    held: VecDeque<(Position, Held)>,
-}
-
-pub(super) enum Held {
-    Message(ServerMessage),
-    /// One that ends the connection, and must not overtake the replies before it.
-    Notice(NoticeBody),
 }
 
 /// What a gateway knows of each of one world's lanes.
@@ -64,7 +55,6 @@ impl Default for Pace {
     fn default() -> Self {
         Self {
             lane: Some(LaneId::PROMPT),
-            held: VecDeque::new(),
         }
     }
 }
@@ -153,10 +143,13 @@ impl Gateway {
     /// Keeps something from a paced connection until its view has reached `position`.
     pub(super) fn hold_until(&mut self, slot: usize, position: Position, held: Held) {
         reached("node: an answer waits for a paced view");
-        let ticket = self.connections[slot].ticket;
-        let player = self.connections[slot].player();
-        player.pace.held.push_back((position, held));
-        let world = player.world;
+        let connection = &mut self.connections[slot];
+        let (ticket, world) = (connection.ticket, connection.player().world);
+        connection.outbox.hold(position, held);
+        // A connection that has outgrown its room is closed by the next sweep.
+        if connection.count_unsent() {
+            self.keep_sweeping();
+        }
         if let Some(slot) = self.release_held(world, ticket) {
             self.hurry(slot);
         }
@@ -172,23 +165,16 @@ impl Gateway {
             .lanes
             .get(connection.player().pace.lane?);
         let (position, mut has_news) = (lane.position, false);
-        while let Some((_, held)) = connection
-            .player()
-            .pace
-            .held
-            .pop_front_if(|it| it.0 <= position || planted("paced-reply-overtakes"))
-        {
-            connection.outbox.reach(position);
-            match held {
-                Held::Message(message) => connection.outbox.say(&message),
-                Held::Notice(body) => {
-                    self.on_notice(world, ticket, &body, position);
-                    return None;
-                }
+        while let Some(held) = connection.outbox.release(position) {
+            if let Held::Notice(body) = held {
+                // If the connection outlives it, what was held behind it is still owed.
+                self.on_notice(world, ticket, &body, position);
+                self.release_held(world, ticket);
+                return self.slot_of(ticket);
             }
             has_news = true;
         }
-        if !connection.player().pace.held.is_empty() {
+        if connection.outbox.is_holding() {
             lane.holding.insert(ticket);
         }
         has_news.then_some(slot)

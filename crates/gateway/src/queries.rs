@@ -14,7 +14,7 @@ use reprise_types::{Error, ErrorCode, RequestId};
 
 use super::Gateway;
 use super::connection::Stage;
-use super::pacing::Held;
+use super::outbox::Held;
 
 /// Together they are the player's `queries_in_flight`.
 #[derive(Default)]
@@ -63,7 +63,8 @@ impl Gateway {
         let room = self.process.config.tuning.client_backlog_bytes;
         let connection = &mut self.connections[slot];
         let rows = result.iter().flat_map(|found| &found.rows);
-        let has_room = (connection.outbox).take_room_for_rows(rows.map(|it| it.len()).sum(), room);
+        let bytes = rows.map(|it| it.len()).sum();
+        let has_room = connection.outbox.take_room_for_rows(bytes, room);
 
         let player = connection.player();
         let Queries { running, postponed } = &mut player.queries;
@@ -74,7 +75,7 @@ impl Gateway {
             let position = result.as_ref().map(|it| it.position).ok();
             let message = ServerMessage::Rows { request, result };
             match position.filter(|_| !player.pace.is_prompt()) {
-                Some(position) => self.hold_until(slot, position, Held::Message(message)),
+                Some(position) => self.hold_until(slot, position, Held::message(&message, bytes)),
                 None => self.say(slot, &message),
             }
         } else {

@@ -47,7 +47,7 @@ impl Connection {
             return false;
         };
         let asked_bytes = player.view.waiting_bytes() + player.queries.postponed_bytes();
-        let bytes = self.outbox.len() + player.unsent.frame_bytes + asked_bytes;
+        let bytes = self.outbox.memory() + player.unsent.frame_bytes + asked_bytes;
         let (permit, counted) = (
             &mut player.unsent.permit,
             bytes - bytes % SMALL_UNSENT_BYTES,

@@ -177,6 +177,8 @@ pub(crate) const MAX_KEPT_LOG_BYTES: usize = 64 << 10;
 
 /// Log entries that a client can resume across.
 pub(crate) const MAX_HISTORY_ENTRIES: usize = 32 << 10;
+/// One part in this many of a history is for the older changes of its quieter tables.
+pub(crate) const SPARE_HISTORY_DIVISOR: usize = 5;
 /// Changes in a segment of history, which is indexed and forgotten as a whole.
 pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
 /// A segment with this many ends early if a resume is reading it.

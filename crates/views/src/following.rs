@@ -110,8 +110,7 @@ impl Following {
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
-        self.watches
-            .age(world_bytes, self.rows.wanted(), self.position, now);
+        self.watches.age(world_bytes, self.position, now);
         self.catalog.audit();
         let has_more = self.feed_audit.begin(self.watches.feeds());
         effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
@@ -161,12 +160,7 @@ impl Following {
         self.lanes
             .on_changes(&logs, ran.waiting_since, &mut self.watches, now);
         logs.iter().for_each(|log| self.watches.remember(log));
-        (self.watches).age(
-            ran.world_bytes,
-            self.rows.wanted(),
-            ran.position,
-            ran.waiting_since,
-        );
+        (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
         if self.rows.is_due_to_restart(&ran, feeds.len(), tuning) {
@@ -363,6 +357,7 @@ impl Following {
             // A paced lane keeps no history.
             (Some(requests), ToViews::Watch(watch)) => requests.push(Request::Watch(Watch {
                 resume_from: None,
+                held: watch.held.filter(|_| watch.resume_from.is_none()),
                 ..watch
             })),
             (Some(requests), ToViews::Loaded { rows, .. }) => {

@@ -35,12 +35,8 @@ pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 
 /// The recent changes that it keeps, so that clients can resume their views.
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
-/// Of a table of rows that no one watches on this node, it keeps only this much.
-pub(crate) const UNWATCHED_HISTORY_BYTES: usize = 128 << 10;
-/// A smaller world's view actors together keep only one part in this many of what its rows weigh...
-pub(crate) const HISTORY_DIVISOR: usize = 4;
-/// ...or this...
-pub(crate) const LEAST_HISTORY_BYTES: usize = 256 << 10;
+/// A smaller world's view actors together keep only as much as its rows weigh, or this...
+pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
 /// ...of the changes that are older than this, which is longer than a failover.
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
 /// How often that is seen to, while the world changes.

@@ -37,10 +37,6 @@ impl Rows {
         self.wanted = tables.collect();
     }
 
-    pub(super) fn wanted(&self) -> &BTreeSet<TableId> {
-        &self.wanted
-    }
-
     /// The tables, if all that are wanted are there.
     pub(super) fn tables(&self) -> Option<&Tables> {
         let is_whole =

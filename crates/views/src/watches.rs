@@ -20,7 +20,7 @@ use reprise_query::{
 };
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId, TableId};
+use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId};
 
 use self::loading::{Loading, join, load};
 use self::slices::{Slices, watcher_of};
@@ -30,10 +30,9 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HISTORY_DIVISOR,
-    HOPELESS_TIMEOUTS, IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS,
-    MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD, ROWS_PER_RESUME,
-    UNWATCHED_HISTORY_BYTES,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HOPELESS_TIMEOUTS,
+    IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
+    MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
@@ -57,6 +56,8 @@ pub(super) struct Watches {
     slices: Slices,
     /// A view from this position or before may have come from a copy that was wrong.
     doubted: Option<Position>,
+    /// That of the latest upgrade.
+    switched_at: Position,
 }
 
 impl Watches {
@@ -64,7 +65,7 @@ impl Watches {
         let config = &place.process.config;
         let mut watches = Self {
             feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.rooms.clone()),
-            history: History::new(MAX_HISTORY_BYTES),
+            history: History::new(History::with_spare_room(MAX_HISTORY_BYTES)),
             cost: place.process.changes.open(),
             ageing: VecDeque::new(),
             forgive_at: Moment(0),
@@ -74,6 +75,7 @@ impl Watches {
             resumes: Resumes::default(),
             slices: Slices::default(),
             doubted: None,
+            switched_at: Position(0),
             place,
             lane,
         };
@@ -91,6 +93,7 @@ impl Watches {
             self.release(watch.ticket, &feeds);
         }
         self.stop_opening();
+        self.switched_at = position;
         self.history.clear();
         self.history.record(position, position, &[], []);
         self.feeds.carry_over(passage)
@@ -126,21 +129,13 @@ impl Watches {
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
-    pub(super) fn age(
-        &mut self,
-        world_bytes: usize,
-        watched: &BTreeSet<TableId>,
-        position: Position,
-        now: Moment,
-    ) {
+    pub(super) fn age(&mut self, world_bytes: usize, position: Position, now: Moment) {
         if (self.ageing.back()).is_none_or(|&(_, at)| now >= at + AGEING_INTERVAL) {
             let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
-            let bytes = LEAST_HISTORY_BYTES.max(world_bytes / HISTORY_DIVISOR);
+            let bytes = History::with_spare_room(LEAST_HISTORY_BYTES.max(world_bytes));
             self.history.age(bytes / sharers, through);
-            self.history
-                .trim_rows(UNWATCHED_HISTORY_BYTES, |table| !watched.contains(&table));
             self.ageing.push_back((position, now));
             let bytes = self.history.bytes();
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
@@ -324,7 +319,10 @@ impl Watches {
     ) -> Effect {
         let restoring = Restoring::of(&watch);
         let loading = self.begin_loading(&watch, feeds, &permit, reader);
-        let (ticket, queries, held) = (watch.ticket, watch.queries, watch.held);
+        // A view that is being restored is not carried across an upgrade, so its rows have the old shape.
+        let has_this_schema = watch.resume_from.is_none_or(|it| it >= self.switched_at);
+        let held = watch.held.filter(|_| has_this_schema);
+        let (ticket, queries) = (watch.ticket, watch.queries);
 
         let inline = || {
             load(

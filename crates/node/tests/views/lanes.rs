@@ -48,6 +48,17 @@ impl Rig {
     }
 }
 
+fn hash(operations: &[u8]) -> u64 {
+    let mut hash = RowsHash::new(9);
+    for operation in delta::operations(operations) {
+        let Ok(Operation::Put(row)) = operation else {
+            panic!()
+        };
+        hash.add(row);
+    }
+    hash.finish()
+}
+
 #[test]
 fn replies_stay_prompt_while_a_lane_waits_for_its_gateway_and_its_next_round_has_all_since() {
     let mut rig = Rig::paced();
@@ -82,27 +93,49 @@ fn a_view_that_cannot_be_resumed_is_sent_its_events_and_only_the_rows_that_diffe
         ["note WHERE id = 1", "note WHERE id = 2", "shout"].map(|it| format!("SELECT * FROM {it}"));
     rig.ask_for_view(&view, None);
     rig.catch_up();
-    let hash = |operations: &[u8]| {
-        let mut hash = RowsHash::new(9);
-        for operation in delta::operations(operations) {
-            let Ok(Operation::Put(row)) = operation else {
-                panic!()
-            };
-            hash.add(row);
-        }
-        hash.finish()
-    };
     let hashes = rig.view.iter().map(|it| hash(&it.1)).collect();
     let from = rig.executor.world().unwrap().position();
     rig.release_view();
 
-    // No one watches these notes, so their history is soon forgotten.
+    // These notes are more than a history holds.
     rig.log([shout()]);
-    (0..200).for_each(|_| drop(rig.write(1000)));
+    for _ in 0..45 {
+        rig.log(vec![note(1000); 1000]);
+        rig.catch_up();
+    }
     rig.held = Some(HeldRows { seed: 9, hashes });
     rig.ask_for_view(&view, Some(from));
 
     assert_eq!(rig.catch_up(), [Heard::KeptWithEvents(vec![0, 2])]);
     let sent = rig.view.iter().map(|it| delta::operations(&it.1).count());
     assert_eq!(Vec::from_iter(sent), [0, 1, 1]);
+}
+
+#[test]
+fn a_client_without_hashes_resumes_on_a_node_where_no_one_has_watched_its_table() {
+    let mut rig = Rig::with_mischief();
+    let from = rig.executor.world().unwrap().position();
+    (0..400).for_each(|_| drop(rig.write(1000)));
+
+    let heard = rig.watch("SELECT * FROM note WHERE id = 1", Some(from));
+    assert_eq!(heard, [Heard::Resumed]);
+    assert_eq!(delta::operations(&rig.view[0].1).count(), 1);
+}
+
+/// A client that is restoring its view carries no rows across an upgrade, which may have renamed a column.
+#[test]
+fn hashes_from_before_an_upgrade_keep_no_rows() {
+    let mut rig = Rig::with_mischief();
+    let from = rig.executor.world().unwrap().position();
+    rig.write(10);
+    rig.watch("SELECT * FROM note", None);
+    let rows = rig.view[0].1.clone();
+    rig.release_view();
+    rig.upgrade();
+    rig.catch_up();
+
+    let hashes = vec![hash(&rows)];
+    rig.held = Some(HeldRows { seed: 9, hashes });
+    rig.watch("SELECT * FROM note", Some(from));
+    assert_eq!(rig.view[0].1, rows);
 }

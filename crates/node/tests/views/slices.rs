@@ -22,6 +22,22 @@ impl Rig {
         self.executor.world().unwrap().position()
     }
 
+    pub(super) fn upgrade(&mut self) {
+        // The same rules, with an empty custom section.
+        let mut module = reprise_builder::bundled_module("mischief").unwrap();
+        module.extend([0, 2, 1, b'x']);
+        self.log([Action::Publish {
+            module: module.into(),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+            destroy: Vec::new(),
+        }]);
+        let (upgrade, node) = (self.position(), self.process.config.node);
+        self.log_inputs(vec![Input::Compiled { upgrade, node }]);
+        let budget_us = 1_000_000;
+        (0..5).for_each(|_| self.log_inputs(vec![Input::Upgrade { upgrade, budget_us }]));
+    }
+
     pub(super) fn release_view(&mut self) {
         self.inbox.push_back(ViewEvent::Local(ToViews::Release {
             ticket: ticket(),
@@ -206,19 +222,7 @@ fn an_upgrade_drops_one_that_is_half_open_for_its_gateway_to_ask_again() {
     rig.ask_for_view(&long_lists(60), None);
     (0..3).for_each(|_| _ = rig.take_turn());
 
-    // The same rules, with an empty custom section.
-    let mut module = reprise_builder::bundled_module("mischief").unwrap();
-    module.extend([0, 2, 1, b'x']);
-    rig.log([Action::Publish {
-        module: module.into(),
-        metering: METERING_VERSION,
-        ceiling_us: None,
-        destroy: Vec::new(),
-    }]);
-    let (upgrade, node) = (rig.position(), rig.process.config.node);
-    rig.log_inputs(vec![Input::Compiled { upgrade, node }]);
-    let budget_us = 1_000_000;
-    (0..5).for_each(|_| rig.log_inputs(vec![Input::Upgrade { upgrade, budget_us }]));
+    rig.upgrade();
     let heard = rig.catch_up();
 
     assert!(rig.catalog.as_ref().unwrap().0 > catalog_version);

@@ -12,6 +12,7 @@ use super::segment::{Segment, Time};
 use super::step::{Event, Step};
 use crate::limits::{
     LEAST_SEGMENT_BYTES, MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY,
+    SPARE_HISTORY_DIVISOR,
 };
 
 /// What has happened to one world since some position, under one schema.
@@ -98,8 +99,9 @@ impl History {
         self.shrink(bytes, through);
     }
 
-    /// Forgets changes until it holds no more than `bytes`, but none after `through`. The table that holds
-    /// most gives way first, so a job that rewrites one does not cost the others their history.
+    /// Forgets changes until it holds no more than `bytes`, but none after `through`. Most of that room is for
+    /// the latest changes of all tables. In the [rest](Self::with_spare_room) the largest table gives way first, so
+    /// a job that rewrites one does not cost the others their events.
     pub fn shrink(&mut self, bytes: usize, through: Position) {
         while let Some((position, table)) = self.oldest_segment()
             && position <= self.boundaries[0]
@@ -107,22 +109,15 @@ impl History {
             self.forget_segment(table);
         }
         while self.bytes > bytes
-            && let Some(table) = self.largest_table(through)
+            && let Some(table) = self.table_to_forget(bytes, through)
         {
             self.forget_segment(table);
         }
     }
 
-    /// Forgets the oldest changes of some tables of rows, until each has no more than `bytes`. Events are
-    /// spared, since they cannot be read again.
-    pub fn trim_rows(&mut self, bytes: usize, is_chosen: impl Fn(TableId) -> bool) {
-        let is_over = |(&table, segments): (&TableId, &VecDeque<Arc<Segment>>)| {
-            (is_chosen(table) && !segments[0].has_events() && size_of_all(segments) > bytes)
-                .then_some(table)
-        };
-        while let Some(table) = self.tables.iter().find_map(is_over) {
-            self.forget_segment(table);
-        }
+    /// The size of a history that keeps the latest `bytes` of changes whole.
+    pub fn with_spare_room(bytes: usize) -> usize {
+        bytes + bytes / (SPARE_HISTORY_DIVISOR - 1)
     }
 
     fn forget_segment(&mut self, table: TableId) {
@@ -191,15 +186,24 @@ impl History {
         self.bytes += segment.size();
     }
 
-    /// Among those that have a segment with nothing after `through`.
-    fn largest_table(&self, through: Position) -> Option<TableId> {
-        let tables = self
-            .tables
-            .iter()
-            .filter(|(_, it)| it[0].last_position() <= through);
-        tables
-            .max_by_key(|(_, it)| size_of_all(it))
-            .map(|(&table, _)| table)
+    /// The one that has most in the spare room of a history of `bytes`, counting nothing after `through`.
+    fn table_to_forget(&self, bytes: usize, through: Position) -> Option<TableId> {
+        let mut segments = Vec::new();
+        for (&table, own) in &self.tables {
+            segments.extend(own.iter().map(|it| (it.last_position(), table, it.size())));
+        }
+        segments.sort_by_key(|&(position, ..)| position);
+
+        let (mut left, mut spare) = (self.bytes, BTreeMap::<_, usize>::new());
+        for (position, table, size) in segments {
+            if position > through || left <= bytes - bytes / SPARE_HISTORY_DIVISOR {
+                break;
+            }
+            left = left.saturating_sub(size);
+            *spare.entry(table).or_default() += size;
+        }
+        let largest = spare.into_iter().max_by_key(|&(_, size)| size);
+        largest.map(|(table, _)| table)
     }
 
     /// The segment whose loss costs the fewest positions, as its last position and its table.
@@ -211,6 +215,44 @@ impl History {
     }
 }
 
-fn size_of_all(segments: &VecDeque<Arc<Segment>>) -> usize {
-    segments.iter().map(|it| it.size()).sum()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES: usize = 1 << 20;
+
+    /// At each of 5,000 positions, a row of so many bytes is written to each table.
+    fn history_of(max_bytes: usize, rows: &[(u16, usize)]) -> History {
+        let mut history = History::new(max_bytes);
+        let row = [0; 1000];
+        for from in 0..5000 {
+            let step = |&(table, length): &(u16, usize)| Step {
+                table: TableId(table),
+                key: b"k",
+                before: None,
+                after: Some(&row[..length]),
+            };
+            let steps = rows.iter().map(step);
+            history.record_steps(Position(from), Position(from + 1), steps);
+        }
+        history
+    }
+
+    fn positions_kept(history: &History, table: u16) -> u64 {
+        5000 - history.forgotten.get(&TableId(table)).map_or(0, |it| it.0)
+    }
+
+    #[test]
+    fn quiet_tables_take_none_of_the_latest_changes_from_a_busy_one() {
+        let rows = [(0, 1000), (1, 100), (2, 100), (3, 100), (4, 100)];
+        let history = history_of(History::with_spare_room(BYTES), &rows);
+        let as_one_table = history_of(BYTES, &rows.map(|(_, length)| (0, length)));
+        assert!(positions_kept(&history, 0) >= positions_kept(&as_one_table, 0));
+    }
+
+    #[test]
+    fn a_quiet_table_outlasts_a_busy_one() {
+        let history = history_of(History::with_spare_room(BYTES), &[(0, 1000), (1, 10)]);
+        assert!(positions_kept(&history, 1) > 2 * positions_kept(&history, 0));
+    }
 }

@@ -122,12 +122,6 @@ impl Segment {
             .map_or(Position(0), |entry| entry.time.position)
     }
 
-    pub(super) fn has_events(&self) -> bool {
-        self.entries
-            .first()
-            .is_some_and(|it| it.bounds[0] == it.bounds[1])
-    }
-
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use reprise_client::LinkId;
 use reprise_node::{ConnectionId, GatewayEvent, GatewayId};
 use reprise_types::protocol::ServerMessage;
+use reprise_types::protocol::{HASHING_MINOR, MINOR};
 use reprise_types::{Answer, Moment, NodeId, Position, probe, wire};
 
 use super::PlayerEvent;
@@ -151,7 +152,8 @@ impl Simulation {
             connection,
             world,
             address: super::address_of(player),
-            minor: reprise_types::protocol::HASHING_MINOR,
+            // Some are offered no hashes, and so restore their views as older clients do.
+            minor: [HASHING_MINOR, HASHING_MINOR, MINOR][player % 3],
         };
         self.deliver(node, Mail::Gateway(gateway, opened));
         self.pass_to_player(connection, PlayerEvent::Opened);
