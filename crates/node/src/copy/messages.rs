@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 
 use reprise_actor::{Report, ToGateway};
 use reprise_replication::Need;
+use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
@@ -51,6 +52,10 @@ impl WorldCopy {
             Message::Ending(..) | Message::Abandoning(_) => {}
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
+            Message::StandingWait(wait) => {
+                self.system_inputs
+                    .on_standing_wait(wait, None, &mut self.intake, context)
+            }
             Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
                 let left = Arc::new(AtomicUsize::new(invitation.players));
@@ -66,16 +71,7 @@ impl WorldCopy {
             }
             Message::FetchEntries { base }
                 if context.is_crossing(from, InFlightKey::FetchedEntries(base)) => {}
-            Message::FetchEntries { base } => {
-                let earlier = self
-                    .group
-                    .log()
-                    .ending_at(base, context.tuning().message_bytes);
-                if let Some((after, entries)) = earlier {
-                    let message = Message::FetchedEntries { after, entries };
-                    context.send_keyed(from, InFlightKey::FetchedEntries(base), message);
-                }
-            }
+            Message::FetchEntries { base } => self.on_fetch_entries(from, base, context),
             Message::FetchedEntries { after, entries } => {
                 if self.state_manager.is_fetching_entries()
                     && let Some(write) = self.group.prepend(after, entries, context)
@@ -84,6 +80,17 @@ impl WorldCopy {
                         .on_fetched_entries(Some(from), after, write, context);
                 }
             }
+        }
+    }
+
+    fn on_fetch_entries(&mut self, from: NodeId, base: EntryId, context: &mut Context<'_>) {
+        let earlier = self
+            .group
+            .log()
+            .ending_at(base, context.tuning().message_bytes);
+        if let Some((after, entries)) = earlier {
+            let message = Message::FetchedEntries { after, entries };
+            context.send_keyed(from, InFlightKey::FetchedEntries(base), message);
         }
     }
 
