@@ -126,6 +126,8 @@ impl Reach {
                 Some(Body::Ping(ping))
             }
             Body::NodeReport(node_report) => Some(Body::NodeReport(node_report.without_reigns())),
+            // A reader is no primary, so it speaks for no world.
+            Body::World(_, Message::Outside(_)) => None,
             Body::World(_, Message::NoCopy { .. }) => Some(body),
             Body::World(WorldId::DIRECTORY, message) => {
                 let message = match message {
@@ -158,7 +160,7 @@ impl Reach {
     }
 
     fn marks_ready(&self, reader: NodeId, proposal: &Proposal) -> bool {
-        let Input::Keyed(keyed) = &proposal.input else {
+        let Some(Input::Keyed(keyed)) = proposal.decoded() else {
             return false;
         };
         let is_for = |&world| keyed.action == Action::Invoke(calls::mark_ready(world, reader));
@@ -287,8 +289,7 @@ mod tests {
         let Some(Body::World(_, Message::Forward { inputs, checks })) = heeded else {
             panic!("{heeded:?}");
         };
-        let inputs = Vec::from_iter(inputs.into_iter().map(|it| it.input));
-        assert_eq!(inputs, [order(calls::mark_ready(OWN, READER)).input]);
+        assert_eq!(inputs, [order(calls::mark_ready(OWN, READER))]);
         assert_eq!(checks, []);
     }
 }

@@ -7,6 +7,7 @@ mod failed_timers;
 mod former;
 mod import;
 mod limits;
+mod outside;
 mod publish;
 mod quota;
 mod relapses;
@@ -79,6 +80,7 @@ pub(crate) struct Game {
     pub(crate) upgrades: Upgrades,
     pub(crate) trace: Trace,
     pub(crate) former: Arc<FormerReducers>,
+    pub(crate) outside: Arc<crate::outside::Outside>,
     /// What the present input's transactions have ordered, each with a session that it spares.
     pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
 }
@@ -157,6 +159,7 @@ impl Game {
             upgrades: Upgrades::default(),
             trace: Trace::default(),
             former: Arc::default(),
+            outside: Arc::default(),
             endings: Vec::new(),
         }
     }
@@ -300,14 +303,22 @@ impl Game {
     #[inline]
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         self.check_running()?;
-        let schema = self.tables().schema();
+        let id = match self.open_reducer(&invocation.reducer) {
+            Some(id) => id,
+            None => self.look_up(invocation, caller)?,
+        };
+        let reducer = self.tables().schema().reducer(id);
+        reducer.check_arguments(&invocation.arguments)?;
+        Ok(id)
+    }
+
+    fn look_up(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
         let (name, signature) = invocation.target();
-        let id = schema.callable(name, caller)?;
+        let id = self.tables().schema().callable(name, caller)?;
         if signature.is_some_and(|it| it != self.signature(id)) {
             probe::reached("world: a call was packed for another module");
             return Err(Signature::misfit(name));
         }
-        schema.reducer(id).check_arguments(&invocation.arguments)?;
         Ok(id)
     }
 
@@ -339,8 +350,13 @@ impl Game {
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                     revision: clock.revision,
                 };
+                let can_send = live.show_outside(&self.outside);
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
-                self.within_quota(reducer, finished, clock.revision)
+                let finished = self.within_quota(reducer, finished, clock.revision);
+                if can_send {
+                    self.collect_requests(finished.result.is_ok(), clock);
+                }
+                finished
             }
             Rules::Directory => without_work(directory::run(
                 &mut self.store,
@@ -447,9 +463,14 @@ impl Game {
     fn obituary(&self, reducer: ReducerId, failure: &Failure, clock: &Clock) -> Option<LogLine> {
         let reducer = self.tables().schema().reducer(reducer);
         let level = match (failure.kind, reducer.trigger) {
-            (FailureKind::Error, Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
-                LogLevel::Warn
-            }
+            (
+                FailureKind::Error,
+                Trigger::Timer
+                | Trigger::Background
+                | Trigger::Disconnect
+                | Trigger::Outcome
+                | Trigger::Webhook,
+            ) => LogLevel::Warn,
             (FailureKind::Error, _) => return None,
             _ => LogLevel::Error,
         };

@@ -165,7 +165,7 @@ impl Game {
     /// full world, to read it and to hear of their calls, so `connect` may use the first half of that leeway.
     fn leeway(&self, reducer: Option<ReducerId>, quota: u64, revision: Revision) -> u64 {
         match reducer.map(|it| self.tables().schema().reducer(it).trigger) {
-            Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
+            Some(Trigger::Timer | Trigger::Background | Trigger::Disconnect | Trigger::Outcome) => {
                 quota / QUOTA_LEEWAY_DIVISOR
             }
             Some(Trigger::Connect) if Features::at(revision).connects_to_a_full_world => {
