@@ -13,6 +13,7 @@ use reprise_types::upgrade::Standing;
 use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Trigger};
 
 use super::admission::Admission;
+use super::pacing::Lanes;
 use super::shedding::Backlog;
 use super::signatures::ChangedReducers;
 use super::standing_wait::StandingWait;
@@ -29,7 +30,7 @@ pub(super) struct WorldRoute {
     pub changed: ChangedReducers,
     /// How its latest upgrade stands.
     pub upgrade: Option<Arc<Standing>>,
-    pub watchers: Watchers,
+    pub lanes: Lanes,
     /// For the replicator, at the next poll.
     pub proposals: Vec<Proposal>,
     pub in_flight: InFlight,
@@ -235,6 +236,11 @@ impl Watchers {
         let is_intact = checksums.fold(0, u64::wrapping_add) == *sum;
         assert!(is_intact, "memory is corrupted: a live query's watchers");
         watchers
+    }
+
+    pub(super) fn prefetch(&self, feed: FeedId) {
+        let first = self.0.get(feed.0 as usize).and_then(|it| it.0.first());
+        first.into_iter().for_each(reprise_store::prefetch);
     }
 
     /// For closing them all, one by one, which would take too long if each had the list checked.

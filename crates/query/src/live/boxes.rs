@@ -1,26 +1,34 @@
 //! The feeds that are anchored by two ranges, in an R-tree.
 
-use std::ops::ControlFlow;
-
-use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
+use rstar::{ParentNode, RStarInsertionStrategy, RTree, RTreeNode, RTreeParams};
 
 use super::FeedId;
 use super::anchor::{Anchor, Mark};
 
 type Entry = GeomWithData<Rectangle<[f64; 2]>, FeedId>;
 
+/// In a crowd a point is in hundreds of boxes, and wide nodes find those in a few straight runs.
+struct WideNodes;
+
+impl RTreeParams for WideNodes {
+    const MIN_SIZE: usize = 8;
+    const MAX_SIZE: usize = 24;
+    const REINSERTION_COUNT: usize = 2;
+    type DefaultInsertionStrategy = RStarInsertionStrategy;
+}
+
 /// Boxes whose anchors have the same hash.
 pub(super) struct Boxes {
     /// Where distances are measured from. The ranks of small signed numbers are near 2^63, where
     /// an `f64` could not tell them apart.
     origin: Mark,
-    tree: RTree<Entry>,
+    tree: RTree<Entry, WideNodes>,
 }
 
 impl Boxes {
     pub(super) fn around(origin: Mark) -> Self {
-        let tree = RTree::new();
+        let tree = RTree::new_with_params();
         Self { origin, tree }
     }
 
@@ -39,12 +47,7 @@ impl Boxes {
 
     #[inline]
     pub(super) fn find(&self, mark: Mark, mut visit: impl FnMut(FeedId)) {
-        let _: ControlFlow<()> = self
-            .tree
-            .locate_all_at_point_int(self.point(mark), |entry| {
-                visit(entry.data);
-                ControlFlow::Continue(())
-            });
+        find_under(self.tree.root(), self.point(mark), &mut visit);
     }
 
     fn entry(&self, feed: FeedId, anchor: &Anchor) -> Entry {
@@ -59,5 +62,21 @@ impl Boxes {
             distance(mark.rank, self.origin.rank),
             distance(mark.cross, self.origin.cross),
         ]
+    }
+}
+
+/// The tree's own search makes several calls for each box, and those were most of a crowd's matching.
+fn find_under(parent: &ParentNode<Entry>, [x, y]: [f64; 2], visit: &mut impl FnMut(FeedId)) {
+    let holds = |low: [f64; 2], high: [f64; 2]| {
+        (low[0] <= x) & (x <= high[0]) & (low[1] <= y) & (y <= high[1])
+    };
+    for node in parent.children() {
+        match node {
+            RTreeNode::Leaf(it) if holds(it.geom().lower(), it.geom().upper()) => visit(it.data),
+            RTreeNode::Parent(it) if holds(it.envelope().lower(), it.envelope().upper()) => {
+                find_under(it, [x, y], visit)
+            }
+            _ => {}
+        }
     }
 }

@@ -4,16 +4,20 @@
 //! key, so it is never empty, and a length of zero stands for no row. An event has no key.
 
 use std::slice::SliceIndex;
+use std::sync::Arc;
 
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::{Position, TableId};
+use smallvec::SmallVec;
 
 use super::step::{Event, Step};
-use super::{FeedChanges, Feeds, History};
+use super::{FeedChanges, Feeds, History, Past};
 use crate::limits::MAX_KEPT_LOG_BYTES;
 
 /// The table and the key's length in two bytes each, and each row's length in four.
 const HEADER_BYTES: usize = 12;
+/// The changes whose rows a mirror fetches together.
+const WARMED_STEPS: usize = 32;
 
 /// What some consecutive log entries did to the tables, under one schema.
 #[derive(Default)]
@@ -66,6 +70,11 @@ impl ChangeLog {
         self.len == 0 && self.entries.iter().all(|entry| entry.from == entry.to)
     }
 
+    /// How many changes and events there are.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         self.steps.len() + size_of_val(&self.entries[..])
@@ -75,10 +84,13 @@ impl ChangeLog {
     /// that they replaced was as the world had it.
     #[must_use]
     pub fn write_to(&self, mirror: &mut Mirror) -> bool {
-        let mut is_sound = true;
-        for step in self.read(..) {
-            is_sound &= mirror.has(step.table, step.key, step.before);
-            mirror.write(step.table, step.key, step.after);
+        let (mut is_sound, mut steps) = (true, self.read(..));
+        while !steps.bytes.is_empty() {
+            let next: SmallVec<[_; WARMED_STEPS]> = steps.by_ref().take(WARMED_STEPS).collect();
+            mirror.warm(next.iter().map(|it| (it.table, it.key)));
+            for step in &next {
+                is_sound &= mirror.follow(step.table, step.key, step.before, step.after);
+            }
         }
         is_sound
     }
@@ -107,9 +119,20 @@ impl ChangeLog {
 }
 
 impl Feeds {
-    /// As [`Feeds::advance`], for the entries of a change log.
-    pub fn advance_by(&mut self, tables: &Tables, log: &ChangeLog) -> FeedChanges {
-        self.follow(tables, log.read(..))
+    /// As [`Feeds::advance`], for the entries of consecutive change logs.
+    pub fn advance_by<'a>(
+        &mut self,
+        tables: &Tables,
+        logs: impl IntoIterator<Item = &'a ChangeLog>,
+    ) -> FeedChanges {
+        self.follow(tables, logs.into_iter().flat_map(|log| log.read(..)))
+    }
+}
+
+impl Past {
+    /// What happened in consecutive change logs.
+    pub fn of_logs(logs: &[Arc<ChangeLog>]) -> Self {
+        Self::of(logs.iter().flat_map(|log| log.read(..)))
     }
 }
 

@@ -62,7 +62,7 @@ fn the_last_of_256_columns_is_written_queried_and_watched_like_the_first() {
     });
     assert_eq!(
         stage.rows("SELECT id, d191 FROM season WHERE d255 = 8"),
-        json!([[3, 5]])
+        json!([{"id": 3, "d191": 5}])
     );
 }
 
