@@ -38,6 +38,11 @@ The tests hide Rust by the path, but cannot hide the checkout. So `strace` watch
 A module whose SDK came from Git did not build on Debian, where the builder used Debian's Cargo: that links a libgit2 which is older than it expects, and cannot clone.
 Telling it to fetch with the `git` command moved the failure to the checkout. The builder now uses the user's Cargo with Debian's compiler.
 
+## A second reading
+
+`./x package` took 13 minutes from nothing on a crowded machine, and 54 of processor time. The guided binary is 57 MB, and 22 MB packed. From npm, in folders with spaces and accents, it followed the tutorial's commands.
+The eight tests take about 340 s of processor time beside their nodes', and the longest took 122 s. `cargo install` does not go through `./x`, so no profile guides it, and the manual now says so.
+
 ## What was never run
 
 No container engine or Kubernetes was at hand. The manifests pass `kubectl kustomize` and the strict schemas of 1.37. Three nodes were founded from the pods' file on loopback, with its paths and addresses changed
