@@ -3,20 +3,24 @@
 //! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
+mod adoption;
 mod loading;
 mod slices;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, GatewayId, Missed, Permit, Reader, Tallied, Ticket, ToViews, Unloaded, Watch,
-    Watching, is_too_costly,
+    Done, Effect, FirstRows, GatewayId, LaneId, Missed, Permit, ReadLimiter, Reader, Tallied,
+    Ticket, ToGateway, ToViews, Unloaded, Watch, Watching, is_too_costly,
 };
-use reprise_query::{ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
+use reprise_query::{
+    Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Watcher,
+};
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position};
+use reprise_types::{Bytes, ErrorCode, Identity, Moment, Position, SessionId};
 
 use self::loading::{Loading, join, load};
 use self::slices::{Slices, watcher_of};
@@ -26,14 +30,16 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, IDLE_WORK_WINDOW, LAP_ROWS,
-    LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES, MAX_HISTORY_BYTES, ROWS_PER_RESUME,
+    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, FRESH_HISTORY, HOPELESS_TIMEOUTS,
+    IDLE_WORK_WINDOW, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
+    MAX_HISTORY_BYTES, RESUME_ROWS_FACTOR, RESUMES_PER_LOAD, ROWS_PER_RESUME,
 };
 
 const TOO_BUSY: &str = "the view changes faster than it can be loaded; watch less";
 
 pub(super) struct Watches {
     place: Place,
+    lane: LaneId,
     feeds: Feeds,
     history: History,
     /// What that takes, and what comes with it, when it was last aged.
@@ -50,14 +56,16 @@ pub(super) struct Watches {
     slices: Slices,
     /// A view from this position or before may have come from a copy that was wrong.
     doubted: Option<Position>,
+    /// That of the latest upgrade.
+    switched_at: Position,
 }
 
 impl Watches {
-    pub(super) fn new(place: Place, position: Position, seed: u64) -> Self {
+    pub(super) fn new(place: Place, lane: LaneId, position: Position, seed: u64) -> Self {
         let config = &place.process.config;
         let mut watches = Self {
             feeds: Feeds::new(seed, config.tuning.advance_bytes).with_memory(place.rooms.clone()),
-            history: History::new(MAX_HISTORY_BYTES),
+            history: History::new(History::with_spare_room(MAX_HISTORY_BYTES)),
             cost: place.process.changes.open(),
             ageing: VecDeque::new(),
             forgive_at: Moment(0),
@@ -67,7 +75,9 @@ impl Watches {
             resumes: Resumes::default(),
             slices: Slices::default(),
             doubted: None,
+            switched_at: Position(0),
             place,
+            lane,
         };
         watches.history.record(position, position, &[], []);
         watches
@@ -83,6 +93,7 @@ impl Watches {
             self.release(watch.ticket, &feeds);
         }
         self.stop_opening();
+        self.switched_at = position;
         self.history.clear();
         self.history.record(position, position, &[], []);
         self.feeds.carry_over(passage)
@@ -123,12 +134,21 @@ impl Watches {
             let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
             let sharers = usize::from(self.place.process.config.view_actors);
-            (self.history).age(LEAST_HISTORY_BYTES.max(world_bytes) / sharers, through);
+            let bytes = History::with_spare_room(LEAST_HISTORY_BYTES.max(world_bytes));
+            self.history.age(bytes / sharers, through);
             self.ageing.push_back((position, now));
             let bytes = self.history.bytes();
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
             self.cost.set((bytes + beside) as u64);
         }
+        self.forgive(now);
+    }
+
+    pub(super) fn clear_costs(&mut self) {
+        self.feeds.clear_costs();
+    }
+
+    pub(super) fn forgive(&mut self, now: Moment) {
         if now >= self.forgive_at {
             self.feeds.forgive();
             self.forgive_at = now + IDLE_WORK_WINDOW;
@@ -138,13 +158,16 @@ impl Watches {
     pub(super) fn advance(
         &mut self,
         tables: &Tables,
-        changes: &ChangeLog,
+        changes: &[Arc<ChangeLog>],
         waited: Duration,
     ) -> FeedChanges {
         #[cfg(debug_assertions)]
         super::audit::sabotage(&mut self.feeds);
-        (self.feeds).set_behind(waited > self.place.process.config.tuning.peer_timeout);
-        let changes = self.feeds.advance_by(tables, changes);
+        let timeout = self.place.process.config.tuning.peer_timeout;
+        self.feeds.set_behind(waited > timeout * HOPELESS_TIMEOUTS);
+        let changes = self
+            .feeds
+            .advance_by(tables, changes.iter().map(Arc::as_ref));
         self.keep(changes)
     }
 
@@ -154,9 +177,12 @@ impl Watches {
         Some(self.keep(changes))
     }
 
-    /// The feeds that have had to give way to new ones, if any have.
-    pub(super) fn take_displaced(&mut self) -> Option<FeedChanges> {
-        self.feeds.take_displaced().map(|it| self.keep(it))
+    /// This follows whatever opens feeds, so that no one is given a feed that has stopped unannounced.
+    pub(super) fn tell_of_displaced(&mut self, effects: &mut Vec<Effect>) {
+        if let Some(changes) = self.feeds.take_displaced().map(|it| self.keep(it)) {
+            let news = || ToGateway::Displaced(self.lane, changes.overrun().to_vec());
+            effects.extend(self.place.gateways().map(|it| self.place.tell(it, news())));
+        }
     }
 
     fn keep(&mut self, changes: FeedChanges) -> FeedChanges {
@@ -186,12 +212,24 @@ impl Watches {
             .collect()
     }
 
-    pub(super) fn watch(
+    /// Begins a change of view, if its player may read.
+    pub(super) fn admit(
         &mut self,
         watch: Watch,
-        permit: Permit,
+        read_limiter: &ReadLimiter,
         reader: &Reader<'_>,
+        now: Moment,
+        effects: &mut Vec<Effect>,
     ) -> Option<Effect> {
+        let tuning = &self.place.process.config.tuning;
+        let permit = read_limiter.permit(watch.viewer, watch.purpose, tuning, now, effects);
+        match permit.map(|it| it.sent_to(watch.recipient.clone())) {
+            Ok(permit) => self.watch(watch, permit, reader),
+            Err(error) => Some(watch.ticket.done(reader.world, Done::Watching(Err(error)))),
+        }
+    }
+
+    fn watch(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Option<Effect> {
         permit.charge(opening_cost(&watch));
         let weight = weight(&watch);
         if weight > LAP_ROWS {
@@ -218,7 +256,8 @@ impl Watches {
         let (mut round, mut size) = (Vec::new(), 0);
         while let Some((from, watch, permit)) = self.resumes.take_due(size) {
             size += 1 + weight(&watch) / ROWS_PER_RESUME;
-            let Some(past) = self.history.since(from) else {
+            let Some(past) = self.history.since_for(from, &watch.queries) else {
+                size += RESUMES_PER_LOAD;
                 effects.push(self.load(watch, permit, reader));
                 continue;
             };
@@ -259,13 +298,8 @@ impl Watches {
             return self.load(watch, permit, reader);
         };
         reached("node: a view is resumed");
-        self.finish(
-            (ticket, watch.viewer.identity()),
-            feeds,
-            Ok(missed),
-            true,
-            reader,
-        )
+        let watching = self.watching(feeds, missed, reader);
+        ticket.done(reader.world, Done::Watching(Ok(watching)))
     }
 
     fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
@@ -284,20 +318,30 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Effect {
         let restoring = Restoring::of(&watch);
-        let (ticket, viewer, queries) = (watch.ticket, watch.viewer.identity(), watch.queries);
+        let loading = self.begin_loading(&watch, feeds, &permit, reader);
+        // A view that is being restored is not carried across an upgrade, so its rows have the old shape.
+        let has_this_schema = watch.resume_from.is_none_or(|it| it >= self.switched_at);
+        let held = watch.held.filter(|_| has_this_schema);
+        let (ticket, queries) = (watch.ticket, watch.queries);
 
-        let inline = || load(&queries, reader.tables, reader.inline.clone(), &permit);
+        let inline = || {
+            load(
+                &queries,
+                held.as_ref(),
+                reader.tables,
+                reader.inline.clone(),
+                &permit,
+            )
+        };
         if let Some(rows) = (!is_slow_to_plan(&queries)).then(inline)
             && !rows.as_ref().is_err_and(|it| is_too_costly(&it.error))
         {
             let rows = rows.map_err(|it| restoring.refusal(it));
-            return self.finish((ticket, viewer), feeds, rows, false, reader);
+            return self.finish(ticket, loading, rows, reader);
         }
         let (place, catalog_version) = (self.place.clone(), reader.catalog_version);
-        let starts_late = |it: &LiveQuery| it.is_on_events() && !planted("load-leaks-events");
-        let start_late = queries.iter().map(starts_late).collect();
         let job = reader.elsewhere(permit, move |tables, budget, permit| {
-            let rows = load(&queries, tables, budget, permit);
+            let rows = load(&queries, held.as_ref(), tables, budget, permit);
             place.tell_self(ToViews::Loaded {
                 ticket,
                 catalog_version,
@@ -310,39 +354,73 @@ impl Watches {
                 if let Effect::Run(job) = &mut job {
                     job.vital_to = Some(reader.world);
                 }
-                let backlog = Some(vec![Vec::new(); feeds.len()]);
-                self.loading.insert(
-                    ticket,
-                    Loading {
-                        viewer,
-                        feeds,
-                        start_late,
-                        backlog,
-                    },
-                );
+                self.loading.insert(ticket, loading);
                 job
             }
-            Err(error) => self.finish((ticket, viewer), feeds, Err(error.into()), false, reader),
+            Err(error) => self.finish(ticket, loading, Err(error.into()), reader),
         }
+    }
+
+    fn begin_loading(
+        &mut self,
+        watch: &Watch,
+        feeds: Vec<FeedId>,
+        permit: &Permit,
+        reader: &Reader<'_>,
+    ) -> Loading {
+        let missed = self.missed_events(watch, permit, reader);
+        let events_from = watch.resume_from.filter(|_| missed.is_some());
+        let starts_late = |it: &LiveQuery| {
+            it.is_on_events() && events_from.is_none() && !planted("load-leaks-events")
+        };
+        let mut missed = missed.into_iter().flatten().map(Vec::from);
+        let backlog = |it: &LiveQuery| {
+            it.is_on_events()
+                .then(|| missed.next())
+                .flatten()
+                .unwrap_or_default()
+        };
+        Loading {
+            viewer: watch.viewer.identity(),
+            feeds,
+            start_late: watch.queries.iter().map(starts_late).collect(),
+            backlog: Some(watch.queries.iter().map(backlog).collect()),
+            events_from,
+        }
+    }
+
+    /// Rows can be read again and events cannot, so a view that is not resumed whole may still have those.
+    /// They are by query of events. Only a client that vouches for its rows can be told of this.
+    fn missed_events(
+        &mut self,
+        watch: &Watch,
+        permit: &Permit,
+        reader: &Reader<'_>,
+    ) -> Option<Vec<Bytes>> {
+        let from = watch
+            .resume_from
+            .filter(|_| watch.held.is_some() && watch.resume_from > self.doubted)?;
+        let queries = Vec::from_iter(watch.queries.iter().filter(|it| it.is_on_events()).cloned());
+        let past = self
+            .history
+            .since_for(from, &queries)
+            .filter(|_| !is_slow_to_plan(&queries))?;
+        let rows = reader.inline.rows * RESUME_ROWS_FACTOR;
+        let budget = Budget {
+            rows,
+            ..reader.inline.clone()
+        };
+        permit.spend(budget, |left| past.resume(reader.tables, &queries, left))
     }
 
     pub(super) fn on_loaded(
         &mut self,
         ticket: Ticket,
-        rows: Result<Vec<Bytes>, Unloaded>,
+        rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let Loading {
-            viewer,
-            feeds,
-            backlog,
-            ..
-        } = self.loading.remove(&ticket)?;
-        let operations = rows.and_then(|rows| {
-            let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY))?;
-            Ok(join(rows, backlog))
-        });
-        Some(self.finish((ticket, viewer), feeds, operations, false, reader))
+        let loading = self.loading.remove(&ticket)?;
+        Some(self.finish(ticket, loading, rows, reader))
     }
 
     fn open(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
@@ -361,16 +439,30 @@ impl Watches {
     }
 
     fn open_whole(&mut self, watch: &Watch) -> Result<Vec<FeedId>, Unloaded> {
-        let (ticket, queries, watcher) = (watch.ticket, &watch.queries, watcher_of(watch));
+        let opened = self.open_queries(watcher_of(watch), watch.session, &watch.queries);
+        // What a query counts for depends on the other feeds, so the same view may have fitted before.
+        opened.map_err(|refusal| match refusal.error.code.is_transient() {
+            true => refusal.error.into(),
+            false => Restoring::of(watch).refusal(refusal),
+        })
+    }
+
+    fn open_queries(
+        &mut self,
+        watcher: Watcher,
+        session: SessionId,
+        queries: &[LiveQuery],
+    ) -> Result<Vec<FeedId>, Unloaded> {
+        let ticket = Ticket(watcher.connection);
         let mut feeds = Vec::with_capacity(queries.len());
         let opened = queries.iter().try_for_each(|query| {
             feeds.push(self.feeds.open_for(watcher, query.clone())?);
             Ok(())
         });
         self.held[usize::from(ticket.gateway().0)] += feeds.len();
-        self.feeds.note_session(ticket.0, watch.session);
+        self.feeds.note_session(ticket.0, session);
 
-        let counted = self.unindexed.add(watch.viewer, &feeds, &self.feeds);
+        let counted = self.unindexed.add(watcher.principal, &feeds, &self.feeds);
         let costliest = |&place: &usize| self.feeds.unindexed_comparisons(feeds[place]);
         let (error, culprit) = match (counted, opened) {
             (Ok(()), Ok(())) => return Ok(feeds),
@@ -378,34 +470,49 @@ impl Watches {
             (_, Err(error)) => (error, Some(feeds.len())),
         };
         self.release(ticket, &feeds);
-        // What a query counts for depends on the other feeds, so the same view may have fitted before.
-        Err(match error.code.is_transient() {
-            true => error.into(),
-            false => Restoring::of(watch).refusal(Unloaded { error, culprit }),
-        })
+        Err(Unloaded { error, culprit })
     }
 
     fn finish(
         &mut self,
-        (ticket, viewer): (Ticket, Identity),
-        feeds: Vec<FeedId>,
-        operations: Result<Vec<Bytes>, Unloaded>,
-        resumed: bool,
+        ticket: Ticket,
+        loading: Loading,
+        rows: Result<FirstRows, Unloaded>,
         reader: &Reader<'_>,
     ) -> Effect {
-        if operations.is_err() {
-            self.release(ticket, &feeds);
-        }
-        let done = match operations {
-            Ok(operations) => Done::Watching(Ok(Watching {
-                position: reader.position,
-                catalog_version: reader.catalog_version,
-                viewer,
-                resumed,
-                feeds: feeds.into_iter().zip(operations).collect(),
+        let backlog = loading
+            .backlog
+            .ok_or_else(|| ErrorCode::Throttled.because(TOO_BUSY));
+        let done = match rows.and_then(|rows| Ok((rows, backlog?))) {
+            Ok((FirstRows { rows, kept }, backlog)) => Done::Watching(Ok(Watching {
+                resumed: false,
+                kept,
+                has_every_event: loading.events_from > self.doubted,
+                ..self.watching(loading.feeds, join(rows, backlog), reader)
             })),
-            Err(refusal) => refused(refusal),
+            Err(refusal) => {
+                self.release(ticket, &loading.feeds);
+                refused(refusal)
+            }
         };
         ticket.done(reader.world, done)
+    }
+
+    /// The answer for a view that is resumed.
+    fn watching(
+        &self,
+        feeds: Vec<FeedId>,
+        operations: Vec<Bytes>,
+        reader: &Reader<'_>,
+    ) -> Watching {
+        Watching {
+            position: reader.position,
+            catalog_version: reader.catalog_version,
+            lane: self.lane,
+            resumed: true,
+            kept: Vec::new(),
+            has_every_event: true,
+            feeds: feeds.into_iter().zip(operations).collect(),
+        }
     }
 }
