@@ -132,6 +132,12 @@ pub struct Tuning {
     pub lost_entries: u64,
     /// How many more players than a peer a copy may always have, before any are moved. At least 1.
     pub spare_players: usize,
+    /// A node with this many active worlds is batching: it trades a little latency for processor time.
+    pub batching_worlds: u32,
+    /// The least that a change waits for company on such a node, within `write_delay`.
+    pub batching_write_delay: Duration,
+    /// Such a node gathers the players of each world that it leads, if there are no more than this.
+    pub gathered_players: usize,
     /// How long an upgrade waits for every copy within reach to compile its module.
     pub compile_timeout: Duration,
     /// The work in one slice of an upgrade, in nominal microseconds.
@@ -202,6 +208,9 @@ impl Default for Tuning {
             deep_pipeline: 16,
             lost_entries: 1 << 16,
             spare_players: 8,
+            batching_worlds: 8,
+            batching_write_delay: Duration::from_millis(16),
+            gathered_players: 300,
             compile_timeout: Duration::from_secs(10),
             slice_us: 1000,
             slice_interval: Duration::from_millis(3),

@@ -5,22 +5,39 @@ use reprise_metrics::Count;
 use crate::GatewayId;
 
 /// A count for each gateway, which only that gateway sets. The others may read it a moment late.
-pub struct WaitingWrites(Vec<Count>);
+pub struct WaitingWrites {
+    counts: Vec<Count>,
+    /// Only the replicator sets this.
+    is_batching: Count,
+}
 
 impl WaitingWrites {
     /// With nothing waiting.
     pub fn new(gateways: u8) -> Self {
-        Self((0..gateways).map(|_| Count::default()).collect())
+        Self {
+            counts: (0..gateways).map(|_| Count::default()).collect(),
+            is_batching: Count::default(),
+        }
+    }
+
+    /// Whether so many of the node's worlds are active that it trades a little latency for processor time.
+    pub fn is_batching(&self) -> bool {
+        self.is_batching.get() != 0
+    }
+
+    /// Replaces that.
+    pub fn set_batching(&self, is_batching: bool) {
+        self.is_batching.set(is_batching.into());
     }
 
     /// Replaces one gateway's count.
     pub fn set(&self, gateway: GatewayId, count: usize) {
-        self.0[usize::from(gateway.0)].set(count as u64);
+        self.counts[usize::from(gateway.0)].set(count as u64);
     }
 
     /// Each gateway's, in order.
     pub fn counts(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().map(|count| count.get() as usize)
+        self.counts.iter().map(|count| count.get() as usize)
     }
 
     /// The sum over every gateway but one.

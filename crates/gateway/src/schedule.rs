@@ -22,6 +22,9 @@ pub(super) struct Schedule {
     gap: Duration,
     node_gap: Duration,
     longest_delay: Duration,
+    /// The least delay while the node is batching, and whether it was at the last poll.
+    batching_delay: Duration,
+    is_batching: bool,
     /// In the node's other gateways, at the last poll.
     waiting_elsewhere: usize,
     urgent: Vec<usize>,
@@ -37,6 +40,8 @@ impl Schedule {
             gap: tuning.write_gap,
             node_gap: tuning.node_write_gap,
             longest_delay: tuning.write_delay,
+            batching_delay: tuning.batching_write_delay,
+            is_batching: false,
             waiting_elsewhere: 0,
             urgent: Vec::new(),
             lonely: VecDeque::new(),
@@ -68,13 +73,15 @@ impl Schedule {
     pub(super) fn compare_loads(&mut self, gateway: GatewayId, node: &WaitingWrites) {
         node.set(gateway, self.later.len());
         self.waiting_elsewhere = node.elsewhere(gateway);
+        self.is_batching = node.is_batching();
     }
 
     fn delay(&self) -> Duration {
         let here = self.later.len() as u32 + 1;
         let on_node = here + self.waiting_elsewhere as u32;
         let delay = (self.gap * here).max(self.node_gap * on_node);
-        delay.min(self.longest_delay)
+        let least = self.batching_delay * u32::from(self.is_batching);
+        delay.max(least).min(self.longest_delay)
     }
 
     /// The next slot that has a reply.

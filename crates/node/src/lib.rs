@@ -38,8 +38,8 @@ pub use reprise_actor::{
     Actor, ArchiveNews, Archiving, Config, ConnectionId, CrashRecord, ENDED, Effect, ExecutorEvent,
     FleetRequest, GatewayEvent, GatewayId, ImportOptions, Job, Member, Now, Publication, Reach,
     RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role, Severity, Shortfall,
-    Stopwatch, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent, WaitingWrites,
-    date_of_key, dated_key, metrics, survey,
+    Stopwatch, ToGateway, ToReplicator, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
+    WaitingWrites, date_of_key, dated_key, metrics, survey,
 };
 pub use reprise_directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use reprise_executor::{Executor, Verified, Verifier};

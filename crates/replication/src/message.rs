@@ -142,6 +142,19 @@ impl Message {
         }
     }
 
+    /// Whether it is an append, a heartbeat, or the answer to one.
+    pub fn is_routine(&self) -> bool {
+        use MessageType::{MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse};
+
+        let Body::Raft(message) = &self.body else {
+            return false;
+        };
+        matches!(
+            message.kind(),
+            Some(MsgAppend | MsgAppendResponse | MsgHeartbeat | MsgHeartbeatResponse)
+        )
+    }
+
     /// Who sent it.
     pub fn sender(&self) -> VoterId {
         self.from

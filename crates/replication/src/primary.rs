@@ -19,6 +19,8 @@ use crate::{Group, Host};
 
 /// The messages of entries that may be on their way to a learner that is far behind.
 const CATCH_UP_MESSAGES: usize = 4;
+/// A [quiet](Group::set_quiet) primary tells of a commit after this many of `Settings::retry`.
+const QUIET_RETRIES: u32 = 6;
 
 /// What the primary knows in one epoch.
 #[derive(Default)]
@@ -36,6 +38,9 @@ pub(crate) struct Leadership {
     heartbeat_at: Option<Moment>,
     /// When each node was last sent one for that reason.
     heartbeats: BTreeMap<NodeId, Moment>,
+    is_quiet: bool,
+    /// The last entry that every copy was seen to have while the primary was quiet.
+    settled: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +74,14 @@ impl Group {
         if self.last_index() < self.leadership.barrier {
             self.propose(Vec::new());
         }
+    }
+
+    /// A quiet primary sends no message only to tell of a commit. The copies hear of it with the next
+    /// entry, or from a heartbeat if none follows soon.
+    pub fn set_quiet(&mut self, is_quiet: bool) {
+        let is_quiet = is_quiet && self.is_primary();
+        self.leadership.is_quiet = is_quiet;
+        self.raft.skip_bcast_commit(is_quiet);
     }
 
     /// How much of its own log the primary has flushed.
@@ -142,7 +155,13 @@ impl Group {
         let is_anyone_behind = self.progress(host).any(|(_, it)| is_behind(it));
 
         let retry = self.settings.retry;
-        let due = self.leadership.heartbeat_at.unwrap_or(host.now() + retry);
+        let soon = host.now() + retry;
+        let mut due = self.leadership.heartbeat_at.unwrap_or(soon);
+        if !self.leadership.is_quiet || self.progress(host).any(|(_, it)| it.matched < last) {
+            due = due.min(soon);
+        } else if std::mem::replace(&mut self.leadership.settled, last) != last {
+            due = host.now() + retry * QUIET_RETRIES;
+        }
         self.leadership.heartbeat_at = if !is_anyone_behind {
             None
         } else if host.has_come(due) {

@@ -168,11 +168,38 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::NODE_THREAD_STACK_BYTES +
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for view actors.
 pub(crate) const VIEW_THREADS: (usize, usize) = (2, 16);
-/// A world's view actors run on its executor's thread while all of them together take less than
-/// one part in this many of a core...
+/// A world is light while its executor and view actors together take less than one part in this
+/// many of a core...
 pub(crate) const LIGHT_WORLD_DIVISOR: u32 = 4;
 /// ...over periods of this length.
 pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
+/// A light world runs on a gateway's shard for this long after it last had changes for that gateway.
+pub(crate) const HOME_LIFETIME: Duration = Duration::from_secs(2);
+/// A shard goes on without a turn that has lasted this long.
+pub(crate) const SHARD_OVERRUN: Duration = Duration::from_millis(3);
+/// Its world then stays off the shards for this many times as long as the turn took, up to a bound.
+pub(crate) const OVERRUN_EXILE_FACTOR: u32 = 100;
+pub(crate) const MAX_EXILE: Duration = Duration::from_secs(10);
+/// While a node is batching, each shard begins a pass at most this often.
+pub(crate) const PASS_INTERVAL: Duration = Duration::from_millis(1);
+/// The time that a pass gives to its worlds' turns. Those that are left go to the pool.
+pub(crate) const TURNS_PER_PASS: Duration = Duration::from_micros(1500);
+/// While a node is batching, the time that a pass gives to writes before it looks for calls again.
+pub(crate) const WRITES_PER_PASS: Duration = Duration::from_micros(600);
+/// A gateway gets new worlds before the next one does until it has one part in this many of its full load.
+pub(crate) const GATEWAY_LOTS: usize = 12;
+/// The places in the table of worlds' gateways. Worlds that share a place share a gateway.
+pub(crate) const WORLD_HOMES: usize = 4096;
+/// How often a shard considers whether to split, or to join another.
+pub(crate) const SHARD_REVIEW: Duration = Duration::from_millis(100);
+/// The share of a core that a shard is filled to, and at which it splits, while its node is batching...
+pub(crate) const BATCHING_SHARD_LOAD: (f64, f64) = (0.45, 0.65);
+/// ...and while it is not.
+pub(crate) const PROMPT_SHARD_LOAD: (f64, f64) = (0.08, 0.2);
+/// The threads that are kept for shards whose own are held up.
+pub(crate) const SPARE_SHARD_THREADS: usize = 2;
+/// A pool's thread ends when it has had no task for this long, unless it is the last.
+pub(crate) const IDLE_THREAD_LIFETIME: Duration = Duration::from_secs(5);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
 /// A turn that has lasted this long, while others wait, has another thread started in its place...
@@ -188,13 +215,17 @@ pub(crate) const BUSY_TRANSACTIONS_PER_S: f64 = 50_000.0;
 pub(crate) const BUSY_THREAD_SHARE: f64 = 0.6;
 /// ...and this much of either is enough to keep it.
 pub(crate) const STILL_BUSY: f64 = 0.8;
-/// How many cores' worth of time must be idle for a world to take one, and for it to keep it.
-pub(crate) const IDLE_CORES_TO_TAKE: f64 = 3.0;
-pub(crate) const IDLE_CORES_TO_KEEP: f64 = 1.5;
+/// Its view actors and the replicator then want one if they run for this share of the time.
+pub(crate) const BUSY_STAGE_SHARE: f64 = 0.3;
+/// A stage that has not repeated its need for this long no longer has one.
+pub(crate) const NEED_LIFETIME: Duration = Duration::from_millis(1500);
+/// How idle the cores that the other threads share must be left for a stage to take one, and to keep it.
+pub(crate) const IDLE_SHARE_TO_TAKE: f64 = 0.15;
+pub(crate) const IDLE_SHARE_TO_KEEP: f64 = 0.06;
+/// They always keep this many, and at least half of the node's.
+pub(crate) const LEAST_SHARED_CORES: usize = 3;
 /// A world gives its core back if it has had it for less than this share of the time.
 pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
-/// At most one in this many of the executors' threads is given over to one world.
-pub(crate) const PINNED_THREADS_DIVISOR: usize = 2;
 /// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// One address or token reads on at most one in this many of them.

@@ -11,17 +11,18 @@ use reprise_node::{Config, Node};
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-use crate::front::clients::GatewayThread;
+use crate::front::clients::GatewayPart;
 use crate::front::http::Front;
 use crate::front::metrics::Gauges;
 use crate::limits;
-use crate::peers::{self, Credentials, Network};
+use crate::peers::{Credentials, Network, ReplicatorPart};
 use crate::runtime::cores::Cores;
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
 use crate::runtime::pool::Pool;
 use crate::runtime::reactor::Reactor;
 use crate::runtime::router::{Addresses, Router};
+use crate::runtime::shards::{Part, Shards};
 use crate::runtime::supervisor::{Exit, Supervisor};
 use crate::runtime::views::Views;
 use crate::runtime::{clock, compiler, socket};
@@ -132,8 +133,7 @@ fn start_threads(
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
-    let executor_threads = threads(limits::EXECUTOR_THREADS);
-    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_DIVISOR);
+    let cores = Cores::default();
     let job_width = threads(limits::JOB_THREADS);
     let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {
@@ -142,13 +142,14 @@ fn start_threads(
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
         executors: Executors::new(
-            shared_pool("executor", executor_threads)?,
+            shared_pool("executor", threads(limits::EXECUTOR_THREADS))?,
             pool("directory", 1)?,
-            cores,
+            cores.clone(),
         ),
         views: Views::new(
             node.view_actors,
             shared_pool("views", threads(limits::VIEW_THREADS))?,
+            cores.clone(),
         ),
         jobs: Jobs::new(job_pool.clone(), job_width),
         readers: Readers::new(job_width / limits::READER_THREADS_DIVISOR),
@@ -160,11 +161,6 @@ fn start_threads(
         compilations: Jobs::new(pool("compile", limits::COMPILATIONS)?, 1),
         supervisor: supervisor.clone(),
     });
-
-    for (gateway, reactor) in node.gateways.into_iter().zip(reactors) {
-        let thread = GatewayThread::new(gateway, reactor, Router::new(addresses.clone()));
-        supervisor.spawn("gateway", move || thread.run())?;
-    }
 
     let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
     let scrubber = disk::Scrubber::start(&supervisor)?;
@@ -185,11 +181,23 @@ fn start_threads(
         is_confined: settings.config.auth.is_confined(),
         tls: settings.defences.peer_tls.clone(),
     };
-    let network = Network::new(reactor, listener, credentials)?;
-    let router = Router::new(addresses.clone());
-    supervisor.spawn("replicator", move || {
-        peers::run_replicator(node.replicator, network, &writer, router, generation)
-    })?;
+    let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {
+        replicator: node.replicator,
+        network: Network::new(reactor, listener, credentials)?,
+        log: writer,
+        router: Router::new(addresses.clone()),
+        generation,
+        events: Vec::new(),
+        effects: Vec::new(),
+    })];
+    for (gateway, reactor) in node.gateways.into_iter().zip(reactors) {
+        let router = Router::new(addresses.clone());
+        parts.push(Box::new(GatewayPart::new(gateway, reactor, router)));
+    }
+    let on_failure = move |error: anyhow::Error| {
+        supervisor.fail(error.context("the replicator or a gateway failed"))
+    };
+    Shards::start(parts, addresses.waiting_writes.clone(), cores, on_failure)?;
     Ok(addresses)
 }
 

@@ -242,12 +242,29 @@ impl Simulation {
             // The simulator itself keeps clients from a copy that it has corrupted.
             let voters = self.voters(world).into_iter().filter(is_sound);
             let voters = voters.filter(|&node| !self.is_unreliable(node, realm));
-            let counts: Vec<_> = voters.map(|node| self.players_at(node, realm)).collect();
+            let voters = Vec::from_iter(voters);
+            let counts = Vec::from_iter(voters.iter().map(|&node| self.players_at(node, realm)));
+            let (name, total) = (&self.checker.histories[realm].name, counts.iter().sum());
+            if let Some(primary) = self.gatherer(world).filter(|_| total <= self.settings.tuning.gathered_players) {
+                return (voters.contains(&primary) && self.players_at(primary, realm) < total)
+                    .then(|| format!("the voters of {name} have {counts:?} players, and node {primary} should have all"));
+            }
             let excess = counts.iter().max()? - counts.iter().min()?;
-            let name = &self.checker.histories[realm].name;
             (excess > self.settings.tuning.spare_players)
                 .then(|| format!("the voters of {name} have {counts:?} players"))
         })
+    }
+
+    /// The world's primary, if its node is batching and only voters have copies.
+    fn gatherer(&self, world: WorldId) -> Option<NodeId> {
+        let (primary, voters) = (
+            self.checker.ledger.primary(world)?,
+            self.checker.ledger.voters(world),
+        );
+        let process = self.machines[primary.0 as usize - 1].process.as_ref()?;
+        let copies = reprise_directory::copies_of(self.directory(), world);
+        let has_only_voters = copies.iter().all(|it| voters.contains(&it.node));
+        (process.waiting_writes.is_batching() && has_only_voters).then_some(primary)
     }
 
     fn owed_to_timers(&self) -> Option<String> {

@@ -265,6 +265,10 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         lost_entries: dice.magnitude(1..=256),
         // A run has only a few players.
         spare_players: 1,
+        // It has only a few worlds too. So its nodes batch always, now and then, or seldom.
+        batching_worlds: dice.within(0..=2),
+        batching_write_delay: usual.batching_write_delay,
+        gathered_players: [0, 3, usual.gathered_players][dice.within(0..=2usize)],
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),

@@ -15,6 +15,9 @@ const MOST_SEEDS: u64 = 2000;
 /// What storms must still bring about.
 const RARE_PATHS: &[&str] = &[
     "client: an invitation is taken up",
+    "node: a copy takes a short turn",
+    "node: a primary gathers a small world's players",
+    "node: a standby replica leaves entries for later",
     "client: call repeated",
     "replication: a log starts again from a snapshot",
     "node: a silent client is disconnected",

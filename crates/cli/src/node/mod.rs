@@ -37,7 +37,9 @@ use crate::fleet::Nodes;
 use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
-const CORES_PER_GATEWAY: usize = 8;
+const CORES_PER_GATEWAY: usize = 2;
+/// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
+const MANY_GATEWAYS: usize = 8;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -120,7 +122,11 @@ struct Node {
     /// Where to accept peers [default: loopback, on this node's peer port]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
-    /// The threads that serve clients [default: one for every eight cores]
+    /// While many worlds are active, the players of a world with at most this many are moved to its
+    /// primary. Give every node the same [default: 300]
+    #[arg(long, value_name = "PLAYERS", env = "REPRISE_GATHERED_PLAYERS")]
+    gathered_players: Option<u16>,
+    /// The most threads that serve clients [default: one for every two to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
     /// The threads that a busy world may use to keep views up to date, at most one for each gateway
@@ -299,7 +305,9 @@ impl Node {
 
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: NodeSecrets) -> Result<Config> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
+        let gateways = cores.div_ceil(CORES_PER_GATEWAY);
+        let gateways =
+            u8::try_from(gateways.min(MANY_GATEWAYS).max(gateways / 2)).unwrap_or(u8::MAX);
         let gateways = self.gateways.unwrap_or(gateways);
         Ok(Config {
             cluster: secrets.cluster,
@@ -338,6 +346,9 @@ impl Node {
             moves_per_node: self
                 .moves_per_node
                 .map_or(usual.moves_per_node, usize::from),
+            gathered_players: self
+                .gathered_players
+                .map_or(usual.gathered_players, usize::from),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual

@@ -15,6 +15,7 @@ pub(crate) mod receipt_limit;
 pub(crate) mod revisions;
 pub(crate) mod scheduler;
 pub(crate) mod scheduling;
+pub(crate) mod standby;
 pub(crate) mod system_inputs;
 pub(crate) mod ticks;
 pub(crate) mod time;

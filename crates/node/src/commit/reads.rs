@@ -64,6 +64,10 @@ impl Reads {
         }
     }
 
+    pub(crate) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Whether the executor has reached a commit index that was learned since the last `doubt`.
     pub(crate) fn is_current(&mut self, delivery: &Delivery, context: &mut Context<'_>) -> bool {
         match self.catch_up {

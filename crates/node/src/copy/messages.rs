@@ -31,6 +31,10 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
+                if !inputs.is_empty() {
+                    self.standby.on_use(context.now());
+                }
+                self.turns.want_inputs_moved(context.now());
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -99,7 +103,8 @@ impl WorldCopy {
             return;
         }
         let had_rival = self.group.has_rival();
-        match self.group.on_message(message, context) {
+        let need = self.group.on_message(message, context);
+        match need.inspect(|_| self.turns.want_review()) {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
                 self.state_manager

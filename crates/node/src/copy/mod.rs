@@ -12,6 +12,7 @@ pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
 pub(crate) mod service;
+mod short_turn;
 pub(crate) mod spread;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
@@ -29,6 +30,7 @@ use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
 use crate::commit::reads::Reads;
 use crate::commit::scheduling::is_thread_behind;
+use crate::commit::standby::Standby;
 use crate::commit::system_inputs::SystemInputs;
 use crate::copy::ending::Finisher;
 use crate::copy::lifecycle::{Lifecycle, Transition};
@@ -36,6 +38,7 @@ use crate::copy::moves::Moves;
 use crate::copy::removed_copies::RemovedCopies;
 use crate::copy::scale::Scale;
 use crate::copy::service::{Parts, Service};
+use crate::copy::short_turn::Turns;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
@@ -56,6 +59,8 @@ pub(crate) struct WorldCopy {
     finisher: Finisher,
     apply_lag: ApplyLag,
     reads: Reads,
+    standby: Standby,
+    turns: Turns,
     service: Service,
     spread: Spread,
     /// Whoever last sent it entries. It can lend a snapshot, even while this copy has lost touch.
@@ -103,6 +108,8 @@ impl WorldCopy {
             finisher: Finisher::default(),
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
+            standby: Standby::default(),
+            turns: Turns::default(),
             service: Service::default(),
             spread: Spread::default(),
             last_primary: None,
@@ -130,6 +137,12 @@ impl WorldCopy {
     }
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
+        self.turns.want_inputs_moved(context.now());
+        if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_))
+            && !self.group.is_primary()
+        {
+            self.standby.on_use(context.now());
+        }
         match message {
             // A gateway hears of a new copy a moment before it is made.
             ToReplicator::Sync(ticket) => {
@@ -237,11 +250,16 @@ impl WorldCopy {
             archiver: &self.archiver,
         };
         self.service.review(parts, &mut self.reads, context);
-        (self.spread).review(self.service.is_serving(), &self.delivery, context);
+        (self.spread).review(
+            self.service.is_serving(),
+            self.group.primary(),
+            &self.delivery,
+            context,
+        );
     }
 
     fn take_part(&mut self, context: &mut Context<'_>) {
-        self.replicate(context);
+        self.move_inputs(context);
         self.keep_pace(context);
         self.put_back_entries(context);
         self.fence.review(&self.group);
@@ -382,10 +400,16 @@ impl WorldCopy {
     }
 
     fn execute(&mut self, context: &mut Context<'_>) {
+        let is_serving = self.is_serving();
+        let may_wait = self
+            .standby
+            .review(&mut self.group, &self.delivery, is_serving, context);
         let (log, commit) = (self.group.log(), self.fence.limit(self.group.commit()));
         let through =
             (self.poison).advance(commit, &mut self.state_manager, &mut self.delivery, context);
-        self.delivery.deliver(log, through, context);
+        if !may_wait {
+            self.delivery.deliver(log, through, context);
+        }
 
         // A request that has been brought up to date is served even by a copy that turns others away.
         if !self.delivery.progress().checks.is_disputed {

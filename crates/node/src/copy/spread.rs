@@ -5,6 +5,9 @@
 //! them: one that has clearly more, or that has said it is slow. The copy that pays for a move is
 //! the one that asks for it, so nobody moves to a copy that is down or behind, and while all are
 //! slow nobody moves at all. A world whose players are spread costs no messages.
+//!
+//! A small world is the exception, while its primary's node is [batching](crate::host::activity). That primary
+//! *gathers* the players from the other voters, which then need no views, and can go on [standby](crate::commit::standby).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +29,12 @@ const SLOW_ROUNDS: u32 = 2;
 const INVITED_DIVISOR: usize = 64;
 /// A peer may have one in this many more players than this copy, besides `Tuning::spare_players`.
 const TOLERATED_DIVISOR: usize = 8;
+/// A primary gathers at most this many players from each voter in one round.
+const GATHERED_PER_ROUND: usize = 64;
+/// It gathers none for this many rounds after it has been slow, and pauses for up to as many while none come.
+const GATHERING_PAUSE_ROUNDS: u32 = 128;
+/// A gathered world is spread again once it has one in this many more players than a primary gathers.
+const GATHERED_SLACK_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Spread {
@@ -34,6 +43,15 @@ pub(crate) struct Spread {
     prompt_since: Option<Moment>,
     /// When it may next invite players, or say that it is slow.
     next_round: Moment,
+    gathering: Gathering,
+}
+
+#[derive(Default)]
+struct Gathering {
+    next_at: Moment,
+    /// How many players the other voters had at the last invitation, and how many invitations in a row found that so.
+    away: usize,
+    tries: u32,
 }
 
 impl Spread {
@@ -49,6 +67,7 @@ impl Spread {
     pub(crate) fn review(
         &mut self,
         is_serving: bool,
+        primary: Option<NodeId>,
         delivery: &Delivery,
         context: &mut Context<'_>,
     ) {
@@ -61,12 +80,26 @@ impl Spread {
         let own = players_at(context.config().node, delivery, context);
         if is_slow && own > 0 && self.begin_round(context) {
             reached("node: a copy says that it is slow");
+            self.gathering.next_at = now + round * GATHERING_PAUSE_ROUNDS;
             for peer in context.holders() {
                 context.send(peer, Message::Slow);
             }
         }
-        if let Some(since) = self.prompt_since
-            && let Some((peer, invitation)) = self.plan(own, delivery, context)
+        let Some(since) = self.prompt_since else {
+            return;
+        };
+        let total: usize = delivery.progress().processes.iter().map(|it| it.2).sum();
+        if own == total {
+            self.gathering.away = 0;
+            return;
+        }
+        let most = most_gathered(primary, context);
+        let is_gathered = total <= most + most / GATHERED_SLACK_DIVISOR;
+        if total <= most && primary == Some(context.config().node) {
+            if context.has_come(since + round * PROMPT_ROUNDS) {
+                self.gathering.advance(delivery, context);
+            }
+        } else if let Some((peer, invitation)) = self.plan(own, is_gathered, delivery, context)
             && context.has_come(since + round * PROMPT_ROUNDS)
             && self.begin_round(context)
             && !planted("invite-no-one")
@@ -88,6 +121,7 @@ impl Spread {
     fn plan(
         &self,
         own: usize,
+        is_gathered: bool,
         delivery: &Delivery,
         context: &Context<'_>,
     ) -> Option<(NodeId, Invitation)> {
@@ -96,7 +130,7 @@ impl Spread {
         let spare = |&(peer, boot, players): &_| {
             let spare = match self.slow_until.contains_key(&peer) {
                 true => players,
-                false if players > tolerated => (players - own) / 2,
+                false if players > tolerated && !is_gathered => (players - own) / 2,
                 false => return None,
             };
             let peers = &context.host.peers;
@@ -107,6 +141,48 @@ impl Spread {
         let total: usize = processes.iter().map(|&(.., players)| players).sum();
         let players = spare.min(total.div_ceil(INVITED_DIVISOR));
         Some((peer, Invitation { players, out_of }))
+    }
+}
+
+impl Gathering {
+    /// Some clients follow no invitation, so each that changes nothing is followed by a longer pause.
+    fn advance(&mut self, delivery: &Delivery, context: &mut Context<'_>) {
+        let voters = context
+            .other_voters()
+            .filter(|&it| context.host.peers.is_up(it));
+        let counts = Vec::from_iter(voters.map(|it| (it, players_at(it, delivery, context))));
+        let away = counts.iter().map(|it| it.1).sum();
+        if away == 0 || !context.has_come(self.next_at) {
+            return;
+        }
+        let is_stuck = std::mem::replace(&mut self.away, away) == away;
+        self.tries = if is_stuck {
+            self.tries.saturating_add(1)
+        } else {
+            0
+        };
+        let rounds = 2u32.saturating_pow(self.tries).min(GATHERING_PAUSE_ROUNDS);
+        self.next_at = context.wake_after(round(context) * rounds);
+
+        reached("node: a primary gathers a small world's players");
+        for (peer, out_of) in counts.into_iter().filter(|it| it.1 > 0) {
+            let players = out_of.min(GATHERED_PER_ROUND);
+            context.send(peer, Message::Invite(Invitation { players, out_of }));
+        }
+    }
+}
+
+/// The most players that the world may have for its primary to gather them.
+fn most_gathered(primary: Option<NodeId>, context: &Context<'_>) -> usize {
+    let is_batching = primary.is_some_and(|it| match it == context.config().node {
+        true => context.host.activity.is_batching(),
+        false => context.host.peers.is_batching(it),
+    });
+    // A read copy is there to take players, whatever the size of its world.
+    let has_only_voters = || context.holders().len() == context.configuration.nodes().count();
+    match is_batching && has_only_voters() {
+        true => context.tuning().gathered_players,
+        false => 0,
     }
 }
 

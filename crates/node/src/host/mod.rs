@@ -1,6 +1,7 @@
 //! What all of a node's copies share, and the [`Context`](context::Context) through which each reaches it.
 
 pub(crate) mod abandonments;
+pub(crate) mod activity;
 pub(crate) mod backlog;
 pub(crate) mod clock;
 pub(crate) mod context;
@@ -19,6 +20,7 @@ use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::abandonments::Abandonments;
+use crate::host::activity::Activity;
 use crate::host::backlog::Backlog;
 use crate::host::clock::WorldClock;
 use crate::host::deletions::Deletions;
@@ -35,6 +37,7 @@ pub(crate) struct Host {
     pub agreed_directory: DirectorySnapshot,
     pub peers: Peers,
     pub writes: Writes,
+    pub activity: Activity,
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
@@ -69,6 +72,15 @@ pub(crate) struct Fullness {
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving && !self.writes.is_stalled()
+    }
+
+    pub(crate) fn review_activity(&mut self, now: Moment) {
+        self.activity
+            .review(self.process.config.tuning.batching_worlds, now);
+        let node = &self.process.waiting_writes;
+        if node.is_batching() != self.activity.is_batching() {
+            node.set_batching(self.activity.is_batching());
+        }
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {

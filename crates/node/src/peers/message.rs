@@ -82,6 +82,8 @@ pub(crate) struct Health {
     /// Its latest flush, or the present one if that has already taken longer.
     pub flush_time: Duration,
     pub willing_to_lead: bool,
+    /// Whether so many of its worlds are active that it gathers the players of the small ones that it leads.
+    pub is_batching: bool,
     pub is_disk_full: bool,
     pub memory: Option<Memory>,
     /// Whether its disk is that, or has stalled.
@@ -178,6 +180,16 @@ pub(crate) enum Message {
     Traced(crate::peers::reports::Trace),
     /// An order to end, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Position),
+}
+
+impl Message {
+    /// Whether it is one of those that every action causes, after which a short turn is enough.
+    pub(crate) fn is_routine(&self) -> bool {
+        match self {
+            Self::Replication(message) => message.is_routine(),
+            other => matches!(other, Self::Forward { .. }),
+        }
+    }
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -403,6 +403,12 @@ impl Peers {
         (self.links.get(&node)).map_or(self.started_at, |link| link.up_since)
     }
 
+    pub(crate) fn is_batching(&self, peer: NodeId) -> bool {
+        self.links
+            .get(&peer)
+            .is_some_and(|it| it.health.is_batching)
+    }
+
     pub(crate) fn is_disk_full(&self, peer: NodeId) -> bool {
         (self.links.get(&peer)).is_some_and(|link| link.health.is_disk_full)
     }

@@ -21,6 +21,9 @@ impl<Key> Default for Alarms<Key> {
 impl<Key: Copy + Ord> Alarms<Key> {
     /// Replaces the key's alarm, or cancels it.
     pub(crate) fn set(&mut self, key: Key, moment: Option<Moment>) {
+        if self.by_key.get(&key) == moment.as_ref() {
+            return;
+        }
         if let Some(old) = self.by_key.remove(&key) {
             self.by_moment.remove(&(old, key));
         }

@@ -206,7 +206,8 @@ impl Replicator {
         } else if let Message::Abandoning(answer) = message {
             self.host.abandonments.hear(world, from, answer);
         } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
-            self.with_copy(world, now, effects, |copy, context| {
+            self.wake(world, message.is_routine());
+            self.lend_turn(world, now, effects, |copy, context| {
                 copy.on_message(from, message, context);
             });
         } else if let Message::Snapshot(SnapshotMessage::Remind { index, .. }) = message {

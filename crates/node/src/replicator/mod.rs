@@ -70,6 +70,8 @@ pub struct Replicator {
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
     woken: BTreeSet<WorldId>,
+    /// The same, after routine events. It may have repeats, and worlds whose copies have gone.
+    routine: Vec<WorldId>,
     /// Copies that get a turn at the next flush.
     writing: BTreeSet<WorldId>,
     alarms: Alarms<WorldId>,
@@ -117,13 +119,14 @@ impl Actor for Replicator {
         self.review_links(now, effects);
         self.review_founding(now.steady, effects);
         self.review_disk(now);
+        self.host.review_activity(now.steady);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
             self.host.are_links_stale = true;
         }
 
         while let Some(world) = self.alarms.take_due(now.steady) {
-            self.woken.insert(world);
+            self.routine.push(world);
         }
         self.announce_rival(effects);
         self.take_turns(now, effects);
@@ -149,6 +152,7 @@ impl Actor for Replicator {
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
+            is_batching: self.host.activity.is_batching(),
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
@@ -221,6 +225,7 @@ impl Replicator {
                 process,
                 peers,
                 writes: Writes::default(),
+                activity: Default::default(),
                 random,
                 is_leaving: false,
                 has_rival: false,
@@ -243,6 +248,7 @@ impl Replicator {
             copies: BTreeMap::new(),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
+            routine: Vec::new(),
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
             is_drained: false,
@@ -295,7 +301,14 @@ impl Replicator {
             ToReplicator::Propose(_)
                 if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
             message => {
-                self.with_copy(world, now, effects, |copy, context| {
+                self.wake(
+                    world,
+                    matches!(
+                        message,
+                        ToReplicator::Propose(_) | ToReplicator::Executed(_)
+                    ),
+                );
+                self.lend_turn(world, now, effects, |copy, context| {
                     copy.on_local(message, context)
                 });
             }
@@ -317,7 +330,7 @@ impl Replicator {
             self.wake_all();
         }
         self.host.writes.on_flushed(write, now.steady);
-        self.woken.append(&mut self.writing);
+        self.routine.extend(std::mem::take(&mut self.writing));
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {

@@ -12,6 +12,15 @@ impl Replicator {
         self.woken.extend(self.copies.keys());
     }
 
+    /// Gives a copy a turn at the next poll, if there is one. After only routine events it may be short.
+    pub(crate) fn wake(&mut self, world: WorldId, is_routine: bool) {
+        if is_routine {
+            self.routine.push(world);
+        } else if self.copies.contains_key(&world) {
+            self.woken.insert(world);
+        }
+    }
+
     /// Tells a copy of an event. What follows from it happens in its turn at the next poll.
     pub(crate) fn with_copy(
         &mut self,
@@ -26,6 +35,15 @@ impl Replicator {
     }
 
     pub(crate) fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.routine.sort_unstable();
+        self.routine.dedup();
+        while let Some(world) = self.routine.pop() {
+            if world == WorldId::DIRECTORY {
+                self.woken.insert(world);
+            } else if !self.woken.contains(&world) && self.copies.contains_key(&world) {
+                self.give_turn(world, true, now, effects);
+            }
+        }
         loop {
             if !self.host.directory_calls.is_empty() {
                 let calls = self.host.directory_calls.drain(..).map(Into::into);
@@ -37,14 +55,14 @@ impl Replicator {
             let Some(world) = self.woken.pop_first() else {
                 return;
             };
-            self.advance(world, now, effects);
+            self.give_turn(world, false, now, effects);
             self.obey_directory(now, effects);
         }
     }
 
-    pub(crate) fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
+    fn give_turn(&mut self, world: WorldId, is_routine: bool, now: Now, effects: &mut Vec<Effect>) {
         let advanced = self.lend_turn(world, now, effects, |copy, context| {
-            copy.advance(context);
+            copy.take_turn(is_routine, context);
             (context.alarm, copy.awaits_flush())
         });
         let (alarm, awaits_flush) = advanced.expect("only copies are woken");

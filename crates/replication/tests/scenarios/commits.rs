@@ -27,6 +27,31 @@ fn a_replica_acknowledges_nothing_before_its_flush() {
 }
 
 #[test]
+fn a_quiet_primary_tells_of_a_commit_with_the_next_entry_or_else_a_little_later() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster['a'].group.set_quiet(true);
+    cluster.propose('a', "ore");
+    moment(&mut cluster);
+    assert!(cluster.has_committed('a', "ore") && !cluster.has_committed('b', "ore"));
+
+    cluster.propose('a', "coal");
+    moment(&mut cluster);
+    assert!(cluster.has_committed('b', "ore") && !cluster.has_committed('b', "coal"));
+    cluster.run_until(|it| it.has_committed('b', "coal") && it.has_committed('c', "coal"));
+}
+
+#[test]
+fn a_commit_that_only_a_quiet_primary_knew_of_outlives_it() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster['a'].group.set_quiet(true);
+    cluster.propose('a', "ore");
+    cluster.run_until(|it| it.has_committed('a', "ore"));
+
+    cluster.split("bc");
+    cluster.run_until(|it| it.has_committed('b', "ore") && it.has_committed('c', "ore"));
+}
+
+#[test]
 fn heartbeats_wait_for_a_slow_link_and_still_make_up_for_a_loss() {
     let unanswered_messages = |lag| {
         let mut cluster = Cluster::founded_by("abc");

@@ -1,4 +1,4 @@
-//! The replicator's thread. It owns the peers' sockets, so that a message costs no hand-over.
+//! The replicator, as a part of a shard. It owns the peers' sockets, so that a message costs no hand-over.
 
 mod contacts;
 mod handshake;
@@ -10,32 +10,59 @@ mod tests;
 mod window;
 
 use std::sync::mpsc;
-use std::thread;
+use std::{io, thread};
 
 use anyhow::{Context, Result};
 use reprise_node::{Actor, Effect, Replicator, ReplicatorEvent, Report};
+use reprise_types::Moment;
 
 pub(crate) use self::handshake::Credentials;
 pub(crate) use self::network::Network;
 use crate::runtime::clock;
+use crate::runtime::reactor::Handle;
 use crate::runtime::router::Router;
+use crate::runtime::shards::Part;
 use crate::storage::disk::{Generation, Write};
 
-pub(crate) fn run_replicator(
-    mut replicator: Replicator,
-    mut network: Network,
-    log: &mpsc::Sender<Write>,
-    mut router: Router,
-    mut generation: Generation,
-) -> Result<()> {
-    let mut events: Vec<ReplicatorEvent> = Vec::new();
-    let mut effects = Vec::new();
-    loop {
+pub(crate) struct ReplicatorPart {
+    pub(crate) replicator: Replicator,
+    pub(crate) network: Network,
+    pub(crate) log: mpsc::Sender<Write>,
+    pub(crate) router: Router,
+    pub(crate) generation: Generation,
+    pub(crate) events: Vec<ReplicatorEvent>,
+    pub(crate) effects: Vec<Effect>,
+}
+
+impl Part for ReplicatorPart {
+    fn handle(&self) -> io::Result<Handle> {
+        self.network.handle()
+    }
+
+    fn wait(&mut self, deadline: Option<Moment>) -> io::Result<()> {
+        self.network.wait(deadline, &mut self.events)
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        clock::earliest([self.replicator.deadline(), Some(self.network.deadline())])
+    }
+
+    fn run(&mut self) -> Result<()> {
+        let Self {
+            replicator,
+            network,
+            log,
+            router,
+            generation,
+            events,
+            effects,
+        } = self;
+        network.read(events);
         let now = clock::now();
         for event in events.drain(..) {
-            replicator.handle(event, now, &mut effects);
+            replicator.handle(event, now, effects);
         }
-        replicator.poll(now, &mut effects);
+        replicator.poll(now, effects);
 
         // Whatever was decided before this look is also what the machine did after its snapshot was taken.
         if (generation.has_changed()).context("cannot tell whether the machine was restored")? {
@@ -62,6 +89,7 @@ pub(crate) fn run_replicator(
             }
         }
         router.flush();
-        network.exchange(replicator.deadline(), &mut events)?;
+        network.flush();
+        Ok(())
     }
 }

@@ -15,7 +15,7 @@ use super::handshake_limiter::HandshakeLimiter;
 use super::link::Link;
 use crate::limits;
 use crate::runtime::clock;
-use crate::runtime::reactor::{Reactor, Ready};
+use crate::runtime::reactor::{Handle, Reactor, Ready};
 use crate::runtime::socket::Socket;
 
 const LISTENER: u64 = 0;
@@ -78,27 +78,45 @@ impl Network {
         }
     }
 
-    /// Holds a message for the next exchange, or drops it if the peer cannot take it.
+    /// Holds a message for the next flush, or drops it if the peer cannot take it.
     pub(super) fn queue(&mut self, node: NodeId, message: &[u8]) {
         if let Some(link) = self.routes.get(&node).and_then(|id| self.links.get_mut(id)) {
             link.queue(message);
         }
     }
 
-    /// Sends what is queued, waits, and fills the empty `events` with mail and the peers' messages.
-    pub(super) fn exchange(
+    /// Sends what is queued, in one write for each peer.
+    pub(super) fn flush(&mut self) {
+        let now = clock::steady();
+        self.for_each_link(|link, _, _| link.flush(now));
+    }
+
+    pub(super) fn handle(&self) -> io::Result<Handle> {
+        self.reactor.handle()
+    }
+
+    /// When it must next be read, if nothing happens before then.
+    pub(super) fn deadline(&self) -> Moment {
+        let has_unread = self.links.values().any(|link| link.socket.can_read());
+        match has_unread || self.may_accept || !self.news.is_empty() {
+            true => Moment(0),
+            false => self.upkeep_at,
+        }
+    }
+
+    /// Waits for anything to happen, and adds the mail to `events`.
+    pub(super) fn wait(
         &mut self,
         deadline: Option<Moment>,
         events: &mut Vec<ReplicatorEvent>,
     ) -> io::Result<()> {
-        let now = clock::steady();
-        self.for_each_link(|link, _, _| link.flush(now));
+        self.reactor.wait(deadline, &mut self.ready, events)
+    }
 
-        let has_unread = self.links.values().any(|link| link.socket.can_read());
-        let at_once = (has_unread || self.may_accept || !self.news.is_empty()).then_some(now);
-        let deadline = clock::earliest([deadline, at_once, Some(self.upkeep_at)]);
+    /// Adds the mail and the peers' messages to `events`.
+    pub(super) fn read(&mut self, events: &mut Vec<ReplicatorEvent>) {
+        self.reactor.collect(events);
         let mut ready = mem::take(&mut self.ready);
-        self.reactor.wait(deadline, &mut ready, events)?;
         ready.drain(..).for_each(|ready| self.notice(ready));
         self.ready = ready;
 
@@ -109,7 +127,6 @@ impl Network {
             self.upkeep(now);
         }
         events.append(&mut self.news);
-        Ok(())
     }
 
     fn notice(&mut self, ready: Ready) {

@@ -54,7 +54,10 @@ impl End {
 
     fn turn(&mut self) {
         let (soon, mut events) = (clock::steady() + Duration::from_micros(200), Vec::new());
-        self.network.exchange(Some(soon), &mut events).unwrap();
+        self.network.flush();
+        let deadline = self.network.deadline().min(soon);
+        self.network.wait(Some(deadline), &mut events).unwrap();
+        self.network.read(&mut events);
         for event in events {
             match event {
                 ReplicatorEvent::Peer(message) => self.messages.push(message),

@@ -1,4 +1,5 @@
-//! Runs each world's executor on the pool, on one thread at a time and only while it has events.
+//! Runs each world's executor, on one thread at a time and only while it has events. Its [load](crate::runtime::load)
+//! says whether that thread is a shard's or the pool's.
 //!
 //! When more worlds are busy than there are threads, they take short turns, so a quiet world never
 //! waits for a busy one's whole backlog. A turn that overruns has another thread [started in its
@@ -15,14 +16,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, RwLock};
 use reprise_node::{Actor, Effect, Executor, ExecutorEvent, ReplicatorEvent};
 use reprise_sandbox::Interrupt;
-use reprise_types::{Moment, WorldId, whereabouts};
+use reprise_types::{WorldId, whereabouts};
 use rustc_hash::FxHashMap;
 
 use crate::limits::EXECUTOR_SLICE;
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Cores};
-use crate::runtime::pool::Pool;
+use crate::runtime::load::Load;
+use crate::runtime::pool::{Pool, spin};
 use crate::runtime::router::{Addresses, Router};
+use crate::runtime::shards::Turn;
 use crate::runtime::stopwatch::ThreadStopwatch;
 use crate::runtime::supervisor::panic_message;
 
@@ -40,6 +43,7 @@ struct Slot {
     has_news: AtomicBool,
     /// Raised for each `Retire` that the executor has yet to come to.
     interrupt: Interrupt,
+    load: Arc<Mutex<Load>>,
 }
 
 struct Inbox {
@@ -72,15 +76,17 @@ impl Executors {
         &self,
         world: WorldId,
         mut executor: Box<Executor>,
-        addresses: Arc<Addresses>,
+        addresses: &Arc<Addresses>,
     ) {
+        // The view actors outlast an executor that is replaced, and share this with it.
+        let load = self.load(world).unwrap_or_default();
         executor.set_stopwatch(Box::new(ThreadStopwatch::new()));
         let idle = Some(Box::new(Running {
             executor,
-            router: Router::of_world(world, addresses),
+            router: Router::of_world(world, load.clone(), addresses.clone()),
             events: VecDeque::new(),
             effects: Vec::new(),
-            claim: self.cores.claim(),
+            claim: self.cores.claim_for_executor(),
         }));
         let inbox = Mutex::new(Inbox {
             events: VecDeque::new(),
@@ -92,10 +98,11 @@ impl Executors {
             inbox,
             has_news: AtomicBool::new(false),
             interrupt: Interrupt::default(),
+            load,
         });
         let replaced = self.worlds.write().insert(world, slot);
         replaced.inspect(|slot| slot.end());
-        self.post(world, []);
+        self.post(world, [], addresses);
     }
 
     pub(crate) fn forget(&self, world: WorldId) {
@@ -103,8 +110,9 @@ impl Executors {
         removed.inspect(|slot| slot.end());
     }
 
-    pub(crate) fn has(&self, world: WorldId) -> bool {
-        self.worlds.read().contains_key(&world)
+    /// `None` if the world has no executor.
+    pub(crate) fn load(&self, world: WorldId) -> Option<Arc<Mutex<Load>>> {
+        Some(self.worlds.read().get(&world)?.load.clone())
     }
 
     /// The worlds that have work, and no thread to do it on.
@@ -116,7 +124,12 @@ impl Executors {
         self.cores.taken()
     }
 
-    pub(crate) fn post(&self, world: WorldId, events: impl IntoIterator<Item = ExecutorEvent>) {
+    pub(crate) fn post(
+        &self,
+        world: WorldId,
+        events: impl IntoIterator<Item = ExecutorEvent>,
+        addresses: &Addresses,
+    ) {
         let Some(slot) = self.worlds.read().get(&world).cloned() else {
             return;
         };
@@ -135,13 +148,15 @@ impl Executors {
 
         if running.is_some() {
             let pool = match world {
-                WorldId::DIRECTORY => &self.directory_pool,
-                _ => &self.pool,
+                WorldId::DIRECTORY => self.directory_pool.clone(),
+                _ => self.pool.clone(),
             };
-            pool.submit(move || {
+            let load = slot.load.clone();
+            let task = Box::new(move || {
                 running = running.take().and_then(|running| slot.serve(running));
                 running.is_some()
             });
+            addresses.place(&load, Turn { task, pool });
         }
     }
 }
@@ -150,10 +165,10 @@ impl Slot {
     /// Takes one turn, or as many as the world has a core for. Returns the executor if it has more to do.
     fn serve(&self, mut running: Box<Running>) -> Option<Box<Running>> {
         running = self.take_turn(running)?;
-        while let Some(until) = running.claim.held_until() {
+        while running.claim.hold() {
             Pool::note_turn();
             if running.events.is_empty() {
-                self.spin(until);
+                spin(&self.has_news, running.claim.review_at());
             }
             running = self.take_turn(running)?;
         }
@@ -166,13 +181,6 @@ impl Slot {
             None
         } else {
             Some(running)
-        }
-    }
-
-    fn spin(&self, until: Moment) {
-        while !self.has_news.load(Ordering::Relaxed) && clock::steady() < until {
-            Pool::note_turn();
-            std::hint::spin_loop();
         }
     }
 
@@ -225,11 +233,12 @@ impl Running {
         }
         self.executor.poll(now, &mut self.effects);
         self.router.deliver(self.effects.drain(..));
-        self.router.count_turn(began_at);
 
         let position = self.executor.world().map(|it| it.position());
         let now = clock::steady();
         self.executor.count_turn(now.since(began_at));
-        (self.claim).on_turn(now.since(began_at), position.unwrap_or_default(), now);
+        self.router.count_turn(began_at, now);
+        self.claim.set_position(position.unwrap_or_default());
+        self.claim.on_turn(now.since(began_at), now);
     }
 }

@@ -1,9 +1,11 @@
-//! A queue into a thread that waits on sockets. Posting costs a system call only if it is asleep.
+//! A queue into an actor that waits on sockets. Posting costs a system call only if its thread is asleep.
 
 use std::mem;
 
 use mio::Waker;
 use parking_lot::Mutex;
+
+use crate::runtime::shards::Turn;
 
 pub(crate) struct Mailbox<T> {
     state: Mutex<State<T>>,
@@ -12,44 +14,99 @@ pub(crate) struct Mailbox<T> {
 
 struct State<T> {
     mail: Vec<T>,
+    /// These are for whichever shard has the actor.
+    turns: Vec<Turn>,
+    is_summoned: bool,
     is_asleep: bool,
+}
+
+/// What a shard needs of a mailbox, whatever its mail is.
+pub(crate) trait Inbox: Send + Sync {
+    /// Returns whether the thread may sleep. If so, the next post wakes it.
+    fn prepare_to_sleep(&self) -> bool;
+
+    /// The thread is awake, so a post need not wake it.
+    fn wake_up(&self);
+
+    fn has_mail(&self) -> bool;
+
+    fn take_turns(&self) -> Vec<Turn>;
+
+    /// Tells the shard that another shard has left something for it.
+    fn summon(&self);
+
+    fn take_summons(&self) -> bool;
 }
 
 impl<T> Mailbox<T> {
     pub(crate) fn new(waker: Waker) -> Self {
         let state = Mutex::new(State {
             mail: Vec::new(),
+            turns: Vec::new(),
+            is_summoned: false,
             is_asleep: false,
         });
         Self { state, waker }
     }
 
     pub(crate) fn post(&self, mail: impl IntoIterator<Item = T>) {
-        let was_asleep = {
-            let mut state = self.state.lock();
-            state.mail.extend(mail);
-            mem::take(&mut state.is_asleep)
-        };
-        if was_asleep {
-            self.waker.wake().expect("a waker can always be woken");
-        }
+        self.change(|state| state.mail.extend(mail));
     }
 
-    /// Returns whether the owner may sleep. If so, the next post wakes it.
-    pub(crate) fn prepare_to_sleep(&self) -> bool {
-        let mut state = self.state.lock();
-        state.is_asleep = state.mail.is_empty();
-        state.is_asleep
+    pub(crate) fn post_turn(&self, turn: Turn) {
+        self.change(|state| state.turns.push(turn));
     }
 
     pub(crate) fn waiting(&self) -> usize {
         self.state.lock().mail.len()
     }
 
-    /// Swaps the mail for an empty list, so that both keep their room.
-    pub(crate) fn collect(&self, empty: &mut Vec<T>) {
+    /// Adds the mail to a list. An empty one is swapped for it, so that both keep their room.
+    pub(crate) fn collect(&self, list: &mut Vec<T>) {
         let mut state = self.state.lock();
         state.is_asleep = false;
-        mem::swap(&mut state.mail, empty);
+        match list.is_empty() {
+            true => mem::swap(&mut state.mail, list),
+            false => list.append(&mut state.mail),
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State<T>)) {
+        let was_asleep = {
+            let mut state = self.state.lock();
+            change(&mut state);
+            mem::take(&mut state.is_asleep)
+        };
+        if was_asleep {
+            self.waker.wake().expect("a waker can always be woken");
+        }
+    }
+}
+
+impl<T: Send> Inbox for Mailbox<T> {
+    fn prepare_to_sleep(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_asleep = state.mail.is_empty() && state.turns.is_empty() && !state.is_summoned;
+        state.is_asleep
+    }
+
+    fn wake_up(&self) {
+        self.state.lock().is_asleep = false;
+    }
+
+    fn has_mail(&self) -> bool {
+        self.waiting() > 0
+    }
+
+    fn take_turns(&self) -> Vec<Turn> {
+        mem::take(&mut self.state.lock().turns)
+    }
+
+    fn summon(&self) {
+        self.change(|state| state.is_summoned = true);
+    }
+
+    fn take_summons(&self) -> bool {
+        mem::take(&mut self.state.lock().is_summoned)
     }
 }

@@ -1,5 +1,6 @@
 //! A few threads that share tasks. The one that slept last wakes first, so that a lone busy world
-//! stays on one thread and keeps its caches.
+//! stays on one thread and keeps its caches. All but one start only when a task would otherwise wait, and
+//! end when they have long had none.
 //!
 //! No price can bound a turn's real time. So in a pool [with stand-ins](Pool::with_stand_ins), a thread
 //! whose turn overruns while tasks wait is replaced, and ends with that turn. There is then at most
@@ -9,15 +10,17 @@ use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread, ThreadId};
 
 use parking_lot::Mutex;
+use reprise_types::Moment;
 
-use crate::limits::{OVERRUN, OVERRUNS_BEFORE_DEMOTION};
+use crate::limits::{IDLE_THREAD_LIFETIME, OVERRUN, OVERRUNS_BEFORE_DEMOTION};
+use crate::runtime::{clock, cores};
 
 /// Returns whether it wants another turn, after the tasks that are waiting.
-type Task = Box<dyn FnMut() -> bool + Send>;
+pub(crate) type Task = Box<dyn FnMut() -> bool + Send>;
 
 thread_local! {
     /// The turns that this thread has begun, if it is a pool's.
@@ -29,6 +32,12 @@ pub(crate) struct Pool(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
+    name: &'static str,
+    stack_bytes: usize,
+    /// The most threads that it has, not counting those that have been replaced.
+    width: usize,
+    /// How many it has, with those that are starting.
+    threads: usize,
     tasks: VecDeque<Task>,
     asleep: Vec<Thread>,
     workers: Vec<Worker>,
@@ -49,10 +58,14 @@ struct Worker {
 }
 
 impl Pool {
-    pub(crate) fn start(name: &str, threads: usize, stack_bytes: usize) -> io::Result<Self> {
-        let pool = Self::default();
-        (0..threads).try_for_each(|_| pool.add_thread(name, stack_bytes))?;
-        Ok(pool)
+    pub(crate) fn start(name: &'static str, width: usize, stack_bytes: usize) -> io::Result<Self> {
+        let pool = Self(Arc::new(Mutex::new(State {
+            name,
+            stack_bytes,
+            width,
+            ..State::default()
+        })));
+        pool.add_thread().map(|_| pool)
     }
 
     /// A pool in which no task keeps another from a thread.
@@ -63,7 +76,7 @@ impl Pool {
     ) -> io::Result<Self> {
         let pool = Self::start(name, threads, stack_bytes)?;
         let (watched, builder) = (pool.clone(), thread::Builder::new());
-        let watch = move || watched.watch(name, stack_bytes);
+        let watch = move || watched.watch();
         let watcher = builder.name("stand-ins".to_owned()).spawn(watch)?;
         pool.0.lock().watcher = Some(watcher.thread().clone());
         Ok(pool)
@@ -82,32 +95,65 @@ impl Pool {
         TURNS.with(|turns| turns.get().map(|turns| turns.fetch_add(1, Relaxed)));
     }
 
-    fn push(&self, task: Task) {
+    pub(crate) fn push(&self, task: Task) {
         let sleeper = {
             let mut state = self.0.lock();
             state.tasks.push_back(task);
-            state.asleep.pop().or_else(|| state.watcher.clone())
+            state.asleep.pop()
         };
-        sleeper.inspect(|thread| thread.unpark());
+        match sleeper {
+            Some(thread) => thread.unpark(),
+            None if self.add_thread().unwrap_or(false) => {}
+            None => self.wake_watcher(),
+        }
     }
 
-    fn add_thread(&self, name: &str, stack_bytes: usize) -> io::Result<()> {
+    /// Counts a thread as replaced, because its task has overrun and left the rest of its work to another.
+    pub(crate) fn set_aside(&self, thread: ThreadId) {
+        let mut state = self.0.lock();
+        let worker = state.workers.iter_mut().find(|it| it.id == thread);
+        if worker.is_some_and(|it| !std::mem::replace(&mut it.is_replaced, true)) {
+            state.threads -= 1;
+        }
+        drop(state);
+        self.wake_watcher();
+    }
+
+    fn wake_watcher(&self) {
+        let watcher = self.0.lock().watcher.clone();
+        watcher.inspect(|thread| thread.unpark());
+    }
+
+    /// Returns whether there was room for one.
+    fn add_thread(&self) -> io::Result<bool> {
+        let mut state = self.0.lock();
+        if state.threads >= state.width {
+            return Ok(false);
+        }
+        state.threads += 1;
         let (pool, builder) = (self.clone(), thread::Builder::new());
-        let builder = builder.name(name.to_owned()).stack_size(stack_bytes);
-        builder.spawn(move || pool.work()).map(drop)
+        let builder = builder
+            .name(state.name.to_owned())
+            .stack_size(state.stack_bytes);
+        drop(state);
+        let spawned = builder.spawn(move || pool.work());
+        spawned
+            .map(|_| true)
+            .inspect_err(|_| self.0.lock().threads -= 1)
     }
 
     fn work(&self) {
+        cores::leave_reserved_cores();
         let me = thread::current();
         self.0.lock().workers.push(Worker::current());
-        let mut unfinished = None;
+        let (mut unfinished, mut idle_since) = (None, None);
         loop {
             let mut state = self.0.lock();
             let place = state.workers.iter().position(|it| it.id == me.id());
             let place = place.expect("only a worker takes itself off the list");
             // Parking may end for no reason, which leaves this thread on the list.
             state.asleep.retain(|thread| thread.id() != me.id());
-            if state.workers[place].is_replaced {
+            if !state.may_go_on(place) {
                 state.workers.swap_remove(place);
                 drop(state);
                 return unfinished.into_iter().for_each(|task| self.push(task));
@@ -118,29 +164,33 @@ impl Pool {
             if let Some(mut task) = state.tasks.pop_front() {
                 Self::note_turn();
                 drop(state);
-                unfinished = task().then_some(task);
-            } else {
-                state.asleep.push(me.clone());
-                drop(state);
-                thread::park();
+                (unfinished, idle_since) = (task().then_some(task), None);
+                continue;
             }
+
+            let now = clock::steady();
+            if state.threads > 1 && now >= *idle_since.get_or_insert(now) + IDLE_THREAD_LIFETIME {
+                state.threads -= 1;
+                return drop(state.workers.swap_remove(place));
+            }
+            state.asleep.push(me.clone());
+            drop(state);
+            thread::park_timeout(IDLE_THREAD_LIFETIME);
         }
     }
 
-    fn watch(&self, name: &str, stack_bytes: usize) {
-        // Those that could not be started, as when the system is short of memory, are tried again.
-        let mut owed = 0;
+    fn watch(&self) {
         loop {
             let mut state = self.0.lock();
-            owed += state.replace_overrunning();
-            let is_calm =
-                state.tasks.is_empty() && !state.workers.iter().any(Worker::awaits_demotion);
+            state.replace_overrunning();
+            let waiting = state.tasks.len();
+            let is_calm = waiting == 0 && !state.workers.iter().any(Worker::awaits_demotion);
+            let wanted = if state.asleep.is_empty() { waiting } else { 0 };
             drop(state);
 
-            while owed > 0 && self.add_thread(name, stack_bytes).is_ok() {
-                owed -= 1;
-            }
-            match is_calm && owed == 0 {
+            // One that cannot be started, as when the system is short of memory, is tried again.
+            (0..wanted).find(|_| !self.add_thread().unwrap_or(false));
+            match is_calm {
                 true => thread::park(),
                 false => thread::sleep(OVERRUN),
             }
@@ -148,26 +198,43 @@ impl Pool {
     }
 }
 
+/// Polls a flag until it is set, for a task that keeps its thread.
+pub(crate) fn spin(flag: &AtomicBool, until: Moment) {
+    while !flag.load(Relaxed) && clock::steady() < until {
+        Pool::note_turn();
+        std::hint::spin_loop();
+    }
+}
+
 impl State {
-    /// Returns how many new threads that calls for.
-    fn replace_overrunning(&mut self) -> usize {
-        let mut replaced = 0;
+    /// A thread that was replaced is taken back if there is room for it, unless it has lost its priority.
+    fn may_go_on(&mut self, place: usize) -> bool {
+        let worker = &mut self.workers[place];
+        if worker.awaits_demotion() && self.threads < self.width {
+            (worker.is_replaced, worker.overruns) = (false, 0);
+            self.threads += 1;
+        }
+        !worker.is_replaced
+    }
+
+    fn replace_overrunning(&mut self) {
         for worker in &mut self.workers {
             let turns = worker.turns.load(Relaxed);
-            if std::mem::replace(&mut worker.turns_seen, turns) != turns || !worker.is_busy {
-                worker.overruns = 0;
+            let has_moved = std::mem::replace(&mut worker.turns_seen, turns) != turns;
+            if worker.overruns >= OVERRUNS_BEFORE_DEMOTION {
                 continue;
             }
-            if worker.is_replaced {
-                worker.overruns = worker.overruns.saturating_add(1);
+            if has_moved || !worker.is_busy {
+                worker.overruns = 0;
+            } else if worker.is_replaced {
+                worker.overruns += 1;
                 if worker.overruns == OVERRUNS_BEFORE_DEMOTION {
                     worker.demote();
                 }
-            } else if replaced < self.tasks.len() {
-                (worker.is_replaced, replaced) = (true, replaced + 1);
+            } else if self.threads + self.tasks.len() > self.width {
+                (worker.is_replaced, self.threads) = (true, self.threads - 1);
             }
         }
-        replaced
     }
 }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::event::Source;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use reprise_types::Moment;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::limits;
 use crate::runtime::clock;
-use crate::runtime::mailbox::Mailbox;
+use crate::runtime::mailbox::{Inbox, Mailbox};
 
 /// The token of the mailbox and the alarm, which only need to end the wait.
 const WAKE: Token = Token(usize::MAX);
@@ -32,7 +33,59 @@ pub(crate) struct Ready {
     pub(crate) is_ending: bool,
 }
 
-impl<T> Reactor<T> {
+/// What it takes to wait for a reactor together with others.
+pub(crate) struct Handle {
+    /// It is readable while the reactor has news.
+    registry: Registry,
+    pub(crate) inbox: Arc<dyn Inbox>,
+}
+
+impl Handle {
+    /// Polls until the reactor has news or mail, or the deadline has come. No one has to wake the thread meanwhile.
+    pub(crate) fn spin(&self, deadline: Option<Moment>) -> io::Result<()> {
+        while !self.inbox.has_mail()
+            && deadline.is_some_and(|it| clock::steady() < it)
+            && wait_for_any(&[self], Some(Moment(0)))?.is_empty()
+        {}
+        Ok(())
+    }
+}
+
+/// Waits for anything to happen to any of these reactors. Returns the places of those that have news to be read.
+pub(crate) fn wait_for_any(
+    handles: &[&Handle],
+    deadline: Option<Moment>,
+) -> io::Result<Vec<usize>> {
+    let left = deadline.map(|deadline| deadline.since(clock::steady()));
+    let may_sleep =
+        left != Some(Duration::ZERO) && handles.iter().all(|it| it.inbox.prepare_to_sleep());
+    let timeout = if may_sleep {
+        left
+    } else {
+        Some(Duration::ZERO)
+    };
+    let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
+
+    let mut files = Vec::from_iter(
+        handles
+            .iter()
+            .map(|it| PollFd::new(&it.registry, PollFlags::IN)),
+    );
+    let result = poll(&mut files, timeout.as_ref());
+    if left != Some(Duration::ZERO) {
+        handles.iter().for_each(|it| it.inbox.wake_up());
+    }
+    match result {
+        // A process that was paused must see its sockets before it judges any of them silent.
+        Err(rustix::io::Errno::INTR) => Ok((0..files.len()).collect()),
+        Err(error) => Err(error.into()),
+        Ok(_) => Ok((0..files.len())
+            .filter(|&it| !files[it].revents().is_empty())
+            .collect()),
+    }
+}
+
+impl<T: Send + 'static> Reactor<T> {
     pub(crate) fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         Ok(Self {
@@ -47,13 +100,25 @@ impl<T> Reactor<T> {
         self.mailbox.clone()
     }
 
+    pub(crate) fn handle(&self) -> io::Result<Handle> {
+        Ok(Handle {
+            registry: self.poll.registry().try_clone()?,
+            inbox: self.mailbox.clone(),
+        })
+    }
+
+    /// Adds the mail that has come to a list, without waiting.
+    pub(crate) fn collect(&self, mail: &mut Vec<T>) {
+        self.mailbox.collect(mail);
+    }
+
     /// Watches a socket until it is dropped.
     pub(crate) fn watch(&self, source: &mut impl Source, socket: u64) -> io::Result<()> {
         let both = Interest::READABLE | Interest::WRITABLE;
         (self.poll.registry()).register(source, Token(socket as usize), both)
     }
 
-    /// Waits for anything to happen, and adds what did to the two empty lists.
+    /// Waits for anything to happen, and adds what did to the two lists.
     pub(crate) fn wait(
         &mut self,
         deadline: Option<Moment>,

@@ -3,17 +3,22 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use reprise_limits::{Class, MemoryPool, Principal};
 use reprise_node::{
-    Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent, WaitingWrites,
+    Effect, ExecutorEvent, GatewayEvent, Job, ReplicatorEvent, ToGateway, ViewActorId, ViewEvent,
+    WaitingWrites,
 };
 use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::front::clients::Mail;
+use crate::runtime::clock;
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
+use crate::runtime::load::Load;
 use crate::runtime::mailbox::Mailbox;
+use crate::runtime::shards::Turn;
 use crate::runtime::supervisor::{Supervisor, panic_message};
 use crate::runtime::views::Views;
 
@@ -34,6 +39,17 @@ pub(crate) struct Addresses {
     pub(crate) supervisor: Supervisor,
 }
 
+impl Addresses {
+    /// Has a turn of a world's actor taken wherever the world's load says.
+    pub(crate) fn place(&self, load: &Mutex<Load>, turn: Turn) {
+        let home = load.lock().home(clock::steady());
+        match home {
+            Some(gateway) => self.gateways[usize::from(gateway.0)].post_turn(turn),
+            None => turn.send_to_pool(),
+        }
+    }
+}
+
 /// One sender's sorting trays.
 pub(crate) struct Router {
     addresses: Arc<Addresses>,
@@ -44,6 +60,7 @@ pub(crate) struct Router {
     jobs: Vec<Job>,
     /// The world that the sender runs, if it is an executor or a view actor.
     world: Option<WorldId>,
+    load: Option<Arc<Mutex<Load>>>,
 }
 
 impl Router {
@@ -55,21 +72,27 @@ impl Router {
             to_views: FxHashMap::default(),
             jobs: Vec::new(),
             world: None,
+            load: None,
             addresses,
         }
     }
 
-    pub(crate) fn of_world(world: WorldId, addresses: Arc<Addresses>) -> Self {
+    pub(crate) fn of_world(
+        world: WorldId,
+        load: Arc<Mutex<Load>>,
+        addresses: Arc<Addresses>,
+    ) -> Self {
         Self {
             world: Some(world),
+            load: Some(load),
             ..Self::new(addresses)
         }
     }
 
     /// Adds a turn that has just ended to the load of the sender's world.
-    pub(crate) fn count_turn(&self, began_at: Moment) {
-        if let Some(world) = self.world {
-            (self.addresses.views).count_turn(world, began_at);
+    pub(crate) fn count_turn(&self, began_at: Moment, now: Moment) {
+        if let Some(load) = &self.load {
+            load.lock().add_turn(began_at, now);
         }
     }
 
@@ -90,13 +113,19 @@ impl Router {
                 (self.to_views.entry((world, actor)).or_default()).push(event)
             }
             Effect::Gateway(gateway, event) => {
+                if let Some(load) = &self.load
+                    && matches!(event, GatewayEvent::Local(_, ToGateway::Advanced(_)))
+                {
+                    load.lock().set_home(gateway, clock::steady());
+                }
                 self.to_gateways[usize::from(gateway.0)].push(Mail::Event(event));
             }
             Effect::StartExecutor(world, process) => {
                 let executor = Box::new(reprise_node::Executor::new(world, process));
                 self.flush_executors();
-                let addresses = self.addresses.clone();
-                self.addresses.executors.start(world, executor, addresses);
+                self.addresses
+                    .executors
+                    .start(world, executor, &self.addresses);
             }
             Effect::ForgetWorld(world) => {
                 self.addresses.executors.forget(world);
@@ -149,7 +178,9 @@ impl Router {
 
     fn flush_executors(&mut self) {
         for (world, events) in self.to_executors.drain() {
-            self.addresses.executors.post(world, events);
+            self.addresses
+                .executors
+                .post(world, events, &self.addresses);
         }
     }
 }

@@ -77,6 +77,11 @@ impl Supervisor {
         _ = self.0.send(Ok(report));
     }
 
+    /// Ends the node.
+    pub(crate) fn fail(&self, error: Error) {
+        _ = self.0.send(Err(error));
+    }
+
     /// Starts a thread that the node cannot live without.
     pub(crate) fn spawn(
         &self,

@@ -1,28 +1,32 @@
 //! Runs each world's view actors, each on one thread at a time and only while it has events.
 //!
-//! Waking a thread costs more than a small world's views do. So while a world is light, the
-//! executor's thread runs them itself as it hands over its changes. Otherwise they take turns on a pool.
+//! While a world is [light](crate::runtime::load), the executor's thread runs them itself as it hands over
+//! its changes. Otherwise they take turns on a pool, or poll on [cores of their own](crate::runtime::cores).
 
 use std::collections::VecDeque;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use reprise_node::{Actor, Effect, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent};
-use reprise_types::{Moment, WorldId};
+use reprise_types::WorldId;
 use rustc_hash::FxHashMap;
 
-use crate::limits::{EXECUTOR_SLICE, LIGHT_WORLD_DIVISOR, WORLD_LOAD_PERIOD};
+use crate::limits::EXECUTOR_SLICE;
 use crate::runtime::clock;
-use crate::runtime::pool::Pool;
+use crate::runtime::cores::{Claim, Cores};
+use crate::runtime::load::Load;
+use crate::runtime::pool::{Pool, spin};
 use crate::runtime::router::{Addresses, Router};
+use crate::runtime::shards::Turn;
 use crate::runtime::supervisor::panic_message;
 
 pub(crate) struct Views {
     actors: ViewActors,
     pool: Pool,
+    cores: Cores,
     worlds: RwLock<FxHashMap<WorldId, Arc<WorldViews>>>,
 }
 
@@ -30,7 +34,9 @@ struct WorldViews {
     world: WorldId,
     /// By view actor.
     inboxes: Vec<Mutex<Inbox>>,
-    load: Mutex<Load>,
+    /// Whether each inbox may have changed, for a polling thread to see without taking its lock.
+    has_news: Vec<AtomicBool>,
+    load: Arc<Mutex<Load>>,
 }
 
 struct Inbox {
@@ -45,21 +51,15 @@ struct Running {
     router: Router,
     events: VecDeque<ViewEvent>,
     effects: Vec<Effect>,
-}
-
-/// The time that a world's executor and view actors have been taking, together.
-#[derive(Default)]
-struct Load {
-    period_began_at: Moment,
-    used: Duration,
-    was_heavy: bool,
+    claim: Claim,
 }
 
 impl Views {
-    pub(crate) fn new(actors: ViewActors, pool: Pool) -> Self {
+    pub(crate) fn new(actors: ViewActors, pool: Pool, cores: Cores) -> Self {
         Self {
             actors,
             pool,
+            cores,
             worlds: RwLock::default(),
         }
     }
@@ -83,24 +83,21 @@ impl Views {
         inbox.events.extend(events);
         let mut running = inbox.idle.take();
         drop(inbox);
+        views.has_news[usize::from(id.0)].store(true, Ordering::Release);
 
         if is_from_executor && running.is_some() && views.load.lock().is_light() {
-            running = running.and_then(|running| views.take_turn(running));
-        }
-        if running.is_some() {
-            self.pool.submit(move || {
-                let began_at = clock::steady();
-                running = running.take().and_then(|running| views.take_turn(running));
-                views.load.lock().add(began_at, clock::steady());
-                running.is_some()
+            running = running.and_then(|mut running| {
+                views.run(&mut running);
+                views.rest(running)
             });
         }
-    }
-
-    /// An executor's turn has just ended. It includes any view actors that it ran.
-    pub(crate) fn count_turn(&self, world: WorldId, began_at: Moment) {
-        if let Some(views) = self.worlds.read().get(&world) {
-            views.load.lock().add(began_at, clock::steady());
+        if running.is_some() {
+            let (load, pool) = (views.load.clone(), self.pool.clone());
+            let task = Box::new(move || {
+                running = running.take().and_then(|running| views.serve(running));
+                running.is_some()
+            });
+            addresses.place(&load, Turn { task, pool });
         }
     }
 
@@ -113,13 +110,16 @@ impl Views {
         if let Some(views) = self.worlds.read().get(&world) {
             return Some(views.clone());
         }
+        let mut worlds = self.worlds.write();
+        let load = addresses.executors.load(world)?;
         let inbox = |id| {
             let idle = Some(Box::new(Running {
                 id,
                 actor: self.actors.make(world, id),
-                router: Router::of_world(world, addresses.clone()),
+                router: Router::of_world(world, load.clone(), addresses.clone()),
                 events: VecDeque::new(),
                 effects: Vec::new(),
+                claim: self.cores.claim_for_stage(),
             }));
             let events = VecDeque::new();
             Mutex::new(Inbox { events, idle })
@@ -128,26 +128,50 @@ impl Views {
             Arc::new(WorldViews {
                 world,
                 inboxes: self.actors.ids().map(inbox).collect(),
-                load: Mutex::default(),
+                has_news: self.actors.ids().map(|_| AtomicBool::new(false)).collect(),
+                load: load.clone(),
             })
         };
-        let mut worlds = self.worlds.write();
-        (addresses.executors.has(world)).then(|| worlds.entry(world).or_insert_with(make).clone())
+        Some(worlds.entry(world).or_insert_with(make).clone())
     }
 }
 
 impl WorldViews {
-    /// Returns the view actor if it has more to do.
-    fn take_turn(&self, mut running: Box<Running>) -> Option<Box<Running>> {
-        let inbox = &self.inboxes[usize::from(running.id.0)];
+    /// Takes one turn, or as many as the view actor has a core for. Returns it if it has more to do.
+    fn serve(&self, mut running: Box<Running>) -> Option<Box<Running>> {
+        loop {
+            let began_at = clock::steady();
+            self.run(&mut running);
+            let now = clock::steady();
+            running.router.count_turn(began_at, now);
+            running.claim.on_turn(now.since(began_at), now);
+            if !running.claim.hold() {
+                return self.rest(running);
+            }
+            Pool::note_turn();
+            if running.events.is_empty() {
+                spin(
+                    &self.has_news[usize::from(running.id.0)],
+                    running.claim.review_at(),
+                );
+            }
+        }
+    }
+
+    fn run(&self, running: &mut Running) {
+        let place = usize::from(running.id.0);
         if running.events.is_empty() {
-            mem::swap(&mut inbox.lock().events, &mut running.events);
+            self.has_news[place].swap(false, Ordering::Acquire);
+            mem::swap(&mut self.inboxes[place].lock().events, &mut running.events);
         }
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
             running.recover(self.world, panic_message(&*panic));
         }
+    }
 
-        let mut inbox = inbox.lock();
+    /// Leaves the view actor idle, or returns it if it has more to do.
+    fn rest(&self, running: Box<Running>) -> Option<Box<Running>> {
+        let mut inbox = self.inboxes[usize::from(running.id.0)].lock();
         if inbox.events.is_empty() && running.events.is_empty() {
             inbox.idle = Some(running);
             return None;
@@ -183,51 +207,5 @@ impl Running {
                 place: None,
             }));
         self.router.deliver(self.effects.drain(..));
-    }
-}
-
-impl Load {
-    fn is_light(&self) -> bool {
-        !self.was_heavy && self.used * LIGHT_WORLD_DIVISOR < WORLD_LOAD_PERIOD
-    }
-
-    fn add(&mut self, start: Moment, end: Moment) {
-        self.used += end.since(start);
-        let length = end.since(self.period_began_at);
-        if length >= WORLD_LOAD_PERIOD {
-            self.was_heavy = mem::take(&mut self.used) * LIGHT_WORLD_DIVISOR >= length;
-            self.period_began_at = end;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Spends this share of each millisecond of a second.
-    fn work(load: &mut Load, second: u64, percent: u64) {
-        for millisecond in second * 1000..(second + 1) * 1000 {
-            let start = Moment(0) + Duration::from_millis(millisecond);
-            load.add(start, start + Duration::from_micros(percent * 10));
-        }
-    }
-
-    #[test]
-    fn views_leave_the_executors_thread_only_while_the_world_is_heavy() {
-        let mut load = Load::default();
-        work(&mut load, 0, 15);
-        assert!(load.is_light());
-        work(&mut load, 1, 40);
-        assert!(!load.is_light());
-        work(&mut load, 2, 15);
-        assert!(load.is_light());
-    }
-
-    #[test]
-    fn one_long_turn_is_enough_to_send_them_away() {
-        let mut load = Load::default();
-        load.add(Moment(0), Moment(0) + WORLD_LOAD_PERIOD / 2);
-        assert!(!load.is_light());
     }
 }

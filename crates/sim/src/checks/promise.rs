@@ -40,7 +40,7 @@ promises! {
     CatchUpFirst = "promise 10", "a node with an old, empty or damaged disk catches up before it votes or answers";
     ThreeCopies = "three copies", "a new copy catches up before it votes, and no move leaves fewer than three";
     Upkeep = "upkeep", "repairs, drains and removals end";
-    Spread = "spread", "a world's players end up spread over its voters";
+    Spread = "spread", "a world's players end up spread over its voters, or on its primary if that gathers them";
     Revisions = "revisions", "a world goes on to a revision once every node can run it, and no other node runs it";
     SoundTime = "assigned time", "one wrong clock cannot throw a world's time far ahead";
     Revocation = "revocation", "a token works on every node from its issue, and on none after its revocation";

@@ -29,6 +29,8 @@ pub(crate) struct Process {
     pub(super) dialled: BTreeSet<NodeId>,
     /// For all that waits to be sent to clients.
     pub(crate) unsent: MemoryPool,
+    /// It says whether the node is batching.
+    pub(crate) waiting_writes: std::sync::Arc<reprise_node::WaitingWrites>,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
     pub(crate) has_flipped_entry: bool,
@@ -146,6 +148,7 @@ impl Process {
             writer: Writer::new(log),
             dialled: BTreeSet::new(),
             unsent: node.unsent,
+            waiting_writes: node.waiting_writes,
             paused_until: Moment(0),
             is_exiting: false,
             has_flipped_entry: false,

@@ -80,7 +80,7 @@ impl Connections {
         }
     }
 
-    pub(super) fn add<T>(&mut self, upgraded: Upgraded, reactor: &Reactor<T>) {
+    pub(super) fn add<T: Send + 'static>(&mut self, upgraded: Upgraded, reactor: &Reactor<T>) {
         self.opened += 1;
         let id = ConnectionId(self.opened);
         let mut stream = mio::net::TcpStream::from_std(upgraded.stream);

@@ -1,4 +1,4 @@
-//! A gateway's thread. It owns some of the players' sockets, and answers some of the HTTP requests.
+//! A gateway, as a part of a shard. It owns some of the players' sockets, and answers some of the HTTP requests.
 
 mod connections;
 #[cfg(test)]
@@ -6,11 +6,12 @@ mod tests;
 mod websocket;
 
 use std::net::TcpStream;
+use std::{io, mem};
 
 use anyhow::Result;
 use reprise_node::{Actor, Effect, Gateway, GatewayEvent, Request};
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, Position, RequestId, Type};
+use reprise_types::{Bytes, Error, Moment, Position, RequestId, Type};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -18,8 +19,9 @@ use self::connections::Connections;
 use crate::front::http::Seat;
 use crate::runtime::clock;
 use crate::runtime::mailbox::Mailbox;
-use crate::runtime::reactor::Reactor;
+use crate::runtime::reactor::{Handle, Reactor, Ready};
 use crate::runtime::router::Router;
+use crate::runtime::shards::Part;
 use crate::runtime::tls::Tls;
 
 type Responder = oneshot::Sender<Result<Answer, Error>>;
@@ -79,7 +81,7 @@ pub(crate) struct Upgraded {
     pub(crate) seat: Seat,
 }
 
-pub(crate) struct GatewayThread {
+pub(crate) struct GatewayPart {
     gateway: Gateway,
     reactor: Reactor<Mail>,
     router: Router,
@@ -88,9 +90,37 @@ pub(crate) struct GatewayThread {
     requests: u64,
     events: Vec<GatewayEvent>,
     effects: Vec<Effect>,
+    ready: Vec<Ready>,
+    mail: Vec<Mail>,
 }
 
-impl GatewayThread {
+impl Part for GatewayPart {
+    fn handle(&self) -> io::Result<Handle> {
+        self.reactor.handle()
+    }
+
+    fn wait(&mut self, deadline: Option<Moment>) -> io::Result<()> {
+        self.reactor.wait(deadline, &mut self.ready, &mut self.mail)
+    }
+
+    fn run(&mut self) -> Result<()> {
+        let mut mail = mem::take(&mut self.mail);
+        self.reactor.collect(&mut mail);
+        mail.drain(..).for_each(|mail| self.open(mail));
+        self.mail = mail;
+        self.connections.serve(self.ready.drain(..));
+
+        self.drive_gateway();
+        self.carry_out();
+        Ok(())
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        clock::earliest([self.gateway.deadline(), self.connections.deadline()])
+    }
+}
+
+impl GatewayPart {
     pub(crate) fn new(gateway: Gateway, reactor: Reactor<Mail>, router: Router) -> Self {
         Self {
             gateway,
@@ -101,19 +131,8 @@ impl GatewayThread {
             requests: 0,
             events: Vec::new(),
             effects: Vec::new(),
-        }
-    }
-
-    pub(crate) fn run(mut self) -> Result<()> {
-        let (mut ready, mut mail) = (Vec::new(), Vec::new());
-        loop {
-            self.drive_gateway();
-            self.carry_out();
-
-            let deadline = clock::earliest([self.gateway.deadline(), self.connections.deadline()]);
-            self.reactor.wait(deadline, &mut ready, &mut mail)?;
-            mail.drain(..).for_each(|mail| self.open(mail));
-            self.connections.serve(ready.drain(..));
+            ready: Vec::new(),
+            mail: Vec::new(),
         }
     }
 

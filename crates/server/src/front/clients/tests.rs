@@ -79,6 +79,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         early: Bytes::new(),
         seat: crate::front::http::Seats::new(Arc::new(WaitingWrites::new(1)), &Default::default())
             .take(
+                "world",
                 Arc::new(tokio::sync::RwLock::new(()))
                     .try_read_owned()
                     .unwrap(),

@@ -188,7 +188,9 @@ impl Front {
             Route::File(response) => Ok(response),
             Route::History(asked) => self.history(*asked, visit).await,
             Route::Connect(handshake) => {
-                let (gateway, seat) = self.seats.take(self.pass()?, visit.clone());
+                let (gateway, seat) =
+                    self.seats
+                        .take(&handshake.world, self.pass()?, visit.clone());
                 handshake.accept(request, self.threads.gateways[gateway].clone(), seat)
             }
             Route::Ask(asked, body) => self.relay(&mut request, asked, body, visit).await,

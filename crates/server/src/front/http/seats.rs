@@ -7,18 +7,25 @@
 //! that is less than the writes that it could make in the longest write delay. So one whose players
 //! are all watching something busy is full at half that delay, and one whose players are all idle
 //! takes twice as many, and can still keep to the bound if they all wake up.
+//!
+//! A world's sockets all go to one gateway while that has room, so that the world can run on its shard.
+//! Worlds are shared out in small lots, since a gateway is the least that one shard can hand to another.
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use reprise_node::{Tuning, WaitingWrites};
 
 use super::Pass;
 use crate::front::address_limiter::Visit;
+use crate::limits::{GATEWAY_LOTS, WORLD_HOMES};
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {
     _counted: Arc<()>,
+    _home: Arc<usize>,
     _pass: Pass,
     visit: Arc<Visit>,
 }
@@ -28,6 +35,9 @@ pub(crate) struct Seats {
     sockets: Vec<Arc<()>>,
     waiting_writes: Arc<WaitingWrites>,
     full_load: usize,
+    /// The first gateway of each world that has seats, by the hash of its name.
+    homes: Mutex<Vec<Weak<usize>>>,
+    hasher: RandomState,
 }
 
 impl Seat {
@@ -41,21 +51,37 @@ impl Seats {
         Self {
             sockets: waiting_writes.counts().map(|_| Arc::new(())).collect(),
             waiting_writes,
+            homes: Mutex::new(vec![Weak::new(); WORLD_HOMES]),
+            hasher: RandomState::new(),
             full_load: tuning.write_delay.div_duration_f64(tuning.write_gap) as usize,
         }
     }
 
-    /// The first gateway that has room, or else the one with the least load.
-    pub(crate) fn take(&self, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
+    /// The first gateway from `first` on whose load is less than `limit`, or else the one with the least load.
+    fn choose(&self, first: usize, limit: usize) -> usize {
         let gateways = self.sockets.iter().zip(self.waiting_writes.counts());
         let loads = gateways.map(|(sockets, waiting)| Arc::strong_count(sockets) + waiting);
-        let best = (loads.enumerate()).min_by_key(|(_, load)| self.full_load.max(*load));
-        let (gateway, _) = best.expect("there is a gateway");
+        let best = (loads.enumerate()).min_by_key(|&(it, load)| (limit.max(load), it < first));
+        best.expect("there is a gateway").0
+    }
+
+    fn home(&self, world: &str) -> Arc<usize> {
+        let known = &mut self.homes.lock()[self.hasher.hash_one(world) as usize % WORLD_HOMES];
+        let choose = || Arc::new(self.choose(0, self.full_load / GATEWAY_LOTS));
+        let home = known.upgrade().unwrap_or_else(choose);
+        *known = Arc::downgrade(&home);
+        home
+    }
+
+    pub(crate) fn take(&self, world: &str, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
+        let _home = self.home(world);
+        let gateway = self.choose(*_home, self.full_load);
         let _counted = self.sockets[gateway].clone();
         (
             gateway,
             Seat {
                 _counted,
+                _home,
                 _pass,
                 visit,
             },
@@ -84,9 +110,13 @@ mod tests {
 
     /// Also says how many went to the first gateway.
     fn take(seats: &Seats, count: usize) -> (usize, Vec<(usize, Seat)>) {
+        take_in("realm", seats, count)
+    }
+
+    fn take_in(world: &str, seats: &Seats, count: usize) -> (usize, Vec<(usize, Seat)>) {
         let door = Arc::new(tokio::sync::RwLock::new(()));
         let pass = || door.clone().try_read_owned().unwrap();
-        let take = |_| seats.take(pass(), Arc::new(Visit::unlimited()));
+        let take = |_| seats.take(world, pass(), Arc::new(Visit::unlimited()));
         let taken: Vec<_> = (0..count).map(take).collect();
         (taken.iter().filter(|it| it.0 == 0).count(), taken)
     }
@@ -109,6 +139,16 @@ mod tests {
         assert_eq!(take(&seats, 100).0, 0);
         seats.waiting_writes.set(GatewayId(0), 0);
         assert_eq!(take(&seats, 100).0, 40);
+    }
+
+    #[test]
+    fn a_worlds_players_stay_together_while_new_worlds_go_to_the_next_gateway() {
+        let seats = seats(120);
+        let _first = take(&seats, 20);
+        let others = Vec::from_iter((0..5).map(|it| take_in(&format!("match-{it}"), &seats, 2)));
+
+        assert!(others.iter().any(|it| it.0 == 0) && others.iter().all(|it| it.0 != 1));
+        assert_eq!(take(&seats, 20).0, 20);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::runtime::mailbox::Mailbox;
 
 /// What a client asks for in the path of its WebSocket.
 pub(super) struct Handshake {
-    world: String,
+    pub(super) world: String,
     wants_pieces: bool,
     minor: u32,
 }

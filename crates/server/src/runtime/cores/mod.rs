@@ -1,40 +1,61 @@
-//! Gives a busy world a processor core of its own, while the machine has one to spare.
+//! Gives each serial stage of a busy world a processor core of its own, while the node has cores to spare.
 //!
-//! A thread that sleeps between flushes wakes with cold caches, and often on another core. So a
-//! busy world's thread is pinned to one, and spins there while it waits. That uses all of the core,
-//! so it is reviewed twice a second, and given back as soon as the world or the machine changes.
+//! The stages are the world's executor, its view actors and the replicator. A thread that sleeps wakes with
+//! cold caches, costs its waker a system call, and may then wait behind another thread. So each stage is pinned
+//! to a core and polls there, and the node's other threads are kept off that core.
+//!
+//! Polling uses all of a core. So a stage only states its need, in a [`Claim`]. The *keeper*, a thread that
+//! runs while there is any need, grants the cores, and takes them back when the world or the machine changes.
 
+#[cfg(target_os = "linux")]
+mod affinity;
+#[cfg(target_os = "linux")]
 mod idle;
 #[cfg(target_os = "linux")]
-mod pinned;
+mod keeper;
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use reprise_types::{Moment, Position};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use self::idle::{Idle, IdleTimes};
-use self::pinned::Pinned;
+use self::affinity::Pinned;
+pub(crate) use self::affinity::leave_reserved_cores;
 use crate::limits::{
-    BUSY_THREAD_SHARE, BUSY_TRANSACTIONS_PER_S, CORE_REVIEW, IDLE_CORES_TO_KEEP,
-    IDLE_CORES_TO_TAKE, LEAST_CORE_SHARE, STILL_BUSY,
+    BUSY_STAGE_SHARE, BUSY_THREAD_SHARE, BUSY_TRANSACTIONS_PER_S, CORE_REVIEW, STILL_BUSY,
 };
 
-/// The cores that one process may take.
-#[derive(Clone)]
-pub(crate) struct Cores {
-    free: Arc<Semaphore>,
-    most: usize,
+/// The cores that one process has taken, and the stages that want one.
+#[derive(Clone, Default)]
+pub(crate) struct Cores(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// The keeper runs for as long as this is not empty.
+    needs: Mutex<Vec<Weak<Mutex<Need>>>>,
+    taken: AtomicUsize,
 }
 
-/// One world's need of a core, and the core if it has one. While it does, it must stay on its thread.
+/// What a busy stage and the keeper tell each other. The stage drops it when it is no longer busy.
+struct Need {
+    is_executor: bool,
+    /// The share of the time that the stage ran for, and when it last said so.
+    share: f64,
+    stated_at: Moment,
+    /// The keeper sets this.
+    core: Option<usize>,
+}
+
+/// One stage's need of a core, and the core if it has one. While it does, it must stay on its thread.
 pub(crate) struct Claim {
     cores: Cores,
+    is_executor: bool,
     period: Period,
-    /// As of the last review, if the world was busy then.
-    idle_times: Option<IdleTimes>,
-    core: Option<(Pinned, OwnedSemaphorePermit)>,
+    position: Position,
+    pinned: Option<Pinned>,
+    need: Option<Arc<Mutex<Need>>>,
 }
 
 /// The time since the last review.
@@ -42,117 +63,137 @@ pub(crate) struct Claim {
 struct Period {
     began_at: Moment,
     position: Position,
-    /// Spinning is no part of this.
+    /// Polling is no part of this.
     running: Duration,
 }
 
 impl Cores {
-    pub(crate) fn new(most: usize) -> Self {
-        let free = Arc::new(Semaphore::new(most));
-        Self { free, most }
-    }
-
     pub(crate) fn taken(&self) -> usize {
-        self.most - self.free.available_permits()
+        self.0.taken.load(Relaxed)
     }
 
-    pub(crate) fn claim(&self) -> Claim {
+    pub(crate) fn claim_for_executor(&self) -> Claim {
+        Claim {
+            is_executor: true,
+            ..self.claim_for_stage()
+        }
+    }
+
+    /// For the replicator or a view actor, which gets a core only while some executor has one.
+    pub(crate) fn claim_for_stage(&self) -> Claim {
         Claim {
             cores: self.clone(),
+            is_executor: false,
             period: Period::default(),
-            idle_times: None,
-            core: None,
+            position: Position(0),
+            pinned: None,
+            need: None,
         }
+    }
+
+    /// Returns `None` if there is no keeper, and none can be started.
+    fn add(&self, need: Need) -> Option<Arc<Mutex<Need>>> {
+        let mut needs = self.0.needs.lock();
+        if needs.is_empty() {
+            keeper::start(self.0.clone()).ok()?;
+        }
+        let need = Arc::new(Mutex::new(need));
+        needs.push(Arc::downgrade(&need));
+        Some(need)
     }
 }
 
 impl Claim {
-    /// If the world has a core, until when its thread may spin before the next review.
-    pub(crate) fn held_until(&self) -> Option<Moment> {
-        (self.core.as_ref()).map(|_| self.period.began_at + CORE_REVIEW)
+    /// Moves the present thread to the core that has been granted, or off one that has been taken back.
+    /// Returns whether it has one.
+    pub(crate) fn hold(&mut self) -> bool {
+        let core = self.need.as_ref().and_then(|it| it.lock().core);
+        if core != self.pinned.as_ref().map(Pinned::core) {
+            self.pinned = None;
+            self.pinned = core.and_then(Pinned::to);
+            self.need
+                .take_if(|_| core.is_some() && self.pinned.is_none());
+        }
+        self.pinned.is_some()
     }
 
-    /// The world has run for so long, and is now at `position`.
-    pub(crate) fn on_turn(&mut self, length: Duration, position: Position, now: Moment) {
+    /// Until when a stage that holds a core may poll before it takes a turn, even an empty one.
+    pub(crate) fn review_at(&self) -> Moment {
+        self.period.began_at + CORE_REVIEW
+    }
+
+    /// An executor says how far its world has come.
+    pub(crate) fn set_position(&mut self, position: Position) {
+        self.position = position;
+    }
+
+    /// The stage has run for so long.
+    pub(crate) fn on_turn(&mut self, length: Duration, now: Moment) {
         self.period.running += length;
-        if now < self.period.began_at + CORE_REVIEW {
+        if now < self.review_at() {
             return;
         }
-        let is_busy = self.period.is_busy(self.core.is_some(), position, now);
+        let share = (self.period.running).div_duration_f64(now.since(self.period.began_at));
+        // A pinned thread cannot step aside for whatever else has been put on its core.
+        let is_crowded_out = self.pinned.as_mut().is_some_and(Pinned::is_crowded_out);
+        if !self.is_busy(now) || is_crowded_out {
+            self.need = None;
+        } else if let Some(need) = &self.need {
+            let mut need = need.lock();
+            (need.share, need.stated_at) = (share, now);
+        } else {
+            self.need = self.cores.add(Need {
+                is_executor: self.is_executor,
+                share,
+                stated_at: now,
+                core: None,
+            });
+        }
         self.period = Period {
             began_at: now,
-            position,
+            position: self.position,
             running: Duration::ZERO,
         };
+    }
 
-        let earlier = std::mem::replace(&mut self.idle_times, is_busy.then(IdleTimes::read));
-        match earlier.zip(self.idle_times.as_ref()) {
-            Some((earlier, later)) => self.review(&later.since(&earlier)),
-            None => self.core = None,
+    fn is_busy(&self, now: Moment) -> bool {
+        let seconds = now.since(self.period.began_at).as_secs_f64();
+        let needed = seconds * if self.need.is_some() { STILL_BUSY } else { 1.0 };
+        let running = self.period.running.as_secs_f64();
+        if !self.is_executor {
+            return self.cores.taken() > 0 && running >= needed * BUSY_STAGE_SHARE;
         }
-    }
-
-    fn review(&mut self, idle: &Idle) {
-        let Some((core, _)) = &mut self.core else {
-            let permit = self.cores.free.clone().try_acquire_owned().ok();
-            self.core = permit.and_then(|permit| Some((take_core(idle)?, permit)));
-            return;
-        };
-        // A pinned thread cannot step aside for whatever else has been put on its core.
-        if core.take_share() < LEAST_CORE_SHARE || idle.total(core.allowed()) < IDLE_CORES_TO_KEEP {
-            self.core = None;
-        }
+        let transactions = self.position.0.saturating_sub(self.period.position.0) as f64;
+        transactions >= needed * BUSY_TRANSACTIONS_PER_S || running >= needed * BUSY_THREAD_SHARE
     }
 }
 
-impl Period {
-    fn is_busy(&self, has_core: bool, position: Position, now: Moment) -> bool {
-        let seconds = now.since(self.began_at).as_secs_f64();
-        let transactions = position.0.saturating_sub(self.position.0) as f64;
-        let needed = seconds * if has_core { STILL_BUSY } else { 1.0 };
-        transactions >= needed * BUSY_TRANSACTIONS_PER_S
-            || self.running.as_secs_f64() >= needed * BUSY_THREAD_SHARE
-    }
-}
-
-fn take_core(idle: &Idle) -> Option<Pinned> {
-    let allowed = pinned::allowed();
-    // This is the lesser of the affinity and the quota. Spinning would use up a quota for nothing.
-    let usable = std::thread::available_parallelism().ok()?.get();
-    (spare_cores(idle, &allowed, usable).into_iter()).find_map(Pinned::to)
-}
-
-/// Which of the `allowed` cores may be taken, the idlest first.
-fn spare_cores(idle: &Idle, allowed: &[usize], usable: usize) -> Vec<usize> {
-    if usable < allowed.len() || idle.total(allowed) < IDLE_CORES_TO_TAKE {
-        return Vec::new();
-    }
-    let mut cores = allowed.to_vec();
-    cores.sort_by(|&a, &b| idle.of(b).total_cmp(&idle.of(a)));
-    cores
-}
-
-/// Elsewhere a thread cannot be pinned, and no core is ever spare.
+/// Elsewhere a thread cannot be pinned.
 #[cfg(not(target_os = "linux"))]
-mod pinned {
+mod affinity {
     pub(super) enum Pinned {}
 
-    pub(super) fn allowed() -> Vec<usize> {
-        Vec::new()
-    }
+    pub(crate) fn leave_reserved_cores() {}
 
     impl Pinned {
         pub(super) fn to(_: usize) -> Option<Self> {
             None
         }
 
-        pub(super) fn allowed(&self) -> &[usize] {
+        pub(super) fn core(&self) -> usize {
             match *self {}
         }
 
-        pub(super) fn take_share(&mut self) -> f64 {
+        pub(super) fn is_crowded_out(&mut self) -> bool {
             match *self {}
         }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod keeper {
+    pub(super) fn start(_: std::sync::Arc<super::Shared>) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::Unsupported.into())
     }
 }
 
@@ -160,36 +201,34 @@ mod pinned {
 mod tests {
     use super::*;
 
-    fn is_busy(has_core: bool, transactions: u64, running_ms: u64) -> bool {
-        let period = Period {
-            running: Duration::from_millis(running_ms),
-            ..Period::default()
-        };
-        period.is_busy(
-            has_core,
-            Position(transactions),
-            Moment(0) + Duration::from_secs(1),
-        )
+    fn is_busy(claim: &mut Claim, transactions: u64, running_ms: u64) -> bool {
+        claim.period.running = Duration::from_millis(running_ms);
+        claim.set_position(Position(transactions));
+        claim.is_busy(Moment(0) + Duration::from_secs(1))
     }
 
     #[test]
     fn a_world_is_busy_with_many_transactions_or_long_ones_and_stays_so_with_a_little_less() {
-        assert!(!is_busy(false, 36_000, 450) && !is_busy(true, 36_000, 450));
-        assert!(is_busy(false, 60_000, 100) && is_busy(false, 1000, 700));
-        assert!(!is_busy(false, 45_000, 100) && is_busy(true, 45_000, 100));
+        let it = &mut Cores::default().claim_for_executor();
+        assert!(!is_busy(it, 36_000, 450) && !is_busy(it, 45_000, 100));
+        assert!(is_busy(it, 60_000, 100) && is_busy(it, 1000, 700));
+
+        it.need = Some(Arc::new(Mutex::new(Need {
+            is_executor: true,
+            share: 0.7,
+            stated_at: Moment(0),
+            core: None,
+        })));
+        assert!(!is_busy(it, 36_000, 450) && is_busy(it, 45_000, 100));
     }
 
     #[test]
-    fn the_idlest_core_is_tried_first() {
-        let idle = Idle::of_each(&[0.5, 1.0, 0.0, 0.9, 0.8]);
-        assert_eq!(spare_cores(&idle, &[0, 1, 2, 3, 4], 5), [1, 3, 4, 0, 2]);
-    }
+    fn the_replicator_of_a_fleet_wants_no_core_however_full_it_is() {
+        let cores = Cores::default();
+        let it = &mut cores.claim_for_stage();
+        assert!(!is_busy(it, 0, 900));
 
-    #[test]
-    fn no_core_is_spare_on_a_busy_machine_or_two_cores_of_an_idle_one_or_under_a_quota() {
-        let all = Vec::from_iter(0..8);
-        assert_eq!(spare_cores(&Idle::of_each(&[0.3; 8]), &all, 8), [0; 0]);
-        assert_eq!(spare_cores(&Idle::of_each(&[1.0; 8]), &[0, 1], 2), [0; 0]);
-        assert_eq!(spare_cores(&Idle::of_each(&[1.0; 8]), &all, 6), [0; 0]);
+        cores.0.taken.store(1, Relaxed);
+        assert!(is_busy(it, 0, 400) && !is_busy(it, 0, 100));
     }
 }

@@ -1,0 +1,268 @@
+//! One shard's loop: it waits, makes a pass over its parts, and now and then reviews which parts it should have.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem, thread};
+
+use anyhow::{Result, anyhow};
+use reprise_types::Moment;
+
+use super::packing::Bounds;
+use super::watchdog::Stand;
+use super::{Listing, Part, Shards, Turn};
+use crate::limits::{PASS_INTERVAL, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS};
+use crate::runtime::clock;
+use crate::runtime::cores::Claim;
+use crate::runtime::pool::Pool;
+use crate::runtime::reactor::{self, Handle};
+use crate::runtime::supervisor::panic_message;
+
+/// The number of the replicator among a node's parts.
+const REPLICATOR: usize = 0;
+/// A deadline that has always passed.
+const AT_ONCE: Option<Moment> = Some(Moment(0));
+
+pub(super) struct Shard {
+    shards: Arc<Shards>,
+    /// In the order of their numbers. There is always one.
+    members: Vec<Member>,
+    /// The turns that this pass has yet to take, each with the place of the member that it came to.
+    turns: VecDeque<(usize, Turn)>,
+    /// While the node is batching, the next pass does not begin before this.
+    rest_until: Moment,
+    reviewed_at: Moment,
+}
+
+/// A part, and what its shard knows of it.
+pub(super) struct Member {
+    number: usize,
+    part: Box<dyn Part>,
+    handle: Handle,
+    /// Whether its last wait may have found something that it has not yet been run for.
+    has_news: bool,
+    /// Its time since the last review, with that of the turns that came to it.
+    used: Duration,
+    /// The share of a core that it has lately taken.
+    load: f64,
+}
+
+impl Member {
+    pub(super) fn new(number: usize, part: Box<dyn Part>) -> io::Result<Self> {
+        Ok(Self {
+            number,
+            handle: part.handle()?,
+            part,
+            has_news: true,
+            used: Duration::ZERO,
+            load: 0.0,
+        })
+    }
+
+    /// Runs it if it has anything to do, and returns whether it had. It moves `now` on.
+    fn attend(&mut self, now: &mut Moment) -> Result<bool> {
+        let has_work = mem::take(&mut self.has_news)
+            || self.handle.inbox.has_mail()
+            || self.part.deadline().is_some_and(|it| it <= *now);
+        if has_work {
+            self.part.run()?;
+            self.charge(now);
+        }
+        Ok(has_work)
+    }
+
+    /// Counts the time since `now` as its own, and moves `now` on.
+    fn charge(&mut self, now: &mut Moment) {
+        let began_at = mem::replace(now, clock::steady());
+        self.used += now.since(began_at);
+    }
+}
+
+impl Shard {
+    pub(super) fn new(shards: Arc<Shards>, mut members: Vec<Member>) -> Box<Self> {
+        members.sort_by_key(|it| it.number);
+        let listing = Listing {
+            load: members.iter().map(|it| it.load).sum(),
+            arrivals: Vec::new(),
+            inbox: members[0].handle.inbox.clone(),
+        };
+        shards.listed.lock().insert(members[0].number, listing);
+        Box::new(Self {
+            shards,
+            members,
+            turns: VecDeque::new(),
+            rest_until: Moment(0),
+            reviewed_at: clock::steady(),
+        })
+    }
+
+    pub(super) fn threads(&self) -> Pool {
+        match self.members[0].number {
+            REPLICATOR => self.shards.replicator_threads.clone(),
+            _ => self.shards.gateway_threads.clone(),
+        }
+    }
+
+    /// Gives it a thread. Any turns that it has are late by now, and each might overrun too, so they leave it.
+    pub(super) fn start(mut self: Box<Self>) {
+        let (shards, threads) = (self.shards.clone(), self.threads());
+        let turns = mem::take(&mut self.turns);
+        let mut shard = Some(self);
+        threads.submit(move || {
+            let run = || shard.take().map_or(Ok(()), Self::run);
+            let result = catch_unwind(AssertUnwindSafe(run));
+            if let Err(error) = result.unwrap_or_else(|it| Err(anyhow!(panic_message(&*it)))) {
+                (shards.on_failure)(error);
+            }
+            false
+        });
+        turns.into_iter().for_each(|(_, it)| it.send_to_pool());
+    }
+
+    /// Returns once this thread no longer has the shard.
+    fn run(mut self: Box<Self>) -> Result<()> {
+        let stand = self.shards.watchdog.stand();
+        let is_lone_replicator = matches!(&self.members[..], [it] if it.number == REPLICATOR);
+        let mut claim = is_lone_replicator.then(|| self.shards.cores.claim_for_stage());
+        loop {
+            let began_at = clock::steady();
+            let Some(shard) = self.pass(&stand, began_at)? else {
+                return Ok(());
+            };
+            let now = clock::steady();
+            let Some(shard) = shard.review(now) else {
+                return Ok(());
+            };
+            self = shard;
+
+            (claim.iter_mut()).for_each(|it| it.on_turn(now.since(began_at), now));
+            self.wait(claim.as_mut().is_some_and(Claim::hold), now)?;
+        }
+    }
+
+    /// Follows an action's path: sockets, the replicator, the worlds, and sockets again.
+    /// Returns the shard, unless a turn has overrun.
+    fn pass(mut self: Box<Self>, stand: &Stand, began_at: Moment) -> Result<Option<Box<Self>>> {
+        let mut now = began_at;
+        for member in self.members.iter_mut().rev() {
+            if member.has_news || member.number == REPLICATOR {
+                member.attend(&mut now)?;
+            }
+        }
+
+        for (place, member) in self.members.iter().enumerate() {
+            let turns = member.handle.inbox.take_turns();
+            self.turns.extend(turns.into_iter().map(|it| (place, it)));
+        }
+        let turns_end_at = now + TURNS_PER_PASS;
+        while let Some((place, mut turn)) = self.turns.pop_front() {
+            if now >= turns_end_at {
+                turn.send_to_pool();
+                continue;
+            }
+            let take_turn = || {
+                if (turn.task)() {
+                    turn.send_to_pool();
+                }
+            };
+            match stand.set_down(self, take_turn) {
+                Some(shard) => self = shard,
+                None => return Ok(None),
+            }
+            self.members[place].charge(&mut now);
+        }
+
+        let has_finished = self.write(now)?;
+        if has_finished && self.shards.node.is_batching() && self.shards.cores.taken() == 0 {
+            self.rest_until = began_at + PASS_INTERVAL;
+        }
+        Ok(Some(self))
+    }
+
+    /// Runs the gateways, which make only a few writes at a time. Returns whether they have made all that are due.
+    fn write(&mut self, mut now: Moment) -> Result<bool> {
+        let end_at = match self.shards.node.is_batching() {
+            true => now + WRITES_PER_PASS,
+            false => now,
+        };
+        loop {
+            let mut had_work = false;
+            for member in self.members.iter_mut().filter(|it| it.number != REPLICATOR) {
+                had_work |= member.attend(&mut now)?;
+            }
+            if !had_work || now >= end_at {
+                return Ok(!had_work);
+            }
+        }
+    }
+
+    /// Nothing wakes a shard that rests, so what comes meanwhile costs its sender less, and shares the next pass.
+    fn wait(&mut self, has_core: bool, now: Moment) -> io::Result<()> {
+        if now < self.rest_until {
+            thread::sleep(self.rest_until.since(now));
+        }
+        // The first shard has no other to join, so it need not wake to find that it is idle.
+        let review_at = (self.members[0].number != REPLICATOR || self.members[0].load > 0.01)
+            .then_some(self.reviewed_at + SHARD_REVIEW);
+        let deadlines = self.members.iter().filter_map(|it| it.part.deadline());
+        let deadline = deadlines.chain(review_at).min();
+
+        if let [only] = &mut self.members[..] {
+            if has_core {
+                only.handle.spin(deadline)?;
+            }
+            only.has_news = true;
+            return only.part.wait(if has_core { AT_ONCE } else { deadline });
+        }
+        let handles = Vec::from_iter(self.members.iter().map(|it| &it.handle));
+        for place in reactor::wait_for_any(&handles, deadline)? {
+            self.members[place].has_news = true;
+            self.members[place].part.wait(AT_ONCE)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the shard, unless its parts have gone to other shards.
+    fn review(mut self: Box<Self>, now: Moment) -> Option<Box<Self>> {
+        let is_due = now >= self.reviewed_at + SHARD_REVIEW;
+        if !self.members[0].handle.inbox.take_summons() && !is_due {
+            return Some(self);
+        }
+        self.measure(now);
+        let (shards, first) = (self.shards.clone(), self.members[0].number);
+        let bounds = Bounds::of_node(shards.node.is_batching());
+
+        let mut listed = shards.listed.lock();
+        let mut own = listed.remove(&first).expect("every shard is listed");
+        self.members.append(&mut own.arrivals);
+        self.members.sort_by_key(|it| it.number);
+        own.load = self.members.iter().map(|it| it.load).sum();
+
+        // Parts only ever join an earlier shard, so its first part stays its first.
+        let mut earlier = listed.range_mut(..first).map(|(_, it)| it);
+        if let Some(other) = earlier.find(|it| it.load + own.load <= bounds.fill_to) {
+            other.load += own.load;
+            other.arrivals.append(&mut self.members);
+            other.inbox.summon();
+        } else if own.load > bounds.split_at && self.members.len() > 1 {
+            drop(listed);
+            for members in bounds.pack(self.members, |it| it.load) {
+                Self::new(shards.clone(), members).start();
+            }
+        } else {
+            listed.insert(first, own);
+            return Some(self);
+        }
+        None
+    }
+
+    /// A period counts for as much as all before it, or for less if it was cut short.
+    fn measure(&mut self, now: Moment) {
+        let period = now.since(mem::replace(&mut self.reviewed_at, now));
+        for member in &mut self.members {
+            let used = mem::take(&mut member.used) + SHARD_REVIEW.mul_f64(member.load);
+            member.load = used.div_duration_f64(period + SHARD_REVIEW);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Shards whose parts run whatever they are mailed.
+
+use std::sync::mpsc;
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+
+use super::*;
+use crate::runtime::mailbox::Mailbox;
+use crate::runtime::reactor::Reactor;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+type Work = Box<dyn FnOnce() + Send>;
+
+struct Worker(Reactor<Work>, Vec<Work>);
+
+impl Part for Worker {
+    fn handle(&self) -> io::Result<Handle> {
+        self.0.handle()
+    }
+
+    fn wait(&mut self, deadline: Option<Moment>) -> io::Result<()> {
+        self.0.wait(deadline, &mut Vec::new(), &mut self.1)
+    }
+
+    fn run(&mut self) -> Result<()> {
+        self.0.collect(&mut self.1);
+        self.1.drain(..).for_each(|work| work());
+        Ok(())
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        None
+    }
+}
+
+struct Rig {
+    mailboxes: Vec<Arc<Mailbox<Work>>>,
+    pool: Pool,
+    failures: mpsc::Receiver<anyhow::Error>,
+}
+
+impl Rig {
+    fn start() -> Self {
+        let reactors = [(); 3].map(|()| Reactor::new().unwrap());
+        let mailboxes = reactors.iter().map(Reactor::mailbox).collect();
+        let parts = reactors.map(|it| Box::new(Worker(it, Vec::new())) as Box<dyn Part>);
+        let ((sender, failures), node) = (mpsc::channel(), Arc::new(WaitingWrites::new(2)));
+        let on_failure = move |it| _ = sender.send(it);
+        Shards::start(parts.into(), node, Cores::default(), on_failure).unwrap();
+        Self {
+            mailboxes,
+            pool: Pool::with_stand_ins("test", 1, 1 << 20).unwrap(),
+            failures,
+        }
+    }
+
+    fn post(&self, part: usize, work: impl FnOnce() + Send + 'static) {
+        self.mailboxes[part].post([Box::new(work) as Work]);
+    }
+
+    fn post_turn(&self, part: usize, task: impl FnMut() -> bool + Send + 'static) {
+        let (task, pool) = (Box::new(task), self.pool.clone());
+        self.mailboxes[part].post_turn(Turn { task, pool });
+    }
+
+    /// Keeps a part busy for so long, and says which thread ran it.
+    fn occupy(&self, part: usize, time: Duration) -> ThreadId {
+        let (sender, receiver) = mpsc::channel();
+        self.post(part, move || {
+            thread::sleep(time);
+            sender.send(thread::current().id()).unwrap();
+        });
+        receiver.recv_timeout(PATIENCE).unwrap()
+    }
+
+    fn share_a_thread(&self, work: Duration) -> bool {
+        let threads = [0, 1, 2].map(|part| self.occupy(part, work));
+        threads == [threads[0]; 3]
+    }
+}
+
+fn eventually(mut condition: impl FnMut() -> bool) {
+    let give_up_at = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < give_up_at);
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn parts_split_under_load_and_merge_when_it_has_passed() {
+    let rig = Rig::start();
+    for _ in 0..2 {
+        eventually(|| rig.share_a_thread(Duration::ZERO));
+        eventually(|| !rig.share_a_thread(Duration::from_millis(10)));
+    }
+}
+
+#[test]
+fn a_brief_turn_runs_on_the_thread_of_its_part() {
+    let rig = Rig::start();
+    eventually(|| {
+        let (sender, receiver) = mpsc::channel();
+        rig.post_turn(1, move || sender.send(thread::current().id()).is_err());
+        receiver.recv_timeout(PATIENCE).unwrap() == rig.occupy(1, Duration::ZERO)
+    });
+}
+
+#[test]
+fn turns_that_never_end_hold_up_neither_the_parts_nor_other_turns() {
+    let (rig, gate) = (Rig::start(), Arc::new(Mutex::new(())));
+    let (shut, (sender, receiver)) = (gate.lock(), mpsc::channel());
+    for _ in 0..10 {
+        let (gate, stuck, brief) = (gate.clone(), sender.clone(), sender.clone());
+        rig.post_turn(1, move || {
+            drop(gate.lock());
+            stuck.send("stuck").is_err()
+        });
+        rig.post_turn(1, move || brief.send("brief").is_err());
+        assert_eq!(receiver.recv_timeout(PATIENCE), Ok("brief"));
+        rig.share_a_thread(Duration::ZERO);
+    }
+
+    drop((shut, sender));
+    assert_eq!(receiver.iter().count(), 10);
+}
+
+#[test]
+fn no_mail_is_lost_or_overtaken_while_parts_change_threads() {
+    let (rig, (sender, receiver)) = (Rig::start(), mpsc::channel());
+    for number in 0..3000 {
+        let sender = sender.clone();
+        rig.post(2, move || sender.send(number).unwrap());
+        match number % 1000 {
+            0..20 => _ = rig.share_a_thread(Duration::from_millis(4)),
+            _ => thread::sleep(Duration::from_micros(500)),
+        }
+    }
+    assert!((0..3000).all(|it| receiver.recv_timeout(PATIENCE) == Ok(it)));
+}
+
+#[test]
+fn a_part_that_panics_is_reported() {
+    let rig = Rig::start();
+    rig.post(2, || panic!("a broken invariant"));
+    let failure = rig.failures.recv_timeout(PATIENCE).unwrap();
+    assert_eq!(failure.to_string(), "a broken invariant");
+}
