@@ -175,6 +175,8 @@ pub(crate) const LIGHT_WORLD_DIVISOR: u32 = 4;
 pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// A light world runs on a gateway's shard for this long after it last had changes for that gateway.
 pub(crate) const HOME_LIFETIME: Duration = Duration::from_secs(2);
+/// A turn that seems to have lasted this long is timed by its thread's own clock.
+pub(crate) const LONG_TURN: Duration = Duration::from_micros(300);
 /// A shard goes on without a turn that has lasted this long.
 pub(crate) const SHARD_OVERRUN: Duration = Duration::from_millis(3);
 /// Its world then stays off the shards for this many times as long as the turn took, up to a bound.
@@ -196,6 +198,8 @@ pub(crate) const SHARD_REVIEW: Duration = Duration::from_millis(100);
 pub(crate) const BATCHING_SHARD_LOAD: (f64, f64) = (0.45, 0.65);
 /// ...and while it is not.
 pub(crate) const PROMPT_SHARD_LOAD: (f64, f64) = (0.08, 0.2);
+/// However long its thread waits for a core, a shard's load is at least this much of the time that it is awake.
+pub(crate) const LEAST_AWAKE_SHARE: f64 = 0.7;
 /// The threads that are kept for shards whose own are held up.
 pub(crate) const SPARE_SHARD_THREADS: usize = 2;
 /// A pool's thread ends when it has had no task for this long, unless it is the last.

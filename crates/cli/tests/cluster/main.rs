@@ -9,6 +9,7 @@ mod archive_losses;
 mod archiving;
 mod backups;
 mod bad_input;
+mod batching;
 mod browser;
 mod calls;
 #[cfg(debug_assertions)]

@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::limits::EXECUTOR_SLICE;
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Cores};
-use crate::runtime::load::Load;
+use crate::runtime::load::{Load, TurnTimer};
 use crate::runtime::pool::{Pool, spin};
 use crate::runtime::router::{Addresses, Router};
 use crate::runtime::shards::Turn;
@@ -218,7 +218,8 @@ impl Slot {
 impl Running {
     fn run(&mut self, interrupt: &Interrupt) {
         let mut now = clock::now();
-        let began_at = now.steady;
+        let timer = TurnTimer::start(&self.claim);
+        let began_at = timer.began_at;
         while now.steady < began_at + EXECUTOR_SLICE
             && let Some(event) = self.events.pop_front()
         {
@@ -237,7 +238,7 @@ impl Running {
         let position = self.executor.world().map(|it| it.position());
         let now = clock::steady();
         self.executor.count_turn(now.since(began_at));
-        self.router.count_turn(began_at, now);
+        self.router.count_turn(&timer, now);
         self.claim.set_position(position.unwrap_or_default());
         self.claim.on_turn(now.since(began_at), now);
     }

@@ -8,13 +8,17 @@
 use std::mem;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use reprise_node::GatewayId;
 use reprise_types::Moment;
 
 use crate::limits::{
-    HOME_LIFETIME, LIGHT_WORLD_DIVISOR, MAX_EXILE, OVERRUN_EXILE_FACTOR, SHARD_OVERRUN,
+    HOME_LIFETIME, LIGHT_WORLD_DIVISOR, LONG_TURN, MAX_EXILE, OVERRUN_EXILE_FACTOR, SHARD_OVERRUN,
     WORLD_LOAD_PERIOD,
 };
+use crate::runtime::clock;
+use crate::runtime::cores::Claim;
+use crate::runtime::stopwatch::thread_time;
 
 /// The time that a world's executor and view actors have been taking, together.
 #[derive(Default)]
@@ -26,6 +30,36 @@ pub(crate) struct Load {
     exiled_until: Moment,
     /// The gateway that it last had changes for, and when.
     home: Option<(GatewayId, Moment)>,
+}
+
+/// Times one turn. A thread that only waited for a core must not make its world look heavy, or a full machine
+/// would send every world to the pool, and so add to its own load.
+pub(crate) struct TurnTimer {
+    pub(crate) began_at: Moment,
+    /// The thread's own clock needs a system call, so a busy stage does not read it.
+    had_run: Option<Duration>,
+}
+
+impl TurnTimer {
+    pub(crate) fn start(claim: &Claim) -> Self {
+        Self {
+            began_at: clock::steady(),
+            had_run: (!claim.wants_core()).then(thread_time),
+        }
+    }
+
+    /// Adds the turn to its world's load.
+    pub(crate) fn stop(&self, load: &Mutex<Load>, now: Moment) {
+        let length = now.since(self.began_at);
+        let had_run = self.had_run.filter(|_| length >= LONG_TURN);
+        let length = had_run.map_or(length, |it| thread_time().saturating_sub(it));
+        let mut load = load.lock();
+        load.add_turn(length, now);
+        if self.had_run.is_none() {
+            // A stage that gets a core keeps its thread, which must not be a shard's.
+            load.exiled_until = load.exiled_until.max(now + WORLD_LOAD_PERIOD);
+        }
+    }
 }
 
 impl Load {
@@ -44,8 +78,7 @@ impl Load {
         self.home = Some((gateway, now));
     }
 
-    pub(crate) fn add_turn(&mut self, start: Moment, end: Moment) {
-        let turn = end.since(start);
+    fn add_turn(&mut self, turn: Duration, end: Moment) {
         if turn >= SHARD_OVERRUN {
             let exile = (turn * OVERRUN_EXILE_FACTOR).min(MAX_EXILE);
             self.exiled_until = self.exiled_until.max(end + exile);
@@ -68,7 +101,7 @@ mod tests {
         for millisecond in second * 1000..(second + 1) * 1000 {
             let start = Moment(0) + Duration::from_millis(millisecond);
             load.set_home(GatewayId(2), start);
-            load.add_turn(start, start + Duration::from_micros(percent * 10));
+            load.add_turn(Duration::from_micros(percent * 10), start);
         }
         load.home(Moment(0) + Duration::from_secs(second + 1))
     }
@@ -85,7 +118,7 @@ mod tests {
     #[test]
     fn a_turn_that_overruns_keeps_even_a_light_world_off_its_shard_for_a_while() {
         let mut load = Load::default();
-        load.add_turn(Moment(0), Moment(0) + Duration::from_millis(15));
+        load.add_turn(Duration::from_millis(15), Moment(0));
         assert_eq!(work(&mut load, 0, 1), None);
         assert!(load.is_light());
         assert_eq!(work(&mut load, 1, 1), Some(GatewayId(2)));
@@ -94,7 +127,7 @@ mod tests {
     #[test]
     fn one_very_long_turn_makes_a_world_heavy() {
         let mut load = Load::default();
-        load.add_turn(Moment(0), Moment(0) + WORLD_LOAD_PERIOD / 2);
+        load.add_turn(WORLD_LOAD_PERIOD / 2, Moment(0));
         assert!(!load.is_light());
     }
 

@@ -1,6 +1,7 @@
 //! A queue into an actor that waits on sockets. Posting costs a system call only if its thread is asleep.
 
 use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use mio::Waker;
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use crate::runtime::shards::Turn;
 pub(crate) struct Mailbox<T> {
     state: Mutex<State<T>>,
     waker: Waker,
+    takes_turns: AtomicBool,
 }
 
 struct State<T> {
@@ -32,6 +34,9 @@ pub(crate) trait Inbox: Send + Sync {
 
     fn take_turns(&self) -> Vec<Turn>;
 
+    /// While a shard has no room for turns, they go straight to their pools.
+    fn set_room_for_turns(&self, has_room: bool);
+
     /// Tells the shard that another shard has left something for it.
     fn summon(&self);
 
@@ -46,7 +51,11 @@ impl<T> Mailbox<T> {
             is_summoned: false,
             is_asleep: false,
         });
-        Self { state, waker }
+        Self {
+            state,
+            waker,
+            takes_turns: AtomicBool::new(true),
+        }
     }
 
     pub(crate) fn post(&self, mail: impl IntoIterator<Item = T>) {
@@ -54,7 +63,10 @@ impl<T> Mailbox<T> {
     }
 
     pub(crate) fn post_turn(&self, turn: Turn) {
-        self.change(|state| state.turns.push(turn));
+        match self.takes_turns.load(Relaxed) {
+            true => self.change(|state| state.turns.push(turn)),
+            false => turn.send_to_pool(),
+        }
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -100,6 +112,10 @@ impl<T: Send> Inbox for Mailbox<T> {
 
     fn take_turns(&self) -> Vec<Turn> {
         mem::take(&mut self.state.lock().turns)
+    }
+
+    fn set_room_for_turns(&self, has_room: bool) {
+        self.takes_turns.store(has_room, Relaxed);
     }
 
     fn summon(&self) {

@@ -16,7 +16,7 @@ use crate::front::clients::Mail;
 use crate::runtime::clock;
 use crate::runtime::executors::Executors;
 use crate::runtime::jobs::{Jobs, Readers};
-use crate::runtime::load::Load;
+use crate::runtime::load::{Load, TurnTimer};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::shards::Turn;
 use crate::runtime::supervisor::{Supervisor, panic_message};
@@ -90,9 +90,9 @@ impl Router {
     }
 
     /// Adds a turn that has just ended to the load of the sender's world.
-    pub(crate) fn count_turn(&self, began_at: Moment, now: Moment) {
+    pub(crate) fn count_turn(&self, timer: &TurnTimer, now: Moment) {
         if let Some(load) = &self.load {
-            load.lock().add_turn(began_at, now);
+            timer.stop(load, now);
         }
     }
 

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::limits::EXECUTOR_SLICE;
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Cores};
-use crate::runtime::load::Load;
+use crate::runtime::load::{Load, TurnTimer};
 use crate::runtime::pool::{Pool, spin};
 use crate::runtime::router::{Addresses, Router};
 use crate::runtime::shards::Turn;
@@ -140,11 +140,11 @@ impl WorldViews {
     /// Takes one turn, or as many as the view actor has a core for. Returns it if it has more to do.
     fn serve(&self, mut running: Box<Running>) -> Option<Box<Running>> {
         loop {
-            let began_at = clock::steady();
+            let timer = TurnTimer::start(&running.claim);
             self.run(&mut running);
             let now = clock::steady();
-            running.router.count_turn(began_at, now);
-            running.claim.on_turn(now.since(began_at), now);
+            running.router.count_turn(&timer, now);
+            running.claim.on_turn(now.since(timer.began_at), now);
             if !running.claim.hold() {
                 return self.rest(running);
             }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
-use crate::limits::LEAST_CORE_SHARE;
+use crate::limits::{CORE_REVIEW, LEAST_CORE_SHARE};
 use crate::runtime::stopwatch::thread_time;
 
 /// Whoever changes a thread's cores holds this lock meanwhile.
@@ -107,6 +107,10 @@ impl Pinned {
 
     /// Whether the thread has had its core for too little of the time since this was last asked.
     pub(super) fn is_crowded_out(&mut self) -> bool {
+        // Moving to the core may have been most of a shorter time.
+        if self.measured.0.elapsed() < CORE_REVIEW / 2 {
+            return false;
+        }
         let (then, had_run) =
             std::mem::replace(&mut self.measured, (Instant::now(), thread_time()));
         self.measured.1.saturating_sub(had_run) < (self.measured.0 - then).mul_f64(LEAST_CORE_SHARE)

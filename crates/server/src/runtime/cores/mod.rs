@@ -117,6 +117,10 @@ impl Claim {
         self.pinned.is_some()
     }
 
+    pub(crate) fn wants_core(&self) -> bool {
+        self.need.is_some()
+    }
+
     /// Until when a stage that holds a core may poll before it takes a turn, even an empty one.
     pub(crate) fn review_at(&self) -> Moment {
         self.period.began_at + CORE_REVIEW

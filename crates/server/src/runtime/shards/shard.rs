@@ -12,11 +12,14 @@ use reprise_types::Moment;
 use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
-use crate::limits::{PASS_INTERVAL, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS};
+use crate::limits::{
+    LEAST_AWAKE_SHARE, PASS_INTERVAL, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS,
+};
 use crate::runtime::clock;
 use crate::runtime::cores::Claim;
 use crate::runtime::pool::Pool;
 use crate::runtime::reactor::{self, Handle};
+use crate::runtime::stopwatch::thread_time;
 use crate::runtime::supervisor::panic_message;
 
 /// The number of the replicator among a node's parts.
@@ -33,6 +36,8 @@ pub(super) struct Shard {
     /// While the node is batching, the next pass does not begin before this.
     rest_until: Moment,
     reviewed_at: Moment,
+    /// Its thread's own clock then, or when that thread took it up.
+    had_run: Duration,
 }
 
 /// A part, and what its shard knows of it.
@@ -94,6 +99,7 @@ impl Shard {
             turns: VecDeque::new(),
             rest_until: Moment(0),
             reviewed_at: clock::steady(),
+            had_run: Duration::ZERO,
         })
     }
 
@@ -123,6 +129,7 @@ impl Shard {
     /// Returns once this thread no longer has the shard.
     fn run(mut self: Box<Self>) -> Result<()> {
         let stand = self.shards.watchdog.stand();
+        self.had_run = thread_time();
         let is_lone_replicator = matches!(&self.members[..], [it] if it.number == REPLICATOR);
         let mut claim = is_lone_replicator.then(|| self.shards.cores.claim_for_stage());
         loop {
@@ -136,6 +143,7 @@ impl Shard {
             };
             self = shard;
 
+            claim.take_if(|_| self.members.len() > 1);
             (claim.iter_mut()).for_each(|it| it.on_turn(now.since(began_at), now));
             self.wait(claim.as_mut().is_some_and(Claim::hold), now)?;
         }
@@ -229,9 +237,9 @@ impl Shard {
         if !self.members[0].handle.inbox.take_summons() && !is_due {
             return Some(self);
         }
-        self.measure(now);
         let (shards, first) = (self.shards.clone(), self.members[0].number);
         let bounds = Bounds::of_node(shards.node.is_batching());
+        self.measure(bounds, now);
 
         let mut listed = shards.listed.lock();
         let mut own = listed.remove(&first).expect("every shard is listed");
@@ -258,11 +266,25 @@ impl Shard {
     }
 
     /// A period counts for as much as all before it, or for less if it was cut short.
-    fn measure(&mut self, now: Moment) {
+    fn measure(&mut self, bounds: Bounds, now: Moment) {
         let period = now.since(mem::replace(&mut self.reviewed_at, now));
+        let had_run = mem::replace(&mut self.had_run, thread_time());
+        let awake: Duration = self.members.iter().map(|it| it.used).sum();
+        let running = self
+            .had_run
+            .saturating_sub(had_run)
+            .div_duration_f64(awake.max(Duration::from_micros(1)));
         for member in &mut self.members {
-            let used = mem::take(&mut member.used) + SHARD_REVIEW.mul_f64(member.load);
-            member.load = used.div_duration_f64(period + SHARD_REVIEW);
+            let used = mem::take(&mut member.used).mul_f64(running.clamp(LEAST_AWAKE_SHARE, 1.0));
+            member.load =
+                (used + SHARD_REVIEW.mul_f64(member.load)).div_duration_f64(period + SHARD_REVIEW);
+            // One part cannot be split, so a full one sheds its worlds.
+            if !(bounds.fill_to..bounds.split_at).contains(&member.load) {
+                member
+                    .handle
+                    .inbox
+                    .set_room_for_turns(member.load < bounds.fill_to);
+            }
         }
     }
 }
