@@ -1,9 +1,10 @@
 //! Nodes with many active worlds gather each small world's players on its primary, and leave its replicas on standby.
 
+use mischief::people::Shout;
 use reprise_client::RowChange;
 use serde_json::json;
 
-use crate::rig::{Crowd, Player, Shout, Stage, others, wait_until};
+use crate::rig::{Crowd, Player, Stage, others, wait_until};
 
 const WORLDS: [&str; 10] = ["a0", "a1", "a2", "a3", "a4", "a5", "a6", "a7", "a8", "a9"];
 
@@ -16,7 +17,7 @@ fn a_small_worlds_players_gather_on_its_primary_and_lose_no_event_with_it() {
     let shouts = watcher.record::<Shout>("shout");
     let wait_until_gathered = |stage: &Stage| {
         wait_until("both players to be on the primary", || {
-            stage.players(stage.leader(), WORLDS[0]) == Some(2)
+            stage.players(stage.leader(), WORLDS[0]).ok() == Some(2)
         });
     };
     wait_until_gathered(&stage);
