@@ -31,10 +31,7 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
-                if !inputs.is_empty() {
-                    self.standby.on_use(context.now());
-                }
-                self.turns.want_inputs_moved(context.now());
+                self.note_forwarded(!inputs.is_empty(), context.now());
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -88,6 +85,14 @@ impl WorldCopy {
                         .on_fetched_entries(Some(from), after, write, context);
                 }
             }
+        }
+    }
+
+    /// Hash checks alone show no client at the replica that has forwarded them.
+    fn note_forwarded(&mut self, has_inputs: bool, now: Moment) {
+        self.turns.want_inputs_moved(now);
+        if has_inputs {
+            self.standby.on_use(now);
         }
     }
 

@@ -9,8 +9,8 @@
 use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, Thread, ThreadId};
 
 use parking_lot::Mutex;
@@ -21,6 +21,20 @@ use crate::runtime::{clock, cores};
 
 /// Returns whether it wants another turn, after the tasks that are waiting.
 pub(crate) type Task = Box<dyn FnMut() -> bool + Send>;
+
+/// Starts the threads that pools come to need. A new thread inherits the priority of the one that starts it,
+/// so this cannot be left to whoever has a task, who may have been demoted.
+static STARTER: LazyLock<mpsc::Sender<Pool>> = LazyLock::new(|| {
+    let (sender, pools) = mpsc::channel::<Pool>();
+    thread::spawn(move || {
+        for pool in pools {
+            if pool.waiting() > 0 && !pool.add_thread().unwrap_or(false) {
+                pool.wake_watcher();
+            }
+        }
+    });
+    sender
+});
 
 thread_local! {
     /// The turns that this thread has begun, if it is a pool's.
@@ -65,6 +79,7 @@ impl Pool {
             width,
             ..State::default()
         })));
+        LazyLock::force(&STARTER);
         pool.add_thread().map(|_| pool)
     }
 
@@ -96,14 +111,13 @@ impl Pool {
     }
 
     pub(crate) fn push(&self, task: Task) {
-        let sleeper = {
-            let mut state = self.0.lock();
-            state.tasks.push_back(task);
-            state.asleep.pop()
-        };
+        let mut state = self.0.lock();
+        state.tasks.push_back(task);
+        let (sleeper, has_room) = (state.asleep.pop(), state.threads < state.width);
+        drop(state);
         match sleeper {
             Some(thread) => thread.unpark(),
-            None if self.add_thread().unwrap_or(false) => {}
+            None if has_room => _ = STARTER.send(self.clone()),
             None => self.wake_watcher(),
         }
     }
@@ -231,7 +245,7 @@ impl State {
                 if worker.overruns == OVERRUNS_BEFORE_DEMOTION {
                     worker.demote();
                 }
-            } else if self.threads + self.tasks.len() > self.width {
+            } else if self.threads + self.tasks.len() > self.width + self.asleep.len() {
                 (worker.is_replaced, self.threads) = (true, self.threads - 1);
             }
         }
@@ -283,6 +297,24 @@ mod tests {
     }
 
     #[test]
+    fn threads_start_only_for_tasks_that_would_wait_and_end_when_they_are_idle() {
+        let pool = Pool::start("test", 4, 1 << 20).unwrap();
+        assert_eq!(pool.0.lock().threads, 1);
+
+        let all_running = Arc::new(std::sync::Barrier::new(5));
+        for barrier in std::iter::repeat_n(all_running.clone(), 4) {
+            pool.submit(move || {
+                barrier.wait();
+                false
+            });
+        }
+        all_running.wait();
+        while pool.0.lock().workers.len() != 1 {
+            thread::sleep(OVERRUN);
+        }
+    }
+
+    #[test]
     fn turns_that_never_end_keep_no_task_from_a_thread_and_their_stand_ins_are_not_kept() {
         let pool = Pool::with_stand_ins("test", 2, 1 << 20).unwrap();
         let (gate, (sender, receiver)) = (Arc::new(Mutex::new(())), mpsc::channel());
@@ -301,7 +333,7 @@ mod tests {
         assert_eq!(receiver.recv_timeout(timeout), Ok("brief"));
         drop(shut);
         assert_eq!(receiver.iter().count(), 10);
-        while pool.0.lock().workers.len() != 2 {
+        while pool.0.lock().workers.len() > 2 {
             thread::yield_now();
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem, thread};
 
-use anyhow::{Result, anyhow};
+use anyhow::anyhow;
 use reprise_types::Moment;
 
 use super::packing::Bounds;
@@ -53,6 +53,13 @@ pub(super) struct Member {
     load: f64,
 }
 
+/// Why a thread no longer runs a shard.
+enum End {
+    /// Its parts go on, on other threads.
+    HandedOver,
+    Failed(anyhow::Error),
+}
+
 impl Member {
     pub(super) fn new(number: usize, part: Box<dyn Part>) -> io::Result<Self> {
         Ok(Self {
@@ -65,16 +72,16 @@ impl Member {
         })
     }
 
-    /// Runs it if it has anything to do, and returns whether it had. It moves `now` on.
-    fn attend(&mut self, now: &mut Moment) -> Result<bool> {
-        let has_work = mem::take(&mut self.has_news)
-            || self.handle.inbox.has_mail()
-            || self.part.deadline().is_some_and(|it| it <= *now);
-        if has_work {
-            self.part.run()?;
-            self.charge(now);
-        }
-        Ok(has_work)
+    fn has_work(&self, now: Moment) -> bool {
+        self.handle.inbox.has_mail() || self.part.deadline().is_some_and(|it| it <= now)
+    }
+
+    /// Runs the part, and moves `now` on.
+    fn run(&mut self, now: &mut Moment) -> Result<(), End> {
+        self.has_news = false;
+        self.part.run().map_err(End::Failed)?;
+        self.charge(now);
+        Ok(())
     }
 
     /// Counts the time since `now` as its own, and moves `now` on.
@@ -118,7 +125,8 @@ impl Shard {
         threads.submit(move || {
             let run = || shard.take().map_or(Ok(()), Self::run);
             let result = catch_unwind(AssertUnwindSafe(run));
-            if let Err(error) = result.unwrap_or_else(|it| Err(anyhow!(panic_message(&*it)))) {
+            let result = result.unwrap_or_else(|it| Err(End::Failed(anyhow!(panic_message(&*it)))));
+            if let Err(End::Failed(error)) = result {
                 (shards.on_failure)(error);
             }
             false
@@ -127,35 +135,32 @@ impl Shard {
     }
 
     /// Returns once this thread no longer has the shard.
-    fn run(mut self: Box<Self>) -> Result<()> {
+    fn run(mut self: Box<Self>) -> Result<(), End> {
         let stand = self.shards.watchdog.stand();
         self.had_run = thread_time();
         let is_lone_replicator = matches!(&self.members[..], [it] if it.number == REPLICATOR);
         let mut claim = is_lone_replicator.then(|| self.shards.cores.claim_for_stage());
         loop {
+            Pool::note_turn();
             let began_at = clock::steady();
-            let Some(shard) = self.pass(&stand, began_at)? else {
-                return Ok(());
-            };
+            self = self.pass(&stand, began_at)?;
             let now = clock::steady();
-            let Some(shard) = shard.review(now) else {
-                return Ok(());
-            };
-            self = shard;
+            self = self.review(now).ok_or(End::HandedOver)?;
 
             claim.take_if(|_| self.members.len() > 1);
             (claim.iter_mut()).for_each(|it| it.on_turn(now.since(began_at), now));
-            self.wait(claim.as_mut().is_some_and(Claim::hold), now)?;
+            self.wait(claim.as_mut().is_some_and(Claim::hold), now)
+                .map_err(|it| End::Failed(it.into()))?;
         }
     }
 
     /// Follows an action's path: sockets, the replicator, the worlds, and sockets again.
-    /// Returns the shard, unless a turn has overrun.
-    fn pass(mut self: Box<Self>, stand: &Stand, began_at: Moment) -> Result<Option<Box<Self>>> {
+    fn pass(mut self: Box<Self>, stand: &Stand, began_at: Moment) -> Result<Box<Self>, End> {
         let mut now = began_at;
-        for member in self.members.iter_mut().rev() {
-            if member.has_news || member.number == REPLICATOR {
-                member.attend(&mut now)?;
+        for place in (0..self.members.len()).rev() {
+            let member = &self.members[place];
+            if member.has_news || member.number == REPLICATOR && member.has_work(now) {
+                self = self.run_member(place, stand, &mut now)?;
             }
         }
 
@@ -174,35 +179,49 @@ impl Shard {
                     turn.send_to_pool();
                 }
             };
-            match stand.set_down(self, take_turn) {
-                Some(shard) => self = shard,
-                None => return Ok(None),
-            }
+            self = stand.set_down(self, take_turn).ok_or(End::HandedOver)?;
             self.members[place].charge(&mut now);
         }
 
-        let has_finished = self.write(now)?;
-        if has_finished && self.shards.node.is_batching() && self.shards.cores.taken() == 0 {
-            self.rest_until = began_at + PASS_INTERVAL;
+        // A gateway makes only a few writes each time that it runs.
+        let is_paced = self.shards.node.is_batching() && self.shards.cores.taken() == 0;
+        let writes_end_at = now + WRITES_PER_PASS * u32::from(is_paced);
+        loop {
+            let mut has_finished = true;
+            for place in 0..self.members.len() {
+                if self.members[place].number != REPLICATOR && self.members[place].has_work(now) {
+                    (self, has_finished) = (self.run_member(place, stand, &mut now)?, false);
+                }
+            }
+            if has_finished && is_paced {
+                self.rest_until = began_at + PASS_INTERVAL;
+            }
+            if has_finished || now >= writes_end_at {
+                return Ok(self);
+            }
         }
-        Ok(Some(self))
     }
 
-    /// Runs the gateways, which make only a few writes at a time. Returns whether they have made all that are due.
-    fn write(&mut self, mut now: Moment) -> Result<bool> {
-        let end_at = match self.shards.node.is_batching() {
-            true => now + WRITES_PER_PASS,
-            false => now,
-        };
-        loop {
-            let mut had_work = false;
-            for member in self.members.iter_mut().filter(|it| it.number != REPLICATOR) {
-                had_work |= member.attend(&mut now)?;
-            }
-            if !had_work || now >= end_at {
-                return Ok(!had_work);
-            }
+    /// Peers take a silent replicator for dead. So a gateway that overruns beside it is left behind, as a shard of its own.
+    fn run_member(
+        mut self: Box<Self>,
+        place: usize,
+        stand: &Stand,
+        now: &mut Moment,
+    ) -> Result<Box<Self>, End> {
+        if place == 0 || self.members[0].number != REPLICATOR {
+            return self.members[place].run(now).map(|()| self);
         }
+        let (shards, mut member, mut result) =
+            (self.shards.clone(), self.members.remove(place), Ok(()));
+        let shard = stand.set_down(self, || result = member.run(now));
+        result?;
+        let Some(mut shard) = shard else {
+            Self::new(shards, vec![member]).start();
+            return Err(End::HandedOver);
+        };
+        shard.members.insert(place, member);
+        Ok(shard)
     }
 
     /// Nothing wakes a shard that rests, so what comes meanwhile costs its sender less, and shares the next pass.

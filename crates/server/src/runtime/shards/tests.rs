@@ -127,6 +127,21 @@ fn turns_that_never_end_hold_up_neither_the_parts_nor_other_turns() {
 }
 
 #[test]
+fn a_gateway_that_is_stuck_does_not_hold_up_the_replicator() {
+    let (rig, (release, released)) = (Rig::start(), mpsc::channel::<()>());
+    let (begin, begun) = mpsc::channel();
+    rig.post(1, move || {
+        begin.send(()).unwrap();
+        _ = released.recv();
+    });
+    begun.recv_timeout(PATIENCE).unwrap();
+
+    rig.occupy(0, Duration::ZERO);
+    drop(release);
+    eventually(|| rig.share_a_thread(Duration::ZERO));
+}
+
+#[test]
 fn no_mail_is_lost_or_overtaken_while_parts_change_threads() {
     let (rig, (sender, receiver)) = (Rig::start(), mpsc::channel());
     for number in 0..3000 {
