@@ -263,17 +263,23 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
         lost_entries: dice.magnitude(1..=256),
-        // A run has only a few players.
-        spare_players: 1,
-        // It has only a few worlds too. So its nodes batch always, now and then, or seldom.
-        batching_worlds: dice.within(0..=2),
-        batching_write_delay: usual.batching_write_delay,
-        gathered_players: [0, 3, usual.gathered_players][dice.within(0..=2usize)],
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
         drop_absent_after: usual.drop_absent_after,
+        ..draw_spreading(dice)
+    }
+}
+
+/// A run has only a few players and worlds. So its nodes batch always, now and then, or seldom.
+fn draw_spreading(dice: &mut Dice) -> Tuning {
+    let usual = Tuning::default();
+    Tuning {
+        spare_players: 1,
+        batching_worlds: dice.within(0..=2),
+        gathered_players: [0, 3, usual.gathered_players][dice.within(0..=2usize)],
+        ..usual
     }
 }
 

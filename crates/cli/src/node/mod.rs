@@ -122,8 +122,12 @@ struct Node {
     /// Where to accept peers [default: loopback, on this node's peer port]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
-    /// While many worlds are active, the players of a world with at most this many are moved to its
-    /// primary. Give every node the same [default: 300]
+    /// With this many active worlds, the node batches its work, which saves cores and adds a few
+    /// milliseconds to each reply. 0 is always [default: 8]
+    #[arg(long, value_name = "WORLDS", env = "REPRISE_BATCHING_WORLDS")]
+    batching_worlds: Option<u32>,
+    /// While it batches, the node invites all the players of each world that it leads, if there are
+    /// at most this many. Give every node the same [default: 300]
     #[arg(long, value_name = "PLAYERS", env = "REPRISE_GATHERED_PLAYERS")]
     gathered_players: Option<u16>,
     /// The most threads that serve clients [default: one for every two to four cores]
@@ -349,6 +353,7 @@ impl Node {
             gathered_players: self
                 .gathered_players
                 .map_or(usual.gathered_players, usize::from),
+            batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual

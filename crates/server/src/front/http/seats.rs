@@ -51,7 +51,7 @@ impl Seats {
         Self {
             sockets: waiting_writes.counts().map(|_| Arc::new(())).collect(),
             waiting_writes,
-            homes: Mutex::new(vec![Weak::new(); WORLD_HOMES]),
+            homes: Mutex::new((0..WORLD_HOMES).map(|_| Weak::new()).collect()),
             hasher: RandomState::new(),
             full_load: tuning.write_delay.div_duration_f64(tuning.write_gap) as usize,
         }
