@@ -133,7 +133,7 @@ fn start_threads(
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
-    let cores = Cores::default();
+    let cores = Cores::from_environment();
     let job_width = threads(limits::JOB_THREADS);
     let job_pool = pool("job", job_width + 1)?;
     let addresses = Arc::new(Addresses {

@@ -57,7 +57,7 @@ fn keep(shared: &Shared) {
         }
         shared.taken.store(grants.len(), Relaxed);
         let mut reserved = affinity::allowed();
-        reserved.retain(|&it| !grants.is_empty() && Reservation::exists(it));
+        reserved.retain(|&it| shared.reserves && !grants.is_empty() && Reservation::exists(it));
         affinity::keep_threads_off(&reserved);
     }
 }

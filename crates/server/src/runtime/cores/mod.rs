@@ -3,6 +3,7 @@
 //! The stages are the world's executor, its view actors and the replicator. A thread that sleeps wakes with
 //! cold caches, costs its waker a system call, and may then wait behind another thread. So each stage is pinned
 //! to a core and polls there, and the node's other threads are kept off that core.
+//! By default only the executor is pinned, and no thread is kept off: see [`Cores::from_environment`].
 //!
 //! Polling uses all of a core. So a stage only states its need, in a [`Claim`]. The *keeper*, a thread that
 //! runs while there is any need, grants the cores, and takes them back when the world or the machine changes.
@@ -36,6 +37,8 @@ struct Shared {
     /// The keeper runs for as long as this is not empty.
     needs: Mutex<Vec<Weak<Mutex<Need>>>>,
     taken: AtomicUsize,
+    /// Whether every stage gets a core, and other threads are kept off those.
+    reserves: bool,
 }
 
 /// What a busy stage and the keeper tell each other. The stage drops it when it is no longer busy.
@@ -68,6 +71,21 @@ struct Period {
 }
 
 impl Cores {
+    /// `REPRISE_RESERVE_CORES=1` gives every stage a core. The world's thread then wakes no one, and no stage waits
+    /// for a core. It is off because, with three nodes and their players on one machine, it took three more cores
+    /// and had a far worse tail. Try it where a node has its cores to itself.
+    /// See `journal/decisions/cores-for-three-stages.md`.
+    pub(crate) fn from_environment() -> Self {
+        Self::new(std::env::var("REPRISE_RESERVE_CORES").is_ok_and(|it| it == "1"))
+    }
+
+    fn new(reserves: bool) -> Self {
+        Self(Arc::new(Shared {
+            reserves,
+            ..Shared::default()
+        }))
+    }
+
     pub(crate) fn taken(&self) -> usize {
         self.0.taken.load(Relaxed)
     }
@@ -165,7 +183,9 @@ impl Claim {
         let needed = seconds * if self.need.is_some() { STILL_BUSY } else { 1.0 };
         let running = self.period.running.as_secs_f64();
         if !self.is_executor {
-            return self.cores.taken() > 0 && running >= needed * BUSY_STAGE_SHARE;
+            return self.cores.0.reserves
+                && self.cores.taken() > 0
+                && running >= needed * BUSY_STAGE_SHARE;
         }
         let transactions = self.position.0.saturating_sub(self.period.position.0) as f64;
         transactions >= needed * BUSY_TRANSACTIONS_PER_S || running >= needed * BUSY_THREAD_SHARE
@@ -228,7 +248,7 @@ mod tests {
 
     #[test]
     fn the_replicator_of_a_fleet_wants_no_core_however_full_it_is() {
-        let cores = Cores::default();
+        let cores = Cores::new(true);
         let it = &mut cores.claim_for_stage();
         assert!(!is_busy(it, 0, 900));
 
