@@ -85,6 +85,8 @@ features! {
     ends_absent_sessions: 5,
     /// A paused world does not run `connect` for a player's HTTP call.
     pause_skips_connect: 5,
+    /// A module's `connect` may take the player's account.
+    connect_takes_account: 6,
     /// `connect` may go a little over a quota or a cap. Beyond that, the player is told to try again.
     connects_to_a_full_world: 6,
 
@@ -96,6 +98,10 @@ features! {
     bounded_restored_sessions: 5,
     /// An import's rows may be edits, which name their columns and say what they may overwrite.
     imports_edit_rows: 6,
+    /// The parts of an import may be for several tables, and it may replace a table in proportion to its own size.
+    imports_span_tables: 6,
+    /// An administrator may insert, update and delete rows by SQL.
+    sql_writes: 6,
 
     // Timers.
 
@@ -128,6 +134,8 @@ features! {
     reviews_upgrade_declarations: 6,
     /// A column that a migration function reads may be dropped without consent to destroy it.
     migrations_consume_columns: 6,
+    /// A number may become wider, and a struct may gain optional fields, without a migration function.
+    upgrades_widen_columns: 6,
 
     // The directory.
 

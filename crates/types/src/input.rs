@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failed_timers::{FailedTimer, TimerForm, TimerOrder};
 use crate::membership::Configuration;
+use crate::write::Write;
 use crate::{
     BootId, Digest, Error, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position,
     Revision, Sequence, SessionId, Signature, TableId, Timestamp, seal, wire,
@@ -188,14 +189,28 @@ pub enum Input {
     ReceiptLimit(u64),
     /// A [`Keyed`](Self::Keyed) request whose key says that it was made at this time. From revision 6.
     Dated(Box<Keyed>, Timestamp),
+    /// An [`Attach`](Self::Attach), with the packed `Option<Account>` that the game's `connect` takes. From revision 6.
+    AttachAs(Box<Attach>, Bytes),
+    /// The same for a [`Keyed`](Self::Keyed) request, which may be [`Dated`](Self::Dated). From revision 6.
+    KeyedAs(Box<Keyed>, Option<Timestamp>, Bytes),
 }
 
 impl Input {
     /// The request, if it is one outside any session.
     pub fn keyed(&self) -> Option<&Keyed> {
         match self {
-            Self::Keyed(keyed) | Self::Dated(keyed, _) => Some(keyed),
+            Self::Keyed(keyed) | Self::Dated(keyed, _) | Self::KeyedAs(keyed, ..) => Some(keyed),
             _ => None,
+        }
+    }
+
+    /// The same input with a packed `Option<Account>`, if it is one that may run the game's `connect`.
+    pub fn with_account(self, account: Option<Bytes>) -> Self {
+        match (self, account) {
+            (Self::Attach(attach), Some(account)) => Self::AttachAs(attach, account),
+            (Self::Keyed(keyed), Some(account)) => Self::KeyedAs(keyed, None, account),
+            (Self::Dated(keyed, date), Some(account)) => Self::KeyedAs(keyed, Some(date), account),
+            (input, _) => input,
         }
     }
 
@@ -373,6 +388,8 @@ pub enum Packing {
         /// The table, and the rows of this step.
         import: Import,
     },
+    /// An administrator's SQL. From revision 6.
+    Write(Write),
 }
 
 /// A step of an import that comes in parts. A number says how many parts came before it.
@@ -408,6 +425,17 @@ impl Action {
                 packing: Packing::Call(_) | Packing::NoLongerFit(_),
             }
         )
+    }
+
+    /// The SQL, if it is an administrator's write.
+    pub fn write(&self) -> Option<&Write> {
+        match self {
+            Self::Sent {
+                packing: Packing::Write(write),
+                ..
+            } => Some(write),
+            _ => None,
+        }
     }
 
     /// The import, if it is one or completes one.

@@ -4,12 +4,14 @@
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
 pub mod abi;
+mod account;
 pub mod budget;
 pub mod cursor;
 mod data;
 mod decoder;
 mod error;
 mod escape;
+pub mod evolution;
 pub mod failed_timers;
 mod features;
 mod guarded;
@@ -31,11 +33,14 @@ pub mod seal;
 mod signature;
 mod time;
 mod ty;
+pub mod type_names;
 pub mod upgrade;
 mod value;
 pub mod whereabouts;
 pub mod wire;
+pub mod write;
 
+pub use account::Account;
 pub use bytes::Bytes;
 pub use data::{Blob, Data, KeyPart, describe_once};
 pub use decoder::BatchDecoder;

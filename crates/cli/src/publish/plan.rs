@@ -24,6 +24,10 @@ pub(super) struct Step {
     text: String,
     destroys: Option<String>,
     breaks_clients: bool,
+    #[serde(default)]
+    pub(super) breaks_players: bool,
+    #[serde(default)]
+    is_growth: bool,
 }
 
 impl Plan {
@@ -61,6 +65,10 @@ impl Plan {
     pub(crate) fn describe(&self) -> String {
         let line = |step: &Step| match (&step.destroys, step.breaks_clients) {
             (Some(_), _) => format!("  - {}  (DESTROYS DATA)", step.text),
+            (None, true) if step.is_growth => format!(
+                "  - {}  (clients carry on, unless their SDK is too old for growing types)",
+                step.text
+            ),
             (None, true) => format!("  - {}  (clients that use it need rebuilding)", step.text),
             (None, false) => format!("  - {}", step.text),
         };

@@ -4,7 +4,8 @@ use serde::Serialize;
 
 use super::plan::is_stored;
 use super::{Descent, Plan, Source};
-use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value};
+use crate::evolution::{can_call, can_read};
+use crate::{Features, Reducer, Revision, Table, TableId, Trigger, Type, Value, Visibility};
 
 /// One thing that an upgrade does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -15,6 +16,11 @@ pub struct Step {
     pub destroys: Option<String>,
     /// Whether a client that was built for the old schema may stop working.
     pub breaks_clients: bool,
+    /// Whether that goes for a player's client, which can use no private table and none of the owner's reducers.
+    pub breaks_players: bool,
+    /// Whether a type only grows. That breaks only clients of releases that cannot translate types, which
+    /// `breaks_players` leaves out too.
+    pub is_growth: bool,
 }
 
 impl Step {
@@ -23,14 +29,22 @@ impl Step {
             text,
             destroys: None,
             breaks_clients: false,
+            breaks_players: false,
+            is_growth: false,
         }
     }
 
     fn breaking(text: String) -> Self {
         Self {
             breaks_clients: true,
+            breaks_players: true,
             ..Self::harmless(text)
         }
+    }
+
+    fn about(mut self, old: &Table) -> Self {
+        self.breaks_players &= old.visibility != Visibility::Private;
+        self
     }
 
     fn dropping(kind: &str, name: String, has_data: bool) -> Self {
@@ -46,16 +60,21 @@ impl Plan {
         let mut steps = Vec::new();
         for (id, table) in (0..).map(TableId).zip(&self.old.tables) {
             if self.heir_of(id).is_none() {
-                steps.push(Step::dropping(
-                    "table",
-                    table.name.clone(),
-                    is_stored(table),
-                ));
+                steps.push(
+                    Step::dropping("table", table.name.clone(), is_stored(table)).about(table),
+                );
             }
         }
         for (table, descent) in self.new.tables.iter().zip(&self.tables) {
             match descent {
-                Some(descent) => self.tell_of_table(table, descent, revision, &mut steps),
+                Some(descent) => {
+                    let mut own = Vec::new();
+                    self.tell_of_table(table, descent, revision, &mut own);
+                    steps.extend(
+                        own.into_iter()
+                            .map(|it| it.about(self.old.table(descent.from))),
+                    );
+                }
                 None => steps.push(Step::harmless(format!("add table `{}`", table.name))),
             }
         }
@@ -126,8 +145,12 @@ impl Plan {
                 Some(new) if signature(old) != signature(new) => "change the signature of",
                 Some(_) => continue,
             };
+            let still_fits =
+                new.is_some_and(|new| new.trigger == old.trigger && can_call(old, new));
             steps.push(Step {
                 breaks_clients: is_called(old),
+                is_growth: still_fits,
+                breaks_players: old.trigger == Trigger::Anyone && !still_fits,
                 ..Step::harmless(format!("{verb} reducer `{}`", old.name))
             });
         }
@@ -181,7 +204,12 @@ fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<
         }
         if before.ty != *ty {
             let text = format!("change column `{name}` from {} to {ty}", before.ty);
-            steps.push(Step::breaking(text));
+            let is_growth = can_read(&before.ty, ty);
+            steps.push(Step {
+                breaks_players: !is_growth,
+                is_growth,
+                ..Step::breaking(text)
+            });
         }
     }
 }
