@@ -45,6 +45,8 @@ enum Scenario {
     SmallWorld,
     /// The busy world with more and more players, until it is no longer prompt
     Capacity(scenarios::capacity::Search),
+    /// Eight regions of 500 players who cross between them, through faults and a restore
+    Crossing,
     /// The busy world with 1,000 of its players in one place
     Crowd,
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
@@ -124,6 +126,9 @@ struct Options {
     /// Keeps every player on the node that is primary at the start
     #[arg(long, global = true)]
     primary_only: bool,
+    /// Holds each node to this many cores of its own, and the players to the rest
+    #[arg(long, global = true, value_name = "N", conflicts_with = "url", value_parser = clap::value_parser!(u32).range(1..))]
+    node_cores: Option<u32>,
     /// Has the nodes speak TLS, to the players and to each other
     #[arg(long, global = true, conflicts_with = "url")]
     tls: bool,
@@ -161,6 +166,7 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
+        Scenario::Crossing => measure(scenarios::crossing::run, &options, seed),
         Scenario::Crowd => measure(scenarios::crowd::run, &options, seed),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),

@@ -5,11 +5,13 @@
 //! blocks, and nodes are numbered from 0.
 
 mod cluster;
+mod cores;
 mod firewall;
 mod janitor;
 mod local;
 mod page;
 mod servers;
+mod shop;
 mod slow_disk;
 mod usage;
 
@@ -18,9 +20,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 
 pub use cluster::{Cluster, Response};
+pub use cores::{allowed_cores, keep_to_cores};
 pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;
+pub use shop::{Order, Shop};
 pub use slow_disk::SlowDisk;
 pub use usage::{MachineTime, Usage};
 

@@ -40,6 +40,8 @@ pub struct Config {
     pub view_actors: u8,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
+    /// Where its worlds may send HTTP calls. It should be the same on every node.
+    pub allowed_http: Vec<crate::AllowedOrigin>,
     /// Intervals and sizes. None but the receipts' lifetime and the tokens' lease bears on safety.
     pub tuning: Tuning,
 }
@@ -192,7 +194,7 @@ impl Default for Tuning {
             read_timeout: Duration::from_secs(1),
             write_gap: Duration::from_micros(22),
             node_write_gap: Duration::from_micros(12),
-            write_delay: Duration::from_millis(36),
+            write_delay: Duration::from_millis(40),
             inline_rows: 2000,
             planning_work: 32 << 10,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,

@@ -8,6 +8,7 @@ mod console;
 mod export;
 mod failed_timers;
 mod options;
+mod outside;
 mod probes;
 mod restoration;
 mod routes;
@@ -80,6 +81,7 @@ pub(crate) struct Front {
     seats: Seats,
     config: Config,
     tls: Option<Arc<ServerConfig>>,
+    relay: crate::fetch::Relay,
     address_limiter: AddressLimiter,
     metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
@@ -106,6 +108,7 @@ impl Front {
             requests: AtomicUsize::new(0),
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
+            relay: crate::fetch::Relay::new(settings.defences.public_trust.clone()),
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
             metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
@@ -215,6 +218,19 @@ impl Front {
             Some(Open::Connect(world)) => {
                 return Handshake::read(request, world).map(Route::Connect);
             }
+            Some(Open::Webhook(world, reducer)) => {
+                visit.arrive()?;
+                // Anyone may send one, so its body is held as a guest's is.
+                let sender = xxhash_rust::xxh3::xxh3_128(&wire::encode(&visit.address()));
+                let body = self.bodies.begin(Identity::guest(sender));
+                request.extensions_mut().insert(body.clone());
+                (
+                    world,
+                    None,
+                    outside::webhook(request, reducer).await?,
+                    Some(body),
+                )
+            }
             Some(Open::Ask(kind)) => {
                 visit.arrive()?;
                 (String::new(), None, kind, None)
@@ -258,6 +274,7 @@ impl Front {
             body.as_ref().map_or(Identity::guest(0), |it| it.caller()),
             visit,
         );
+        let webhook = outside::Forward::of(&asked.kind, body.as_ref());
         let answer = match body.filter(|it| it.is_large()) {
             Some(body) => self.ask_with_large(body, asked).await?,
             None if routes::is_export(request) => self.export(caller.0, asked).await?,
@@ -267,7 +284,16 @@ impl Front {
         // A call has run by now, so its caller must not be told that it did not.
         let body = match answer {
             Answer::Json(json) => hold(json.to_string().into())?,
-            Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
+            Answer::Elsewhere(node) => {
+                return match webhook {
+                    Some(webhook) => {
+                        webhook
+                            .send(&self.relay, &format!("{node}{}", request.uri().path()))
+                            .await
+                    }
+                    None => Ok(redirect(&node, request.uri())),
+                };
+            }
             Answer::Rows(rows) => self.write_rows(caller, &rows).await?,
             Answer::Value(at, ty, value) if value.len() <= limits::MAX_INLINE_VALUE_BYTES => {
                 hold(write_result(at, &ty, &value, limits::JSON_VALUE_BYTES))?
