@@ -8,7 +8,7 @@ At 12,500 players, the tail was threads waiting for a core. A prototype that pla
 
 A keeper thread grants a core each to the executor, the view actor and the replicator. They poll, so the world's thread wakes no one, and the node's other threads are kept off.
 
-`busy-world --gb 0.1` on a 32-core EPYC virtual machine, in one run each:
+`busy-world --gb 0.1` on a 32-core EPYC virtual machine, in one run of 8 s each, with the cores read as for [shards](shards.md), and `--check-one-in 16` at 12,500:
 
 | | Cores | Reply p99, ms | Misses | Stolen |
 |---|---|---|---|---|
@@ -20,5 +20,5 @@ A keeper thread grants a core each to the executor, the view actor and the repli
 
 It lost, so it is behind `REPRISE_RESERVE_CORES=1`. By default only the executor is pinned, as before. That default was not measured at 12,500.
 
-The cause is not known. Unlike the prototype, this could not keep the generator off the nine reserved cores, and a pinned thread cannot step aside.
+The cause is not known, and that run also had shards and twice the gateways, so it does not show what the cores cost by themselves. Unlike the prototype, this could not keep the generator off the nine reserved cores, and a pinned thread cannot step aside.
 The stages' time fell from 9.0 cores to 7.8 during the run, so some did give their cores back. The next trial should give each node and the generator a cpuset.

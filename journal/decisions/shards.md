@@ -18,7 +18,9 @@ A shard is set down during each turn of a world, and another thread takes it up 
 ## What each change gains
 
 `fleet --worlds 200 --players 500` on a 32-core EPYC virtual machine. Each row changes one thing for 2.2 s of one run, so differences under a core may be noise.
-`shards-switches.patch` has the switches and the runner. The host stole 0.7% of that run, and 2.1% of the one before the change.
+The binary was built with `shards-switches.patch`, which has the switches and the runner. Cores are the nodes' threads' running time, read 0.7 s after each switch, and not the benchmark's own figure.
+"Before" is one such window of a separate run of 8 s. Every fleet run had `REPRISE_REPAIR_GRACE_MS=1500` and seed 1, and [reserved cores](cores-for-three-stages.md) were still the default.
+The host stole 0.7% of that run, and 2.1% of the one before the change.
 
 | | Cores |
 |---|---|
@@ -34,7 +36,7 @@ A shard is set down during each turn of a world, and another thread takes it up 
 | Shards split at 30% or at 90%, not 65% | 11.8; 10.1 |
 
 Over all those phases together, replies had a p50 of 7.8 ms and a p99 of 15.6, and the worst world's p99 was 23.8. Before, they were 16.3, 71 and 103.
-Latency was not taken by phase, so the two cheaper settings were not adopted.
+So those are not the latencies of the settings that shipped, which were not recorded by themselves. Latency was not taken by phase, so the two cheaper settings were not adopted.
 
 ## What failed
 

@@ -6,7 +6,8 @@ With a few players on each of three copies, every entry cost three cold executio
 
 ## Both ways
 
-`fleet --worlds 200 --players 500`, with [shards](shards.md), in one run each.
+`fleet --worlds 200 --players 500`, measured as for [shards](shards.md): each count of cores is one window of 2.2 s.
+The first and last rows are runs of their own. The middle two are phases of one run, whose node was killed after its switches had been put back.
 
 | | Cores | Longest wait after a node is killed, ms |
 |---|---|---|
