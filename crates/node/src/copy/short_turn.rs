@@ -55,6 +55,8 @@ impl WorldCopy {
     pub(crate) fn take_turn(&mut self, is_routine: bool, context: &mut Context<'_>) {
         let commit = self.group.commit();
         if !(is_routine && self.take_short_turn(context)) {
+            // A copy that takes no part moves no inputs, and must not be woken to do so for ever.
+            self.turns.inputs_due_at = None;
             self.advance(context);
             self.turns.standing = self.standing(context);
             self.turns.review_at = context.alarm;
@@ -64,6 +66,10 @@ impl WorldCopy {
             .into_iter()
             .chain(self.turns.inputs_due_at)
             .min();
+        debug_assert!(
+            context.alarm.is_none_or(|it| it >= context.now()),
+            "an alarm has outlived the turn that it asked for"
+        );
         let entries = self.group.commit().0.saturating_sub(commit.0);
         context
             .host
