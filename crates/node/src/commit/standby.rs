@@ -4,6 +4,7 @@
 //! sends it no message only to tell of a commit, and it runs what is committed only when an urgent entry comes.
 //! A hash check is one, and a world that is changing logs one in each `Tuning::check_interval`. So a standby
 //! replica is at most about that far behind, and a copy that has gone wrong is found as soon as ever.
+//! An outbox waits only for a hash check, which its primary starts at once, so it is not held up either.
 //!
 //! No answer depends on this. Whoever asks a copy for anything ends its standby, and would otherwise only wait.
 
@@ -67,7 +68,8 @@ impl Standby {
         let may_wait = is_calm
             && group.primary().is_some_and(|it| it != own)
             && (1..MAX_BATCH_ENTRIES).contains(&waiting)
-            && !(delivery.delivered() < self.urgent && self.urgent <= group.commit())
+            // Rounds may overlap, so one may be committed though the last urgent entry is not.
+            && delivery.delivered() >= self.urgent
             && !has_players(&|it| it == own);
         let due = (self.replay_at).unwrap_or(context.now() + context.tuning().check_interval);
         self.replay_at = (may_wait && !context.has_come(due)).then_some(due);
