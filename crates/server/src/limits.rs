@@ -228,6 +228,8 @@ pub(crate) const IDLE_SHARE_TO_TAKE: f64 = 0.15;
 pub(crate) const IDLE_SHARE_TO_KEEP: f64 = 0.06;
 /// They always keep this many, and at least half of the node's.
 pub(crate) const LEAST_SHARED_CORES: usize = 3;
+/// A stage with a core never gives up its thread, so the pools must keep some for the other worlds.
+pub(crate) const MAX_PINNED_THREADS: usize = EXECUTOR_THREADS.1 / 2;
 /// A world gives its core back if it has had it for less than this share of the time.
 pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
 /// The bounds on the threads for one world's jobs. There is one thread more.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use mio::event::Source;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use reprise_types::Moment;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::limits;
 use crate::runtime::clock;
@@ -64,18 +63,21 @@ pub(crate) fn wait_for_any(
     } else {
         Some(Duration::ZERO)
     };
-    let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
-
-    let mut files = Vec::from_iter(
-        handles
-            .iter()
-            .map(|it| PollFd::new(&it.registry, PollFlags::IN)),
-    );
-    let result = poll(&mut files, timeout.as_ref());
+    let places = poll_registries(handles, timeout);
     if left != Some(Duration::ZERO) {
         handles.iter().for_each(|it| it.inbox.wake_up());
     }
-    match result {
+    places
+}
+
+#[cfg(unix)]
+fn poll_registries(handles: &[&Handle], timeout: Option<Duration>) -> io::Result<Vec<usize>> {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+    let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
+    let files = handles.iter().map(|it| &it.registry);
+    let mut files = Vec::from_iter(files.map(|it| PollFd::new(it, PollFlags::IN)));
+    match poll(&mut files, timeout.as_ref()) {
         // A process that was paused must see its sockets before it judges any of them silent.
         Err(rustix::io::Errno::INTR) => Ok((0..files.len()).collect()),
         Err(error) => Err(error.into()),
@@ -83,6 +85,13 @@ pub(crate) fn wait_for_any(
             .filter(|&it| !files[it].revents().is_empty())
             .collect()),
     }
+}
+
+/// Elsewhere a thread cannot wait for several reactors, so it looks at them all after a short sleep.
+#[cfg(not(unix))]
+fn poll_registries(handles: &[&Handle], timeout: Option<Duration>) -> io::Result<Vec<usize>> {
+    std::thread::sleep(timeout.unwrap_or(Duration::MAX).min(limits::PASS_INTERVAL));
+    Ok((0..handles.len()).collect())
 }
 
 impl<T: Send + 'static> Reactor<T> {

@@ -10,7 +10,8 @@ use super::affinity::{self, Reservation};
 use super::idle::{Idle, IdleTimes};
 use super::{Need, Shared};
 use crate::limits::{
-    CORE_REVIEW, IDLE_SHARE_TO_KEEP, IDLE_SHARE_TO_TAKE, LEAST_SHARED_CORES, NEED_LIFETIME,
+    CORE_REVIEW, IDLE_SHARE_TO_KEEP, IDLE_SHARE_TO_TAKE, LEAST_SHARED_CORES, MAX_PINNED_THREADS,
+    NEED_LIFETIME,
 };
 use crate::runtime::clock;
 
@@ -119,7 +120,8 @@ impl Spare {
         Self {
             idle: idle.total(&cores),
             cores,
-            least: LEAST_SHARED_CORES.max(allowed.len() / 2),
+            least: (LEAST_SHARED_CORES.max(allowed.len() / 2))
+                .max(allowed.len().saturating_sub(MAX_PINNED_THREADS)),
         }
     }
 
@@ -170,6 +172,12 @@ mod tests {
     #[test]
     fn the_nodes_of_one_machine_take_at_most_half_of_its_cores_between_them() {
         assert_eq!(granted(&[1.0; 8], &[5, 6, 7]), [4]);
+    }
+
+    #[test]
+    fn busy_worlds_leave_threads_for_the_others_however_many_cores_there_are() {
+        let taken = Vec::from_iter(1..MAX_PINNED_THREADS);
+        assert_eq!(granted(&[1.0; 128], &taken).len(), 1);
     }
 
     #[test]

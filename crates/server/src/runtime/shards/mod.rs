@@ -88,7 +88,7 @@ impl Shards {
         node: Arc<WaitingWrites>,
         cores: Cores,
         on_failure: impl Fn(anyhow::Error) + Send + Sync + 'static,
-    ) -> io::Result<()> {
+    ) -> io::Result<Arc<Self>> {
         let threads =
             |name, parts| Pool::with_stand_ins(name, parts + SPARE_SHARD_THREADS, STACK_BYTES);
         let shards = Arc::new(Self {
@@ -101,7 +101,7 @@ impl Shards {
             on_failure: Box::new(on_failure),
         });
         let members = (parts.into_iter().enumerate()).map(|(number, it)| Member::new(number, it));
-        Shard::new(shards, members.collect::<io::Result<_>>()?).start();
-        Ok(())
+        Shard::new(shards.clone(), members.collect::<io::Result<_>>()?).start();
+        Ok(shards)
     }
 }

@@ -13,7 +13,7 @@ use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
 use crate::limits::{
-    LEAST_AWAKE_SHARE, PASS_INTERVAL, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS,
+    LEAST_AWAKE_SHARE, PASS_INTERVAL, SHARD_OVERRUN, SHARD_REVIEW, TURNS_PER_PASS, WRITES_PER_PASS,
 };
 use crate::runtime::clock;
 use crate::runtime::cores::Claim;
@@ -47,6 +47,8 @@ pub(super) struct Member {
     handle: Handle,
     /// Whether its last wait may have found something that it has not yet been run for.
     has_news: bool,
+    /// When its sockets were last looked at.
+    looked_at: Moment,
     /// Its time since the last review, with that of the turns that came to it.
     used: Duration,
     /// The share of a core that it has lately taken.
@@ -67,6 +69,7 @@ impl Member {
             handle: part.handle()?,
             part,
             has_news: true,
+            looked_at: Moment(0),
             used: Duration::ZERO,
             load: 0.0,
         })
@@ -78,6 +81,11 @@ impl Member {
 
     /// Runs the part, and moves `now` on.
     fn run(&mut self, now: &mut Moment) -> Result<(), End> {
+        // A part that was held up must see its sockets before it judges any of them silent.
+        if *now >= self.looked_at + SHARD_OVERRUN {
+            self.looked_at = *now;
+            (self.part.wait(AT_ONCE)).map_err(|it| End::Failed(it.into()))?;
+        }
         self.has_news = false;
         self.part.run().map_err(End::Failed)?;
         self.charge(now);
@@ -140,9 +148,9 @@ impl Shard {
         self.had_run = thread_time();
         let is_lone_replicator = matches!(&self.members[..], [it] if it.number == REPLICATOR);
         let mut claim = is_lone_replicator.then(|| self.shards.cores.claim_for_stage());
+        let mut began_at = clock::steady();
         loop {
             Pool::note_turn();
-            let began_at = clock::steady();
             self = self.pass(&stand, began_at)?;
             let now = clock::steady();
             self = self.review(now).ok_or(End::HandedOver)?;
@@ -151,6 +159,8 @@ impl Shard {
             (claim.iter_mut()).for_each(|it| it.on_turn(now.since(began_at), now));
             self.wait(claim.as_mut().is_some_and(Claim::hold), now)
                 .map_err(|it| End::Failed(it.into()))?;
+            began_at = clock::steady();
+            (self.members.iter_mut()).for_each(|it| it.looked_at = began_at);
         }
     }
 
@@ -262,6 +272,9 @@ impl Shard {
 
         let mut listed = shards.listed.lock();
         let mut own = listed.remove(&first).expect("every shard is listed");
+        // A summons that has come since the look above is answered too. If it stayed with a part that joined
+        // another shard, no one would take it, and that shard could never sleep.
+        self.members[0].handle.inbox.take_summons();
         self.members.append(&mut own.arrivals);
         self.members.sort_by_key(|it| it.number);
         own.load = self.members.iter().map(|it| it.load).sum();

@@ -5,6 +5,7 @@ use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use super::*;
+use crate::limits::{SHARD_OVERRUN, SHARD_REVIEW};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::reactor::Reactor;
 
@@ -12,7 +13,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 type Work = Box<dyn FnOnce() + Send>;
 
-struct Worker(Reactor<Work>, Vec<Work>);
+/// Its reactor, its mail, and when it last looked at its sockets.
+struct Worker(Reactor<Work>, Vec<Work>, Arc<Mutex<Instant>>);
 
 impl Part for Worker {
     fn handle(&self) -> io::Result<Handle> {
@@ -20,7 +22,9 @@ impl Part for Worker {
     }
 
     fn wait(&mut self, deadline: Option<Moment>) -> io::Result<()> {
-        self.0.wait(deadline, &mut Vec::new(), &mut self.1)
+        self.0.wait(deadline, &mut Vec::new(), &mut self.1)?;
+        *self.2.lock() = Instant::now();
+        Ok(())
     }
 
     fn run(&mut self) -> Result<()> {
@@ -35,6 +39,8 @@ impl Part for Worker {
 }
 
 struct Rig {
+    shards: Arc<Shards>,
+    looks: [Arc<Mutex<Instant>>; 3],
     mailboxes: Vec<Arc<Mailbox<Work>>>,
     pool: Pool,
     failures: mpsc::Receiver<anyhow::Error>,
@@ -44,11 +50,15 @@ impl Rig {
     fn start() -> Self {
         let reactors = [(); 3].map(|()| Reactor::new().unwrap());
         let mailboxes = reactors.iter().map(Reactor::mailbox).collect();
-        let parts = reactors.map(|it| Box::new(Worker(it, Vec::new())) as Box<dyn Part>);
+        let workers = reactors.map(|it| Worker(it, Vec::new(), Arc::new(Instant::now().into())));
+        let looks = workers.each_ref().map(|it| it.2.clone());
+        let parts = workers.map(|it| Box::new(it) as Box<dyn Part>);
         let ((sender, failures), node) = (mpsc::channel(), Arc::new(WaitingWrites::new(2)));
         let on_failure = move |it| _ = sender.send(it);
-        Shards::start(parts.into(), node, Cores::default(), on_failure).unwrap();
+        let shards = Shards::start(parts.into(), node, Cores::default(), on_failure).unwrap();
         Self {
+            shards,
+            looks,
             mailboxes,
             pool: Pool::with_stand_ins("test", 1, 1 << 20).unwrap(),
             failures,
@@ -153,6 +163,45 @@ fn no_mail_is_lost_or_overtaken_while_parts_change_threads() {
         }
     }
     assert!((0..3000).all(|it| receiver.recv_timeout(PATIENCE) == Ok(it)));
+}
+
+#[test]
+fn a_shard_that_is_summoned_as_it_joins_another_leaves_no_summons_to_keep_that_awake() {
+    let rig = Rig::start();
+    let (shards, inbox) = (&rig.shards, &rig.mailboxes[1]);
+    eventually(|| {
+        rig.occupy(1, SHARD_OVERRUN * 10);
+        thread::sleep(SHARD_OVERRUN * 3);
+        let mut listed = shards.listed.lock();
+        if !listed.contains_key(&1) {
+            return false;
+        }
+
+        // Its review comes to wait for the list, and then finds room in the first shard.
+        let (release, released) = mpsc::channel::<()>();
+        rig.post(0, move || _ = released.recv());
+        thread::sleep(SHARD_REVIEW * 3);
+        listed.entry(0).and_modify(|it| it.load = -10.0);
+        inbox.summon();
+        drop(listed);
+        eventually(|| !shards.listed.lock().contains_key(&1));
+        drop(release);
+        true
+    });
+    assert!(!inbox.take_summons());
+}
+
+#[test]
+fn a_part_that_was_held_up_looks_at_its_sockets_before_it_runs() {
+    let (rig, (sender, receiver)) = (Rig::start(), mpsc::channel());
+    eventually(|| rig.share_a_thread(Duration::ZERO));
+    let (gateway, look) = (rig.mailboxes[1].clone(), rig.looks[1].clone());
+    let posted_at = Instant::now();
+    rig.post(0, move || {
+        thread::sleep(SHARD_OVERRUN * 10);
+        gateway.post([Box::new(move || sender.send(*look.lock()).unwrap()) as Work]);
+    });
+    assert!(receiver.recv_timeout(PATIENCE).unwrap() > posted_at);
 }
 
 #[test]
