@@ -5,8 +5,6 @@ use reprise_types::{NodeId, WorldId};
 use super::script::ms;
 use crate::checks::Checked;
 use crate::cluster::{Ending, proven_snapshots};
-use crate::dice::Dice;
-use crate::disk::Disk;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -66,14 +64,12 @@ impl Simulation {
         let node = (self.settings.node_ids().find(|it| !voters.contains(it))).expect("six nodes");
         self.add_read_copy(node, world)?;
         self.until_holding_a_snapshot(node, world)?;
-        // The fault cuts the power, which could take a snapshot that is not yet durable.
-        let disk = self.machine(node).disk.clone();
-        self.until("the snapshot to be durable", |_| {
-            let durable = Disk::new(disk.durable(), Dice::new(0));
-            proven_snapshots(&durable, world).next().is_some()
-        })?;
 
-        self.inflict(Fault::LostLog, node, self.now() + ms(3000));
+        // If a voter has gone astray meanwhile, `inflict` would strike that one instead.
+        let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
+        let until = self.now() + ms(3000);
+        let blow = self.spoil_disk(Fault::LostLog, node, ending, until);
+        self.record(Fault::LostLog, blow, until);
         self.remove_read_copy(node, world)?;
         self.until("the snapshots to go", |it| {
             it.leftover(node, world).is_none()
