@@ -46,3 +46,14 @@ Gateways' shards took 8.9 cores, replicators' 3.9, the pool 3.7, logs 1.2 and jo
 
 We guessed that crossing no thread was the main gain. It is worth one core, and pacing eight.
 Load was first judged by elapsed time. On a starved machine that sent most worlds to the pool, so long turns are now timed by the thread's own clock.
+
+## What a second reading found
+
+- **The replicator spun.** A copy's alarm for moving inputs was cleared only by moving them, so one that had been removed or not yet made kept it. The simulator had passed 400 seeds so. With an assertion that no alarm is in the past, three of its first four failed.
+- **A merged shard could spin for good,** if one of its parts had been summoned just as it joined.
+- **A part could run without looking at its sockets,** after a pause or a change of thread, and so take live peers for silent.
+- **Busy worlds could pin every executor thread** on 64 cores or more.
+- **A standby replica looked only at the last urgent entry.** An outbox's hash rounds overlap, so a committed one could wait 250 ms. Now nothing is put off while any is in the log.
+
+The scenario `removed_copy_loses_its_log` missed its aim on a few seeds. We first blamed a snapshot that the power cut took, and a new shuffle of the seeds would have let that guess pass.
+Seed 603 refuted it: the fault was being sent to a voter that had gone astray, and not to the read copy.
