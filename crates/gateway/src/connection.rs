@@ -10,7 +10,7 @@ use reprise_limits::Principal;
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
-use reprise_types::protocol::{ClientMessage, ServerMessage};
+use reprise_types::protocol::{ClientMessage, HASHING_MINOR, ServerMessage};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
 };
@@ -21,6 +21,7 @@ use super::calls::Calls;
 use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
+use super::pacing::Pace;
 use super::progress::Progress;
 use super::queries::Queries;
 use super::signatures::Informed;
@@ -42,6 +43,8 @@ pub(super) struct Connection {
     pub unread: Unread,
     /// Set if the client gave no minor version.
     pub unversioned: Option<Unversioned>,
+    /// Whether the client can vouch for its rows by their hashes.
+    pub knows_hashes: bool,
 }
 
 /// What became of a client's message.
@@ -69,6 +72,7 @@ pub(super) struct Player {
     pub calls: Calls,
     pub informed: Informed,
     pub view: View,
+    pub pace: Pace,
     pub queries_in_flight: usize,
     pub queries: Queries,
 }
@@ -131,6 +135,7 @@ impl Gateway {
             progress: Progress::default(),
             unread: Unread::new(),
             unversioned: Unversioned::of(minor),
+            knows_hashes: minor >= HASHING_MINOR,
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
@@ -200,7 +205,12 @@ impl Gateway {
             (ClientMessage::Adopted { position }, true) => {
                 self.connections[slot].player().informed = Informed::at(position);
             }
-            (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
+            (ClientMessage::Subscribe(subscribe), true) => {
+                self.on_subscribe(slot, subscribe, None)?
+            }
+            (ClientMessage::Resubscribe(subscribe, held), true) => {
+                self.on_subscribe(slot, subscribe, Some(held))?
+            }
             (
                 ClientMessage::Query {
                     request,
@@ -209,22 +219,25 @@ impl Gateway {
                 },
                 true,
             ) => {
-                // Another node will answer it, where this one would refuse.
-                let world = self.connections[slot].player().world;
-                if let Some(refusal) = self.routes.get(world).refusal() {
-                    return Err(refusal);
-                }
-                self.run_query(
-                    slot,
-                    SocketQuery {
-                        request,
-                        sql,
-                        freshness,
-                    },
-                );
+                let query = SocketQuery {
+                    request,
+                    sql,
+                    freshness,
+                };
+                self.on_query(slot, query)?;
             }
         }
         Ok(Reading::Done)
+    }
+
+    fn on_query(&mut self, slot: usize, query: SocketQuery) -> Result<(), Error> {
+        // Another node will answer it, where this one would refuse.
+        let world = self.connections[slot].player().world;
+        if let Some(refusal) = self.routes.get(world).refusal() {
+            return Err(refusal);
+        }
+        self.run_query(slot, query);
+        Ok(())
     }
 
     fn on_call(
@@ -438,12 +451,12 @@ impl Gateway {
         if let Stage::Playing(player) = stage {
             let Player {
                 world,
-                identity,
                 principal,
                 session,
                 attachment,
                 mut calls,
                 view,
+                pace,
                 unsent,
                 ..
             } = *player;
@@ -451,7 +464,7 @@ impl Gateway {
             (self.process.addresses).note_departure(world, principal, self.now);
             self.routes.get(world).traffic.left.add(1);
             calls.release_all(self.routes.get(world));
-            self.end_view(world, (ticket, identity), view);
+            self.stop_watching(world, pace.lane, ticket, view.feeds());
             // It follows the session's calls through the scheduler, so as not to cut them off.
             let payer = (self.routes.get(world)).for_hook(calls.payer(), Trigger::Disconnect);
             let detach = Input::Detach {

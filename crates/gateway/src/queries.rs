@@ -14,6 +14,7 @@ use reprise_types::{Error, ErrorCode, RequestId};
 
 use super::Gateway;
 use super::connection::Stage;
+use super::outbox::Held;
 
 /// Together they are the player's `queries_in_flight`.
 #[derive(Default)]
@@ -62,7 +63,8 @@ impl Gateway {
         let room = self.process.config.tuning.client_backlog_bytes;
         let connection = &mut self.connections[slot];
         let rows = result.iter().flat_map(|found| &found.rows);
-        let has_room = (connection.outbox).take_room_for_rows(rows.map(|it| it.len()).sum(), room);
+        let bytes = rows.map(|it| it.len()).sum();
+        let has_room = connection.outbox.take_room_for_rows(bytes, room);
 
         let player = connection.player();
         let Queries { running, postponed } = &mut player.queries;
@@ -70,7 +72,12 @@ impl Gateway {
         let query = running.remove(place.expect("a query is answered once"));
         if has_room {
             player.queries_in_flight -= 1;
-            self.say(slot, &ServerMessage::Rows { request, result });
+            let position = result.as_ref().map(|it| it.position).ok();
+            let message = ServerMessage::Rows { request, result };
+            match position.filter(|_| !player.pace.is_prompt()) {
+                Some(position) => self.hold_until(slot, position, Held::message(&message, bytes)),
+                None => self.say(slot, &message),
+            }
         } else {
             reached("node: a query waits for its client to read");
             postponed.push_back(query);

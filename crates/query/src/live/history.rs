@@ -6,11 +6,13 @@ use reprise_store::Change;
 use reprise_types::{Position, TableId};
 use triomphe::Arc;
 
+use super::LiveQuery;
 use super::past::Past;
 use super::segment::{Segment, Time};
 use super::step::{Event, Step};
 use crate::limits::{
     LEAST_SEGMENT_BYTES, MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY,
+    SPARE_HISTORY_DIVISOR,
 };
 
 /// What has happened to one world since some position, under one schema.
@@ -21,6 +23,8 @@ pub struct History {
     boundaries: VecDeque<Position>,
     /// Oldest first, and never empty.
     tables: BTreeMap<TableId, VecDeque<Arc<Segment>>>,
+    /// For each table, the position of the latest change that is no longer kept.
+    forgotten: BTreeMap<TableId, Position>,
 }
 
 impl History {
@@ -31,6 +35,7 @@ impl History {
             bytes: 0,
             boundaries: VecDeque::new(),
             tables: BTreeMap::new(),
+            forgotten: BTreeMap::new(),
         }
     }
 
@@ -94,27 +99,52 @@ impl History {
         self.shrink(bytes, through);
     }
 
-    /// Forgets its oldest changes until it holds no more than `bytes`, but none after `through`.
+    /// Forgets changes until it holds no more than `bytes`, but none after `through`. Most of that room is for
+    /// the latest changes of all tables. In the [rest](Self::with_spare_room) the largest table gives way first, so
+    /// a job that rewrites one does not cost the others their events.
     pub fn shrink(&mut self, bytes: usize, through: Position) {
         while let Some((position, table)) = self.oldest_segment()
-            && (self.bytes > bytes && position <= through || position <= self.boundaries[0])
+            && position <= self.boundaries[0]
         {
-            let segments = self.tables.get_mut(&table).expect("it was just found");
-            segments.pop_front();
-            if segments.is_empty() {
-                self.tables.remove(&table);
-            }
-            self.count_bytes();
-            let stale = self
-                .boundaries
-                .partition_point(|&boundary| boundary < position);
-            self.boundaries.drain(..stale);
+            self.forget_segment(table);
+        }
+        while self.bytes > bytes
+            && let Some(table) = self.table_to_forget(bytes, through)
+        {
+            self.forget_segment(table);
         }
     }
 
+    /// The size of a history that keeps the latest `bytes` of changes whole.
+    pub fn with_spare_room(bytes: usize) -> usize {
+        bytes + bytes / (SPARE_HISTORY_DIVISOR - 1)
+    }
+
+    fn forget_segment(&mut self, table: TableId) {
+        let segments = self.tables.get_mut(&table).expect("it was just found");
+        let oldest = segments.pop_front().expect("no table is empty");
+        if segments.is_empty() {
+            self.tables.remove(&table);
+        }
+        self.forgotten.insert(table, oldest.last_position());
+        self.count_bytes();
+    }
+
     /// What has happened since `from`, in a form that another thread can read while this goes on.
-    /// There is no answer if `from` is not the start or end of a record that is still kept.
+    /// There is no answer if `from` is not the start or end of a record, or anything since is forgotten.
     pub fn since(&mut self, from: Position) -> Option<Past> {
+        let is_whole = self.forgotten.values().all(|&it| it <= from);
+        is_whole.then(|| self.remains_since(from))?
+    }
+
+    /// The same, for resuming only these queries. What has been forgotten of other tables does not matter.
+    pub fn since_for(&mut self, from: Position, queries: &[LiveQuery]) -> Option<Past> {
+        let mut tables = queries.iter().flat_map(LiveQuery::tables);
+        let is_whole = tables.all(|it| self.forgotten.get(&it).is_none_or(|&it| it <= from));
+        is_whole.then(|| self.remains_since(from))?
+    }
+
+    fn remains_since(&mut self, from: Position) -> Option<Past> {
         self.boundaries.binary_search(&from).ok()?;
         self.count_bytes();
 
@@ -156,11 +186,73 @@ impl History {
         self.bytes += segment.size();
     }
 
+    /// The one that has most in the spare room of a history of `bytes`, counting nothing after `through`.
+    fn table_to_forget(&self, bytes: usize, through: Position) -> Option<TableId> {
+        let mut segments = Vec::new();
+        for (&table, own) in &self.tables {
+            segments.extend(own.iter().map(|it| (it.last_position(), table, it.size())));
+        }
+        segments.sort_by_key(|&(position, ..)| position);
+
+        let (mut left, mut spare) = (self.bytes, BTreeMap::<_, usize>::new());
+        for (position, table, size) in segments {
+            if position > through || left <= bytes - bytes / SPARE_HISTORY_DIVISOR {
+                break;
+            }
+            left = left.saturating_sub(size);
+            *spare.entry(table).or_default() += size;
+        }
+        let largest = spare.into_iter().max_by_key(|&(_, size)| size);
+        largest.map(|(table, _)| table)
+    }
+
     /// The segment whose loss costs the fewest positions, as its last position and its table.
     fn oldest_segment(&self) -> Option<(Position, TableId)> {
         self.tables
             .iter()
             .map(|(&table, segments)| (segments[0].last_position(), table))
             .min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES: usize = 1 << 20;
+
+    /// At each of 5,000 positions, a row of so many bytes is written to each table.
+    fn history_of(max_bytes: usize, rows: &[(u16, usize)]) -> History {
+        let mut history = History::new(max_bytes);
+        let row = [0; 1000];
+        for from in 0..5000 {
+            let step = |&(table, length): &(u16, usize)| Step {
+                table: TableId(table),
+                key: b"k",
+                before: None,
+                after: Some(&row[..length]),
+            };
+            let steps = rows.iter().map(step);
+            history.record_steps(Position(from), Position(from + 1), steps);
+        }
+        history
+    }
+
+    fn positions_kept(history: &History, table: u16) -> u64 {
+        5000 - history.forgotten.get(&TableId(table)).map_or(0, |it| it.0)
+    }
+
+    #[test]
+    fn quiet_tables_take_none_of_the_latest_changes_from_a_busy_one() {
+        let rows = [(0, 1000), (1, 100), (2, 100), (3, 100), (4, 100)];
+        let history = history_of(History::with_spare_room(BYTES), &rows);
+        let as_one_table = history_of(BYTES, &rows.map(|(_, length)| (0, length)));
+        assert!(positions_kept(&history, 0) >= positions_kept(&as_one_table, 0));
+    }
+
+    #[test]
+    fn a_quiet_table_outlasts_a_busy_one() {
+        let history = history_of(History::with_spare_room(BYTES), &[(0, 1000), (1, 10)]);
+        assert!(positions_kept(&history, 1) > 2 * positions_kept(&history, 0));
     }
 }
