@@ -32,6 +32,7 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
+                self.note_forwarded(!inputs.is_empty(), context.now());
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -84,6 +85,14 @@ impl WorldCopy {
         }
     }
 
+    /// Hash checks alone show no client at the replica that has forwarded them.
+    fn note_forwarded(&mut self, has_inputs: bool, now: Moment) {
+        self.turns.want_inputs_moved(now);
+        if has_inputs {
+            self.standby.on_use(now);
+        }
+    }
+
     pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
         self.courier.on_mail(
             from,
@@ -117,7 +126,8 @@ impl WorldCopy {
             return;
         }
         let had_rival = self.group.has_rival();
-        match self.group.on_message(message, context) {
+        let need = self.group.on_message(message, context);
+        match need.inspect(|_| self.turns.want_review()) {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
                 self.state_manager

@@ -65,7 +65,11 @@ impl Simulation {
         self.add_read_copy(node, world)?;
         self.until_holding_a_snapshot(node, world)?;
 
-        self.inflict(Fault::LostLog, node, self.now() + ms(3000));
+        // If a voter has gone astray meanwhile, `inflict` would strike that one instead.
+        let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
+        let until = self.now() + ms(3000);
+        let blow = self.spoil_disk(Fault::LostLog, node, ending, until);
+        self.record(Fault::LostLog, blow, until);
         self.remove_read_copy(node, world)?;
         self.until("the snapshots to go", |it| {
             it.leftover(node, world).is_none()
