@@ -18,6 +18,8 @@ The one shape that we know to be worse than linear is a function of many branche
 So an offered module may have 16 billion squared branches, about 40 s. The bound on time stays for shapes that we do not know, at about ten times
 an honest module's need, and gives `unavailable`. Peak memory depends on which functions are compiled together, so a compiler that runs out tries again on one thread, and only that counts.
 
+We first counted `call_indirect` as one branch. A hundred functions of 4,600 each then passed the count, and were still compiling after 45 s on one thread. So it counts as four.
+
 The cost: a hostile token can hold one of a node's two compilers for up to 600 s of processor time at once, where it had 20.
 
 Three waits were also too short: the node's 60 s for a publish, the command's 60 s, and the 10 s after which an upgrade went ahead without a copy, which would then
@@ -42,3 +44,4 @@ is never patched: its changed rows are sent whole, which every client understand
 
 It keeps the optimisation level, so that budgets mean nearly the same, and gives up whole-program optimisation for incremental compilation.
 After one edit to a module of 60 tables and 120 reducers (0.9 MB), `reprise build` took 27.4 s, and `--quick` 1.4 s, checks included.
+In one run each of `small-world`, an action took 56 µs with Lanternfall's quick build, and 50 with its usual one.

@@ -17,7 +17,7 @@ With 5,000 players it was full. Each figure is one run, and depends on how old t
 | Measured time over `1 - u` | 1.6 | 14.4 | 7.2 | 6.0 | 2.46, 2.79 |
 | And shards of 8 MiB, and the absent copy's replay interpolated | 12.3, 10.4 | 17.9, 13.5 | 4.2, 6.9 | 6.0, 5.7 | 2.34, 2.73; 2.14, 2.64 |
 | And half the target, by its option | 2.2 | 4.9 | 5.3 | 2.9 | 2.33, 2.84 |
-FINAL
+| Instead, measured time counting twice (chosen; also with a cheaper thread) | 4.3, 2.4 | 3.3, 12.7 | 4.0, 4.4 | 2.6, 3.1 | 2.48, 2.81; 2.35, 2.79 |
 
 We expected a target of 10 s to give restarts of at most 10 s. But a snapshot is already old when it is ready, and older when it has been loaded. So measured time counts twice.
 That costs snapshots: the nodes used 5.3 cores in that run, against 4.4 to 5.0 in the others. Two bounds keep it from running away. `1 / (1 - u)` counts for at most 2,

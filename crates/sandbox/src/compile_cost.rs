@@ -28,11 +28,11 @@ pub(crate) fn check(wasm: &[u8]) -> Result<(), LoadError> {
 fn branches(body: &FunctionBody<'_>) -> u64 {
     use Operator::{BrIf, BrTable, CallIndirect, If, Loop};
     let operators = body.get_operators_reader().into_iter().flatten();
-    let is_branch = |it: &Operator<'_>| {
-        matches!(
-            it,
-            BrIf { .. } | BrTable { .. } | CallIndirect { .. } | If { .. } | Loop { .. }
-        )
+    let count = |operator: Operator<'_>| match operator {
+        // The compiler checks the place, the entry, whether it is ready, and its type.
+        CallIndirect { .. } => 4,
+        BrIf { .. } | BrTable { .. } | If { .. } | Loop { .. } => 1,
+        _ => 0,
     };
-    operators.map_while(Result::ok).filter(is_branch).count() as u64
+    operators.map_while(Result::ok).map(count).sum()
 }

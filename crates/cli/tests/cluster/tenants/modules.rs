@@ -35,7 +35,7 @@ fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow(
     let before = peak_megabytes(&stage, 0);
 
     for (module, excess) in [
-        (hungry_module(), "of memory"),
+        (hungry_module(), "too many branches"),
         (slow_module(24, 40_000), "too many branches"),
     ] {
         let response = ask(
@@ -143,6 +143,33 @@ fn a_slow_compiler_does_not_use_up_the_wait_for_a_copy_to_serve() {
         (1..3).for_each(|node| stage.resume(node).unwrap());
         assert_eq!(refusal.body["error"]["code"], "unavailable");
         assert!(waited >= patience, "it gave up after {waited:?}");
+    });
+}
+
+/// A compiler aborts when it meets its bound on memory.
+#[test]
+fn memory_counts_against_a_module_only_when_one_thread_has_run_out_of_it() {
+    let stage = Stage::with("bank");
+    let module = slow_module(1, 60_000);
+    let read = |pid: &str, file| {
+        std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default()
+    };
+    let abort_compiler = |is_serial| {
+        let is_wanted = |pid: &String| read(pid, "cmdline").contains("serial") == is_serial;
+        let pid = find("a compiler", || compilers_of(&stage, 0).find(is_wanted));
+        let bound = ((1 << 30) + 192 * module.len()).to_string();
+        wait_until("its bound", || read(&pid, "limits").contains(&bound));
+        run(Command::new("sh").args(["-c", &format!("kill -ABRT {pid}")]));
+    };
+
+    thread::scope(|scope| {
+        let offer = scope.spawn(|| ask(&stage, &stage.token, "POST worlds/t-1/publish", &module));
+        abort_compiler(false);
+        abort_compiler(true);
+
+        let refusal = offer.join().unwrap().body;
+        assert_eq!(refusal["error"]["code"], "bad_module");
+        assert_says(refusal, "of memory");
     });
 }
 
