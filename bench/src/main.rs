@@ -202,6 +202,7 @@ fn measure(
     options: &Options,
     seed: u64,
 ) -> Result<ExitCode> {
+    reprise_heap::set_fast(true);
     reprise_heap::tend()?;
     let runs = (0..options.runs)
         .map(|run| meter::with_stolen_time(|| scenario(options, seed.wrapping_add(run.into()))));

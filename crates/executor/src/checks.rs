@@ -208,8 +208,14 @@ impl Checks {
         let done = self
             .trail
             .partition_point(|it| Some(it.position) <= needed.min(Some(agreed)));
-        self.trail.drain(..done);
-        (self.trail).shrink_to(KEPT_TRAIL.max(2 * self.trail.len()));
+        if done > 0 {
+            let room = KEPT_TRAIL.max(2 * self.trail.len());
+            self.trail.drain(..done);
+            // A steady world must not move its trail at every round.
+            if self.trail.capacity() > 2 * room {
+                self.trail.shrink_to(room);
+            }
+        }
         first
     }
 

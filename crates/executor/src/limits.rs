@@ -21,5 +21,5 @@ pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
 pub(crate) const MAX_OPEN_ROUNDS: usize = 16;
 /// The writes that a copy remembers since its hashes were last confirmed, as evidence.
 pub(crate) const MAX_TRAIL: usize = 1 << 20;
-/// It keeps the room for this many once they have gone.
-pub(crate) const KEPT_TRAIL: usize = 1 << 17;
+/// It keeps the room for this many once they have gone, or for twice as many as it had.
+pub(crate) const KEPT_TRAIL: usize = 1 << 8;

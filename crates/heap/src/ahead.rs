@@ -16,34 +16,78 @@ const SMALLEST_PAGE_BYTES: usize = 4 << 10;
 /// Nothing else that the process maps for writing is so large.
 const LEAST_ARENA_BYTES: usize = 1 << 30;
 
-pub(crate) struct Ahead {
+/// Linux's `MADV_COLLAPSE`, which not every C library names.
+const COLLAPSE: libc::c_int = 25;
+
+/// Decides whether pages that the process touches from now on may be huge.
+pub(crate) fn allow_huge_pages(is_allowed: bool) {
+    let (is_disabled, unused): (libc::c_ulong, libc::c_ulong) = ((!is_allowed).into(), 0);
+    // SAFETY: it takes no address, and changes no byte of any mapping.
+    unsafe {
+        libc::prctl(
+            libc::PR_SET_THP_DISABLE,
+            is_disabled,
+            unused,
+            unused,
+            unused,
+        )
+    };
+}
+
+/// Switches huge pages on and off, and keeps some ready while they are on.
+#[derive(Default)]
+pub(crate) struct HugePages {
+    are_on: bool,
+    ahead: Option<Ahead>,
+}
+
+impl HugePages {
+    pub(crate) fn keep(&mut self, are_wanted: bool) {
+        if std::mem::replace(&mut self.are_on, are_wanted) != are_wanted {
+            allow_huge_pages(are_wanted);
+            self.ahead = are_wanted.then(Ahead::new).and_then(Result::ok);
+        }
+        // Where this fails, as without `/proc`, each thread takes its own faults.
+        self.ahead.iter_mut().for_each(|ahead| _ = ahead.keep());
+    }
+}
+
+struct Ahead {
     /// The process's memory, to be read without racing the threads that own it.
     memory: File,
     /// Each is filled once. What the allocator later gives back stays given.
     used: BTreeSet<usize>,
     /// Filled, and still all zeros.
     spare: BTreeSet<usize>,
+    /// Those that were in use before this began, and so have small pages. A few are made huge at each look.
+    small: Vec<usize>,
     /// The process's sizes when its arenas were last searched.
     sizes: String,
 }
 
 impl Ahead {
-    pub(crate) fn new() -> io::Result<Self> {
+    fn new() -> io::Result<Self> {
         Ok(Self {
             memory: File::open("/proc/self/mem")?,
             used: BTreeSet::new(),
             spare: BTreeSet::new(),
+            small: Vec::new(),
             sizes: String::new(),
         })
     }
 
-    pub(crate) fn keep(&mut self) -> io::Result<()> {
+    fn keep(&mut self) -> io::Result<()> {
         let sizes = fs::read_to_string("/proc/self/statm")?;
         if sizes != self.sizes || self.spare.iter().any(|&chunk| self.is_written(chunk)) {
-            self.sizes = sizes;
             let maps = fs::read_to_string("/proc/self/maps")?;
             maps.lines().filter_map(arena).for_each(|it| self.fill(it));
+            self.sizes = sizes;
         }
+        let left = self.small.len().saturating_sub(SPARE_CHUNKS);
+        self.small
+            .drain(left..)
+            .flat_map(huge_pages)
+            .for_each(collapse);
         Ok(())
     }
 
@@ -69,7 +113,9 @@ impl Ahead {
             } else {
                 continue;
             }
-            if !was_spare {
+            if is_used && self.sizes.is_empty() {
+                self.small.push(chunk);
+            } else if !was_spare {
                 huge_pages(chunk).for_each(fault_in);
             }
         }
@@ -109,6 +155,13 @@ fn resident_pages(chunk: usize) -> usize {
 fn fault_in(page: usize) {
     // SAFETY: it changes no byte of any mapping.
     unsafe { libc::madvise(page as _, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+}
+
+/// Gathers small pages into a huge one. A kernel that cannot does so by itself, much later.
+fn collapse(page: usize) {
+    fault_in(page);
+    // SAFETY: it changes no byte of any mapping.
+    unsafe { libc::madvise(page as _, HUGE_PAGE_BYTES, COLLAPSE) };
 }
 
 #[cfg(test)]

@@ -117,6 +117,10 @@ pub(crate) const WAITING_CALL_BYTES: usize = 256;
 
 /// However large a world is, it is saved once its log has grown by this much.
 pub(crate) const MAX_SNAPSHOT_LOG_BYTES: u64 = 256 << 20;
+/// A log is held in memory, so a small world is saved at one part in this many of `Tuning::snapshot_log_bytes`...
+pub(crate) const SMALL_LOG_DIVISOR: u64 = 32;
+/// ...once this many of `Tuning::snapshot_replay` have passed since it was last saved.
+pub(crate) const SMALL_LOG_REPLAYS: u32 = 2;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);
@@ -158,7 +162,12 @@ pub(crate) const HOPELESS_LOADS: u32 = 3;
 /// So is one that has fallen behind and skipped to a snapshot so many times, without ever serving.
 pub(crate) const HOPELESS_SKIPS: u32 = 3;
 /// Over about how many rounds a world's work is averaged.
-pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
+pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 120;
+/// A copy is heavy if it has this many bytes of rows...
+pub(crate) const HEAVY_BYTES: u64 = 512 << 20;
+/// ...or has worked at this rate in one of its last so many rounds.
+pub(crate) const HEAVY_WORK_US_PER_S: u64 = 100_000;
+pub(crate) const HEAVY_ROUNDS: u32 = 60;
 
 /// The longest pause between two steps of a snapshot or an audit.
 pub(crate) const MAX_REST: Duration = Duration::from_secs(2);

@@ -76,10 +76,12 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
+    let metrics = gauges.actors.clone();
     tokio.spawn(async move {
         loop {
             tokio::time::sleep(limits::INTERRUPT_TICK).await;
             runtime.tick();
+            reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
         }
     });
     tokio.block_on(async {

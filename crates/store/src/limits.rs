@@ -38,4 +38,4 @@ pub(crate) const WARM_LEVELS: usize = 2;
 /// The most that is fetched of one place: a whole leaf of a usual index.
 pub(crate) const MAX_STOP_BYTES: usize = 2047;
 /// A list of changes keeps the room for this many. Otherwise each world would keep what its largest import took.
-pub const KEPT_CHANGES: usize = 1 << 15;
+pub const KEPT_CHANGES: usize = 1 << 11;

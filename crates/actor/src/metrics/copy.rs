@@ -66,12 +66,17 @@ const DISCARDED_TIMERS: Family = Family(
     "reprise_world_failed_timers_discarded_total",
     "Failed timers that the world has had no room to keep.",
 );
+const MEMORY: Family = Family(
+    "reprise_world_memory_bytes",
+    "The memory that this copy takes, by its `purpose`.",
+);
 
 /// Each part has its own lock, so that no actor ever waits for another.
 #[derive(Default)]
 pub struct CopyMeter {
     status: Mutex<Option<Status>>,
     headway: Mutex<Headway>,
+    memory: Mutex<MemoryUse>,
     work: Mutex<Work>,
     busy_us: Count,
     /// How many are kept, and how many have been discarded.
@@ -90,7 +95,25 @@ pub struct Headway {
     pub is_disputed: bool,
 }
 
+/// The bytes of memory that a copy takes.
+#[derive(Clone, Copy, Default)]
+pub struct MemoryUse {
+    /// Its rows and indexes, with an upgrade's second copy of them.
+    pub rows: u64,
+    /// Its keyed receipts.
+    pub receipts: u64,
+    /// The entries since its last snapshot.
+    pub log: u64,
+    /// An estimate of what any copy takes, such as its instance of the module and its buffers.
+    pub fixed: u64,
+}
+
 impl CopyMeter {
+    /// Notes the memory that the copy takes.
+    pub fn on_memory(&self, memory: MemoryUse) {
+        *lock(&self.memory) = memory;
+    }
+
     /// Notes the copy's standing.
     pub fn on_status(&self, status: &Status) {
         *lock(&self.status) = Some(status.clone());
@@ -176,6 +199,16 @@ impl CopyMeter {
         page.add(LAG, labels, lag.as_secs_f64());
         page.add(AGREED, labels, headway.agreed.unwrap_or_default());
         page.add_flag(DISPUTED, labels, headway.is_disputed);
+
+        let memory = *lock(&self.memory);
+        for (purpose, bytes) in [
+            ("rows", memory.rows),
+            ("receipts", memory.receipts),
+            ("log", memory.log),
+            ("fixed", memory.fixed),
+        ] {
+            page.add(MEMORY, &[labels[0], ("purpose", purpose)], bytes);
+        }
 
         let (failed, discarded) = *lock(&self.failed_timers);
         page.add(FAILED_TIMERS, labels, failed);

@@ -13,7 +13,7 @@ use reprise_directory as directory;
 use reprise_metrics::{Count, Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
-pub use self::copy::{CopyMeter, Headway};
+pub use self::copy::{CopyMeter, Headway, MemoryUse};
 use crate::{Config, DirectorySnapshot, unknown_world};
 use reprise_auth::{Bearer, Need};
 
@@ -30,11 +30,24 @@ const CLOCK_LEAP: Family = Family(
     "How far this node's clock has leapt ahead without the worlds' time following it.",
 );
 
+const HEAVY: Family = Family(
+    "reprise_heavy_copies",
+    "Copies so large or busy that the node uses huge pages, and keeps the memory that it frees.",
+);
+const HISTORY: Family = Family(
+    "reprise_history_memory_bytes",
+    "The memory of all copies' recent changes, from which clients resume their views.",
+);
+
 /// The figures of one node's actors.
 #[derive(Default)]
 pub struct Metrics {
     /// The leap of the calendar that the replicator is withholding.
     pub calendar_withheld_s: Count,
+    /// How many copies are so large or busy that the allocator should spend memory on speed.
+    pub heavy_copies: Count,
+    /// What the worlds' recent changes take.
+    pub history_bytes: Count,
     /// A meter lasts as long as its copy does.
     copies: Mutex<BTreeMap<WorldId, Weak<CopyMeter>>>,
     directory: Mutex<Option<DirectorySnapshot>>,
@@ -115,6 +128,8 @@ impl Metrics {
 
     /// Adds the figures of every copy, and the name of every world.
     pub fn write(&self, page: &mut Page, now: Moment) {
+        page.add(HEAVY, &[], self.heavy_copies.get());
+        page.add(HISTORY, &[], self.history_bytes.get());
         page.add(CLOCK_LEAP, &[], self.calendar_withheld_s.get());
         if let Some(directory) = self.directory() {
             for world in directory::worlds(directory.tables()) {

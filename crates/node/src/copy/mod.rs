@@ -237,6 +237,8 @@ impl WorldCopy {
             archiver: &self.archiver,
         };
         self.service.review(parts, &mut self.reads, context);
+        let memory = self.memory_use();
+        self.service.meter(context).on_memory(memory);
         (self.spread).review(self.service.is_serving(), &self.delivery, context);
     }
 

@@ -2,6 +2,7 @@
 //! it is fit to take on.
 
 use reprise_actor::DirectorySnapshot;
+use reprise_actor::metrics::MemoryUse;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_types::membership::{Configuration, Growth, VoterId};
 use reprise_types::{LogIndex, Moment, NodeId, Position};
@@ -9,7 +10,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position};
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
-use crate::limits::HOPELESS_SKIPS;
+use crate::limits::{COPY_BYTES, HEAVY_BYTES, HOPELESS_SKIPS};
 use crate::peers::Peers;
 use crate::peers::reports::Stall;
 use crate::state::Rebuild;
@@ -65,6 +66,20 @@ impl WorldCopy {
         let reserve =
             progress.partial_index_reserve.unwrap_or(0) + progress.draft_partial_index_reserve;
         progress.bytes + progress.draft_bytes + reserve
+    }
+
+    pub(crate) fn memory_use(&self) -> MemoryUse {
+        MemoryUse {
+            rows: self.used_bytes(),
+            receipts: self.receipt_bytes(),
+            log: self.group.log().bytes(),
+            fixed: if self.is_held() { COPY_BYTES } else { 0 },
+        }
+    }
+
+    /// Whether it is so large or busy that its node should spend memory on speed.
+    pub(crate) fn is_heavy(&self) -> bool {
+        self.used_bytes() >= HEAVY_BYTES || self.scale.is_busy()
     }
 
     pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {

@@ -154,7 +154,7 @@ impl Service {
         self.announce(status, context);
     }
 
-    fn meter(&mut self, context: &Context<'_>) -> &CopyMeter {
+    pub(super) fn meter(&mut self, context: &Context<'_>) -> &CopyMeter {
         (self.meter).get_or_insert_with(|| context.host.process.metrics.meter(context.world))
     }
 

@@ -1,7 +1,7 @@
 //! Taking snapshots: when, how fast, and reading each back before it counts.
 
 use rand::Rng;
-use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
+use reprise_actor::{Effort, Pending, Progress, Report, ToExecutor, Tuning};
 use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{
     self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
@@ -14,7 +14,7 @@ use super::shards::Shards;
 use super::snapshot_store::SnapshotStore;
 use crate::commit::delivery::Delivery;
 use crate::host::context::Context;
-use crate::limits::MAX_SNAPSHOT_LOG_BYTES;
+use crate::limits::{MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS};
 
 #[derive(Default)]
 pub(super) struct Saver {
@@ -23,6 +23,8 @@ pub(super) struct Saver {
     previous: Option<Snapshot>,
     /// What the executor had done when the last one was begun.
     saved: Option<Effort>,
+    /// From when a log that is long only beside its small world is reason enough for another.
+    small_log_at: Option<Moment>,
     /// Someone needs one from this entry or later.
     wanted: Option<LogIndex>,
     /// The same, for someone who cannot wait for a majority.
@@ -247,12 +249,15 @@ impl Saver {
             .previous
             .as_ref()
             .is_none_or(|it| it.label().index < progress.index);
-        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, context));
+        let is_owed = is_new
+            && (is_wanted
+                || self.is_due(progress.effort, context)
+                || self.outweighs_rows(progress, context));
         // One that is not proven never will be, so another must follow it.
         if !is_owed && snapshot_store.unproven().is_none() {
             return Step::Idle;
         }
-        self.saved = Some(progress.effort);
+        (self.saved, self.small_log_at) = (Some(progress.effort), None);
         let (frozen, promise) = Pending::new(context.world);
         self.is_confirmed = self.can_await_majority(snapshot_store, delivery);
         let proof = match self.is_confirmed {
@@ -279,6 +284,16 @@ impl Saver {
         (effort.replay_us - saved.replay_us) * 3 >= replay_us * thirds
             || (effort.log_bytes - saved.log_bytes) * 3
                 >= self.log_bytes_between(&config.tuning) * thirds
+    }
+
+    /// Whether the log takes much memory beside the rows. The wait keeps a small, busy world from saving all the time.
+    fn outweighs_rows(&mut self, progress: &Progress, context: &mut Context<'_>) -> bool {
+        let wait = context.tuning().snapshot_replay * SMALL_LOG_REPLAYS;
+        let from = *(self.small_log_at)
+            .get_or_insert_with(|| context.now() + context.jitter(wait.max(MAX_RETRY_WAIT)));
+        let least = context.tuning().snapshot_log_bytes / SMALL_LOG_DIVISOR;
+        let grown = progress.effort.log_bytes - self.saved.unwrap_or_default().log_bytes;
+        grown >= least.max(progress.bytes / 4) && context.has_come(from)
     }
 
     fn write(&self, (label, frozen): (Label, Frozen), context: &mut Context<'_>) -> Step {

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment};
 
+use crate::copy::WorldCopy;
 use crate::host::Fullness;
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
+    FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
     MEMORY_PER_WAITING_IMPORT_BYTE,
 };
 use crate::peers::reports::Memory;
@@ -17,8 +18,11 @@ use crate::replicator::Replicator;
 impl Replicator {
     /// What its copies take beside their rows. For small worlds that is most of what they take.
     fn overhead_bytes(&self) -> u64 {
-        let copies = self.copies.values().filter(|it| it.is_held()).count() as u64;
-        copies * COPY_BYTES + self.host.process.changes.bytes()
+        let uses = self.copies.values().map(WorldCopy::memory_use);
+        // A log that is longer is about to be trimmed, or is a large world's, which has room set aside for it.
+        let usual_log = self.host.process.config.tuning.snapshot_log_bytes;
+        uses.map(|it| it.fixed + it.log.min(usual_log)).sum::<u64>()
+            + self.host.process.changes.bytes()
     }
 
     /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
@@ -42,6 +46,9 @@ impl Replicator {
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
             let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
             let crowding = crowding(staged.copied(), config.machine.memory_bytes);
+            let heavy = self.copies.values().filter(|copy| copy.is_heavy()).count();
+            self.host.process.metrics.heavy_copies.set(heavy as u64);
+            (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
             self.host.fullness = Fullness {
                 memory: Some(Memory {
