@@ -163,6 +163,8 @@ pub struct Tuning {
     pub drop_absent_after: Option<Duration>,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
+    /// How long a world is left where it is after it was made or moved, unless it needs repair or its node is drained.
+    pub settling_time: Duration,
 }
 
 impl Default for Tuning {
@@ -217,6 +219,7 @@ impl Default for Tuning {
             repair_grace: Duration::from_secs(30),
             drop_absent_after: None,
             moves_per_node: 4,
+            settling_time: Duration::from_secs(120),
         }
     }
 }

@@ -28,6 +28,8 @@ pub(crate) const MOST_STUCK_COPIES: usize = 3;
 pub(crate) const DELETIONS_PER_CALL: usize = 1000;
 /// A node whose worlds would take more of its memory than this is given no more, if another will do.
 pub(crate) const FULL_PERCENT: f64 = 70.0;
+/// No copy is moved for the load's sake from a node that has up to this many times another's.
+pub(crate) const TOLERATED_IMBALANCE: f64 = 1.05;
 /// What a world is expected to weigh when it is created.
 pub(crate) const NEW_WORLD: Weight = Weight {
     bytes: 64 << 20,

@@ -12,7 +12,7 @@ use reprise_types::NodeId;
 use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
 
 use super::{Burden, Duty, NodeRow, Placement, Sighting, WORLDS_MEMORY_PERCENT, Weight, overheads};
-use crate::limits::{FULL_PERCENT, NEW_WORLD, USUAL_PARTNERS};
+use crate::limits::{FULL_PERCENT, NEW_WORLD, TOLERATED_IMBALANCE, USUAL_PARTNERS};
 
 /// Copies, hundredths of the machine's memory, and hundredths of a core. Only the four operations
 /// that IEEE 754 fixes exactly are used on these, so every copy of the directory gets the same.
@@ -149,6 +149,16 @@ impl Placer {
         self.account(placement, Burden::take_on);
     }
 
+    /// Leaves a world out of its nodes' loads. It still takes their memory.
+    pub(super) fn discount(&mut self, placement: &Placement) {
+        self.account(placement, Burden::put_down);
+        for node in &placement.goal {
+            if let Some(site) = self.nodes.get_mut(node) {
+                site.overhead_bytes = site.overhead_bytes.saturating_add(placement.weight.bytes);
+            }
+        }
+    }
+
     fn account(&mut self, placement: &Placement, change: fn(&mut Burden, &Placement)) {
         for node in &placement.goal {
             if let Some(site) = self.nodes.get_mut(node) {
@@ -197,7 +207,10 @@ impl Site {
     /// keeps worlds from going to and fro as their weights waver.
     pub(super) fn gain(&self, to: &Self, weight: Weight) -> i64 {
         let (here, leaving) = (self.load(), self.load_of(1, weight));
-        let (there, arriving) = (to.load(), to.load_of(1, weight));
+        let (there, arriving) = (
+            to.load().map(|it| it * TOLERATED_IMBALANCE),
+            to.load_of(1, weight),
+        );
         let relief = squares(here, leaving, 0.0) - squares(here, leaving, -1.0);
         let cost = squares(there, arriving, 1.0) - squares(there, arriving, 0.0);
         ((relief - cost - squares([0.0; 3], arriving, 1.0)) * 1000.0) as i64

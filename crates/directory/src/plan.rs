@@ -29,6 +29,12 @@ pub struct Survey {
     pub steady: BTreeSet<NodeId>,
     /// The worlds that have a primary which serves, or lacks only a new voter.
     pub worlds: BTreeMap<WorldId, Observed>,
+    /// Those of them that have not served for long. Most young worlds are matches, which will soon be gone.
+    pub young: BTreeSet<WorldId>,
+    /// The worlds that have moved not long ago.
+    pub lately_moved: BTreeSet<WorldId>,
+    /// Whether it is too soon after the last plan for any move but a repair or a drain.
+    pub is_resting: bool,
     /// The copies that make none, or have lately made none.
     pub headway: BTreeMap<(WorldId, NodeId), Headway>,
     /// How many copies a node may be fetching at once.
@@ -60,6 +66,8 @@ pub struct Observed {
 pub struct Plan {
     /// Placements with new goals, the most urgent first.
     pub orders: Vec<Placement>,
+    /// The worlds that have one of those, or have yet to carry out an earlier one.
+    pub moving: Vec<WorldId>,
     /// Worlds whose listed weight is well off.
     pub weights: Vec<(WorldId, Weight)>,
     /// A world, its primary, and the voter that it should hand over to.
@@ -95,11 +103,17 @@ impl Plan {
 
         planner.weigh(&placements);
         let is_waiting = planner.evacuate(&placements);
-        if !is_waiting && survey.absent == survey.lost {
-            planner.balance(&placements);
+        let lasting = planner.set_young_aside(&placements);
+        let may_move = !is_waiting && survey.absent == survey.lost && !survey.is_resting;
+        planner.spread_primaries(&lasting);
+        if may_move {
+            planner.balance(&lasting);
         }
-        planner.spread_primaries(&placements);
-        planner.plan
+
+        let mut plan = planner.plan;
+        let unsettled = placements.iter().filter(|it| !it.is_settled());
+        plan.moving = unsettled.chain(&plan.orders).map(|it| it.world).collect();
+        plan
     }
 
     /// What to ask of the directory.
@@ -228,9 +242,25 @@ impl Planner<'_> {
         best.map(|(_, node)| node)
     }
 
-    /// Makes each move that separates zones or evens the load, the heaviest worlds first.
-    fn balance(&mut self, placements: &[Placement]) {
-        let mut movable: Vec<_> = placements.iter().filter(|it| self.is_at_rest(it)).collect();
+    /// Returns the other worlds. The young are not moved, and nor is any world for their sake: the next ones
+    /// are placed wherever there is most room by then.
+    fn set_young_aside<'a>(&mut self, placements: &'a [Placement]) -> Vec<&'a Placement> {
+        let is_young = |it: &&Placement| {
+            it.world != WorldId::DIRECTORY && self.survey.young.contains(&it.world)
+        };
+        let (young, lasting): (Vec<_>, _) = placements.iter().partition(is_young);
+        young.into_iter().for_each(|it| self.placer.discount(it));
+        lasting
+    }
+
+    /// Makes each move that separates zones or evens the load, the heaviest worlds first. A node takes one such copy at
+    /// a time, so a zone that has returned is refilled slowly.
+    fn balance(&mut self, placements: &[&Placement]) {
+        let may_move = |it: &&Placement| {
+            let is_handed_over = self.plan.hand_overs.iter().any(|other| other.0 == it.world);
+            self.is_at_rest(it) && !is_handed_over && !self.survey.lately_moved.contains(&it.world)
+        };
+        let mut movable: Vec<_> = placements.iter().copied().filter(may_move).collect();
         movable.sort_by_key(|it| Reverse((it.weight.work_us_per_s, it.weight.bytes)));
         for placement in movable {
             let moves = placement.goal.iter().filter_map(|&from| {
@@ -239,7 +269,7 @@ impl Planner<'_> {
             });
             // Making do with the second best, while the best is busy, would only mean moving again.
             if let Some((_, from, to)) = moves.max()
-                && self.has_room(to)
+                && !self.arrivals.contains_key(&to)
             {
                 self.order(placement, Some(from), to);
             }
@@ -271,32 +301,33 @@ impl Planner<'_> {
         placer.nodes.iter().filter_map(judge).max()
     }
 
-    fn spread_primaries(&mut self, placements: &[Placement]) {
-        let games = || {
-            placements
-                .iter()
-                .filter(|it| it.world != WorldId::DIRECTORY)
-        };
-        let mut reigns = BTreeMap::<NodeId, usize>::new();
+    /// Handing over the lead copies nothing, so it comes before any move.
+    fn spread_primaries(&mut self, placements: &[&Placement]) {
+        let games = || (placements.iter()).filter(|it| it.world != WorldId::DIRECTORY);
+        let mut leads = BTreeMap::<NodeId, u64>::new();
         for placement in games() {
-            *(reigns.entry(self.survey.worlds[&placement.world].primary)).or_default() += 1;
+            *(leads.entry(self.survey.worlds[&placement.world].primary)).or_default() +=
+                lead_cost(placement);
         }
-        let mut received = BTreeMap::<NodeId, usize>::new();
+        let mut received = BTreeMap::<NodeId, u64>::new();
 
         for placement in games() {
-            let primary = self.survey.worlds[&placement.world].primary;
+            let (primary, cost) = (
+                self.survey.worlds[&placement.world].primary,
+                lead_cost(placement),
+            );
             let count = |counts: &BTreeMap<_, _>, node| counts.get(&node).copied().unwrap_or(0);
             let heirs = placement.goal.iter().copied().filter(|&node| {
                 self.survey.steady.contains(&node)
                     && !self.must_empty(node)
-                    && count(&received, node) < self.survey.moves_per_node
+                    && count(&received, node) < self.survey.moves_per_node as u64
             });
-            if let Some(heir) = heirs.min_by_key(|&node| count(&reigns, node))
-                && count(&reigns, heir) + 1 < count(&reigns, primary)
+            if let Some(heir) = heirs.min_by_key(|&node| count(&leads, node))
+                && count(&leads, heir) + 2 * cost <= count(&leads, primary)
                 && self.is_at_rest(placement)
             {
-                *reigns.entry(primary).or_default() -= 1;
-                *reigns.entry(heir).or_default() += 1;
+                *leads.entry(primary).or_default() -= cost;
+                *leads.entry(heir).or_default() += cost;
                 *received.entry(heir).or_default() += 1;
                 self.plan.hand_overs.push((placement.world, primary, heir));
             }
@@ -326,6 +357,11 @@ impl Planner<'_> {
         *self.arrivals.entry(to).or_default() += 1;
         self.plan.orders.push(placement);
     }
+}
+
+/// What leading a world is taken to cost. An idle one counts too, since it may come to be played.
+fn lead_cost(placement: &Placement) -> u64 {
+    placement.weight.work_us_per_s + LEAST_NEWS.work_us_per_s
 }
 
 fn without(nodes: &[NodeId], left_out: Option<NodeId>) -> Vec<NodeId> {

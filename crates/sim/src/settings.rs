@@ -115,7 +115,11 @@ impl Settings {
             thought: Duration::from_secs(1),
             weather: Weather::fair(Duration::from_micros(250)),
             segment_bytes: 1 << 16,
-            tuning: Tuning::default(),
+            tuning: Tuning {
+                // A run does not last for minutes.
+                settling_time: Duration::ZERO,
+                ..Tuning::default()
+            },
         }
     }
 
@@ -201,6 +205,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
     if dice.one_in(4) {
         return Tuning {
             repair_grace: Duration::from_secs(3),
+            settling_time: Duration::from_secs(3),
             token_lease: usual.peer_timeout * 2,
             ..usual
         };
@@ -269,6 +274,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
+        settling_time: ping_interval * 10,
         drop_absent_after: usual.drop_absent_after,
     }
 }

@@ -333,6 +333,9 @@ impl Node {
             receipt_lifetime: (self.receipt_lifetime_ms)
                 .map_or(usual.receipt_lifetime, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
+            settling_time: (self.repair_grace_ms).map_or(usual.settling_time, |it| {
+                Duration::from_millis(it).saturating_mul(4)
+            }),
             survey_interval: (self.survey_interval_ms)
                 .map_or(usual.survey_interval, Duration::from_millis),
             moves_per_node: self

@@ -453,3 +453,56 @@ fn a_crammed_node_does_not_put_two_of_a_new_worlds_voters_in_one_zone() {
     let refusal = result(fleet.stage.ask(Action::Invoke(create(2)))).unwrap_err();
     assert!(refusal.message.contains("no memory for another world"));
 }
+
+#[test]
+fn a_new_node_is_given_no_world_that_is_young_or_has_just_moved_and_others_one_at_a_time() {
+    let mut fleet = Fleet::new(3, 3, 40);
+    fleet.add_node(4);
+    let games = || (1..=40).map(WorldId).collect();
+
+    fleet.survey.young = games();
+    assert_eq!(fleet.plan().orders, []);
+
+    (fleet.survey.young, fleet.survey.lately_moved) = (BTreeSet::new(), games());
+    assert_eq!(fleet.plan().orders, []);
+
+    fleet.survey.lately_moved.clear();
+    assert_eq!(fleet.plan().orders.len(), 1);
+    assert_eq!(fleet.plan().orders, []);
+}
+
+#[test]
+fn no_lasting_world_moves_to_make_up_for_matches() {
+    let mut fleet = Fleet::new(6, 3, 120);
+    fleet.settle();
+    fleet.survey.young = (41..=120).map(WorldId).collect();
+    fleet.settle();
+
+    for world in 41..=120 {
+        if fleet.voters(world).contains(&NodeId(1)) {
+            fleet.call(calls::delete_world(WorldId(world), Default::default()));
+        }
+    }
+
+    assert_eq!(fleet.settle().1, 0);
+}
+
+#[test]
+fn the_leads_of_busy_worlds_are_parted_though_each_node_leads_as_many() {
+    let mut fleet = Fleet::new(3, 3, 6);
+    fleet.survey.steady = (1..=3).map(NodeId).collect();
+    for world in 1..=6 {
+        fleet
+            .survey
+            .worlds
+            .get_mut(&WorldId(world))
+            .unwrap()
+            .primary = NodeId(world.div_ceil(2));
+    }
+    (1..=2).for_each(|world| fleet.weigh(world, 0, 300_000));
+
+    assert_eq!(fleet.settle().1, 0);
+
+    let primary = |world| fleet.survey.worlds[&WorldId(world)].primary;
+    assert_ne!(primary(1), primary(2));
+}

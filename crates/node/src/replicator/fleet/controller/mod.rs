@@ -41,6 +41,10 @@ struct ControllerState {
     overheads: BTreeMap<NodeId, u64>,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
+    /// When each world was last seen to be moving, if that was not long ago.
+    moved_at: BTreeMap<WorldId, Moment>,
+    /// When it next considers moves that no failure calls for.
+    balance_at: Moment,
     /// When to compare the nodes with their rows.
     look_at: Moment,
     plan_at: Moment,
@@ -138,7 +142,7 @@ impl Replicator {
         if now >= state.look_at {
             state.look(&mut self.host, now);
         }
-        let plan = state.take_plan();
+        let plan = state.take_plan(now);
         if now >= state.plan_at {
             state.begin_plan(plan.is_some(), &self.host, now, effects);
         }
@@ -222,9 +226,11 @@ impl ControllerState {
     }
 
     /// Until the nodes say otherwise, the plan's hand-overs are taken to have happened.
-    fn take_plan(&mut self) -> Option<Plan> {
+    fn take_plan(&mut self, now: Moment) -> Option<Plan> {
         let plan = self.plan.as_ref()?.take()?;
         self.plan = None;
+        self.moved_at
+            .extend(plan.moving.iter().map(|&world| (world, now)));
         for (world, _, heir) in &plan.hand_overs {
             (self.worlds.entry(*world)).and_modify(|it| it.observed.primary = *heir);
         }
@@ -249,7 +255,17 @@ impl ControllerState {
 
     fn survey(&mut self, host: &Host, now: Moment) -> Survey {
         let tuning = &host.process.config.tuning;
+        self.moved_at
+            .retain(|_, at| now < *at + tuning.settling_time);
+        let young = (self.worlds.iter()).filter(|(_, it)| now < it.since + tuning.settling_time);
+        let is_resting = now < self.balance_at;
+        if !is_resting {
+            self.balance_at = now + tuning.survey_interval;
+        }
         let mut survey = Survey {
+            young: young.map(|(&world, _)| world).collect(),
+            lately_moved: self.moved_at.keys().copied().collect(),
+            is_resting,
             worlds: self
                 .worlds
                 .iter()
