@@ -1,7 +1,8 @@
 //! What the directory says, as of one position. Its executor hands a frozen view of its tables to
 //! the other actors whenever they change, so that no one ever has to ask it anything.
 //!
-//! Each view is audited first. The hash that copies compare follows the writes, so a flipped bit does not
+//! Each view is audited first, or a part of it if the directory is large.
+//! The hash that copies compare follows the writes, so a flipped bit does not
 //! change it, and what a node does because of a directory snapshot is logged and outlives any rebuild of the directory.
 
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ use reprise_types::probe::planted;
 use reprise_types::{Error, ErrorCode, NodeId, Position, WorldId};
 use reprise_world::World;
 
+use crate::limits::DIRECTORY_AUDIT_BYTES;
 use crate::{Config, Member};
 
 /// The worlds, the nodes, and which holds what.
@@ -58,6 +60,28 @@ impl UnauditedDirectory {
     pub fn audit(self) -> Result<DirectorySnapshot, Corruption> {
         let audit = Audit::new(self.0.tables().clone());
         audit.finish().map(|_| self.0)
+    }
+}
+
+/// Audits a bounded number of bytes for each view. That is all of a directory of some hundreds of worlds. In a
+/// larger one it goes on where it left off, so that a change costs the same however many worlds there are.
+#[derive(Default)]
+pub struct DirectoryAuditor {
+    unfinished: Option<Audit>,
+}
+
+impl DirectoryAuditor {
+    /// Fails if what it reads is corrupted.
+    pub fn pass(&mut self, view: UnauditedDirectory) -> Result<DirectorySnapshot, Corruption> {
+        let mut audit = self
+            .unfinished
+            .take()
+            .unwrap_or_else(|| Audit::new(view.0.tables().clone()));
+        self.unfinished = audit
+            .step(DIRECTORY_AUDIT_BYTES)?
+            .is_none()
+            .then_some(audit);
+        Ok(view.0)
     }
 }
 
@@ -122,7 +146,7 @@ impl DirectorySnapshot {
     /// What a world's archive is first known by. Its id would not do: a cluster that is founded again with
     /// the same secrets counts from 1 again.
     pub fn name_and_life(&self, world: WorldId) -> Option<(String, Timeline)> {
-        let row = directory::worlds(&self.tables).find(|row| row.id == world)?;
+        let row = directory::world(&self.tables, world)?;
         Some((row.name, Timeline::first(row.nonce)))
     }
 

@@ -41,7 +41,9 @@ pub use addresses::{Addresses, Reservation};
 pub use calendar::AgreedCalendar;
 pub use config::{Archiving, Config, Member, Tuning};
 pub use crash_record::{CrashRecord, Reach, quarantine_reason, quarantines};
-pub use directory_snapshot::{DirectorySnapshot, UnauditedDirectory, unknown_world};
+pub use directory_snapshot::{
+    DirectoryAuditor, DirectorySnapshot, UnauditedDirectory, unknown_world,
+};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use idempotency_key::{date_of_key, dated_key};

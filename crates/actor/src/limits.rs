@@ -110,3 +110,6 @@ mod tests {
         assert!(pool.taken() <= (512 + 64) << 20);
     }
 }
+
+/// How much of the directory each node audits at each change of it.
+pub(crate) const DIRECTORY_AUDIT_BYTES: usize = 128 << 10;

@@ -8,6 +8,7 @@
 //! directory takes a copy away only after it has heard so.
 
 pub mod calls;
+mod changes;
 mod closed;
 mod deletions;
 mod growth;
@@ -25,6 +26,7 @@ use reprise_types::membership::MAX_SEATS;
 use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::closed::{is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::growth::{grow, hash};

@@ -19,7 +19,11 @@ impl Gateway {
         if !self.routes.may_have_deleted {
             return false;
         }
-        let worlds = self.routes.by_world.keys().copied();
+        let (routes, tables) = (&mut self.routes, self.directory.tables());
+        routes.unswept.retain(|it| {
+            routes.by_world.contains_key(it) && directory::placement(tables, *it).is_none()
+        });
+        let worlds = routes.unswept.iter().copied();
         let is_deleted = |&world: &WorldId| directory::is_deleted(self.directory.tables(), world);
         let deleted = Vec::from_iter(worlds.filter(is_deleted));
         self.routes.may_have_deleted = false;

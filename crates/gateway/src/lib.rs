@@ -53,6 +53,7 @@ use self::planning::Planning;
 use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::unsent::InSockets;
+use self::whereabouts::UnreadyCopies;
 use self::world_route::WorldRoute;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
@@ -84,6 +85,7 @@ pub struct Gateway {
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     client_drain: ClientDrain,
+    unready: UnreadyCopies,
 }
 
 #[derive(Default)]
@@ -91,6 +93,8 @@ struct WorldRoutes {
     by_world: BTreeMap<WorldId, WorldRoute>,
     /// Those that may have proposals.
     visited: Vec<WorldId>,
+    /// Those that the directory does not list, or has changed since they were last swept.
+    unswept: BTreeSet<WorldId>,
     /// Whether any of them may be of a world that has been deleted.
     may_have_deleted: bool,
 }
@@ -204,6 +208,7 @@ impl Gateway {
             in_sockets: InSockets::default(),
             sweep_at: None,
             client_drain: ClientDrain::default(),
+            unready: UnreadyCopies::default(),
         }
     }
 
@@ -350,6 +355,7 @@ impl WorldRoutes {
         }
         self.by_world.entry(world).or_insert_with(|| {
             self.may_have_deleted = true;
+            self.unswept.insert(world);
             WorldRoute::default()
         })
     }

@@ -1,15 +1,24 @@
 //! Telling clients which nodes serve their world, and the directory when this one does.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 use reprise_actor::{DirectorySnapshot, GatewayId};
 use reprise_api::Route;
-use reprise_directory as directory;
+use reprise_directory::{self as directory, ChangeTracker};
 use reprise_types::input::{Action, Input, Keyed};
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, ErrorCode, Identity, WorldId};
 
 use super::Gateway;
+
+/// This node's read copies that the directory does not list as ready.
+#[derive(Default)]
+pub(super) struct UnreadyCopies {
+    worlds: BTreeSet<WorldId>,
+    directory: ChangeTracker,
+}
 
 impl Gateway {
     pub(super) fn on_listed(&mut self, directory: DirectorySnapshot) {
@@ -21,7 +30,13 @@ impl Gateway {
         self.expel_revoked(&old);
         self.expel_from_closed_worlds(&old);
         let process = self.process.clone();
-        for world in self.routes.by_world.keys().copied().collect::<Vec<_>>() {
+        let mut changed = directory::changed_worlds(old.tables(), self.directory.tables());
+        changed.retain(|it| self.routes.by_world.contains_key(it));
+        if directory::have_nodes_changed(old.tables(), self.directory.tables()) {
+            changed.extend(self.routes.by_world.keys());
+        }
+        self.routes.unswept.extend(&changed);
+        for world in changed {
             let urls = self.directory.urls(world, &process.config);
             if !urls.is_empty() && urls != old.urls(world, &process.config) {
                 self.tell_players(world, &ServerMessage::Nodes(urls));
@@ -61,9 +76,12 @@ impl Gateway {
             return false;
         }
         let node = self.process.config.node;
-        let copies = directory::copies_on(self.directory.tables(), node).into_iter();
-        let unready = copies.filter(|copy| copy.is_read_copy && !copy.is_ready);
-        let worlds: Vec<_> = unready.map(|copy| copy.world).collect();
+        let (unready, tables) = (&mut self.unready, self.directory.tables());
+        unready.worlds.extend(unready.directory.advance(tables));
+        unready.worlds.retain(|&it| {
+            directory::copy(tables, it, node).is_some_and(|it| it.is_read_copy && !it.is_ready)
+        });
+        let worlds = unready.worlds.clone();
 
         for &world in &worlds {
             if self.routes.get(world).refusal().is_none() {

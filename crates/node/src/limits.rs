@@ -153,6 +153,8 @@ pub(crate) const NODE_REPORT_LIFE_ROUNDS: u32 = 3;
 pub(crate) const STEADY_ROUNDS: u32 = 10;
 /// How many plans it may draw in one, while the directory keeps changing.
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
+/// It draws those early plans only in a fleet of up to this many worlds, or while copies are moving.
+pub(crate) const PROMPTLY_PLANNED_WORLDS: usize = 1000;
 /// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
 pub(crate) const SHUNNED_GRACES: u32 = 20;
 /// One step of a rebuild is given the time to go through the whole world at this rate.
@@ -182,6 +184,8 @@ pub(crate) const LEAST_TURNS_PER_CALL: usize = 4;
 /// How many shards of an archived snapshot one job loads, before the archive's other work gets a turn.
 pub(crate) const ARCHIVED_SHARDS_PER_JOB: usize = 8;
 
+/// A node with more copies than this measures its memory less often, so that this takes a fixed share of its time.
+pub(crate) const COPIES_MEASURED_PER_RETRY: usize = 256;
 /// What a copy takes, however empty and idle its world.
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.

@@ -146,6 +146,18 @@ impl Tables {
         self.scan(table, IndexId::PRIMARY, &all, Direction::Forward)
     }
 
+    /// The rows of a table that are in only one of two views. It takes time for what the views do not share.
+    pub fn changed_rows<'a>(
+        &'a self,
+        other: &'a Self,
+        table: TableId,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let [ours, theirs] = [self, other].map(|it| &it.tables[usize::from(table.0)].trees[0]);
+        ours.difference(theirs)
+            .into_iter()
+            .map(|it| ours.layout.value(it))
+    }
+
     /// What is left of `range` once a scan has given `row`, which need not be there any more.
     pub fn range_after(
         &self,

@@ -154,6 +154,10 @@ impl CopyMeter {
         lock(&self.traffic).insert(gateway, traffic.clone());
     }
 
+    pub(super) fn votes(&self) -> bool {
+        lock(&self.status).as_ref().is_some_and(|it| it.votes)
+    }
+
     /// Why it is not serving, if it is not.
     pub(super) fn refusal(&self) -> Option<String> {
         match &*lock(&self.status) {

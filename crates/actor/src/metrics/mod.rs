@@ -20,6 +20,9 @@ use reprise_auth::{Bearer, Need};
 /// The name under which the directory is shown. No world can have it.
 const DIRECTORY: &str = "(directory)";
 
+/// With more worlds than this, only the directory's voters list them.
+const WORLDS_LISTED_BY_ALL: usize = 1000;
+
 const LISTED: Family = Family(
     "reprise_world_listed",
     "1 for each world in the directory, wherever its copies are.",
@@ -58,7 +61,7 @@ impl Metrics {
     pub fn meter(&self, world: WorldId) -> Arc<CopyMeter> {
         let mut copies = lock(&self.copies);
         // Even a dead meter's memory is held by its entry, and there may never be a scrape.
-        if !copies.contains_key(&world) {
+        if copies.len().is_power_of_two() && !copies.contains_key(&world) {
             copies.retain(|_, meter| meter.strong_count() > 0);
         }
         let known = copies.entry(world).or_default();
@@ -102,11 +105,12 @@ impl Metrics {
     /// Fails unless every copy that this node should have is serving.
     pub fn check_ready(&self, config: &Config) -> Result<(), Error> {
         let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
-        let worlds = directory::worlds(directory.tables());
-        for world in worlds.filter(|world| directory.is_here(world.id, config)) {
-            let copy = copies.get(&world.id).ok_or_else(starting)?;
+        for directory::CopyRow { world, .. } in
+            directory::copies_on(directory.tables(), config.node)
+        {
+            let copy = copies.get(&world).ok_or_else(starting)?;
             if let Some(reason) = copy.refusal() {
-                let message = format!("world {} is not served here: {reason}", world.id);
+                let message = format!("world {world} is not served here: {reason}");
                 return Err(ErrorCode::Unavailable.because(message));
             }
         }
@@ -131,12 +135,19 @@ impl Metrics {
         page.add(HEAVY, &[], self.heavy_copies.get());
         page.add(HISTORY, &[], self.history_bytes.get());
         page.add(CLOCK_LEAP, &[], self.calendar_withheld_s.get());
-        if let Some(directory) = self.directory() {
+        let copies = self.copies();
+        let is_voter = copies.get(&WorldId::DIRECTORY).is_some_and(|it| it.votes());
+        if let Some(directory) = self.directory()
+            && (is_voter
+                || directory::worlds(directory.tables())
+                    .nth(WORLDS_LISTED_BY_ALL)
+                    .is_none())
+        {
             for world in directory::worlds(directory.tables()) {
                 page.add_flag(LISTED, &[("world", &world.name)], true);
             }
         }
-        for (world, copy) in self.copies() {
+        for (world, copy) in copies {
             if let Some(name) = self.name(world) {
                 copy.write(&name, page, now);
             }

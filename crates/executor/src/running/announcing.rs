@@ -118,14 +118,16 @@ impl Running {
         Ok(())
     }
 
-    fn audit(&self, directory: UnauditedDirectory) -> Result<DirectorySnapshot, Fault> {
-        directory.audit().map_err(|corruption| {
-            reached("node: a listing fails its audit");
-            Fault {
-                reason: format!("the audit found memory corrupted: {corruption}"),
-                ..self.fault(corruption)
-            }
-        })
+    fn audit(&mut self, directory: UnauditedDirectory) -> Result<DirectorySnapshot, Fault> {
+        self.directory_auditor
+            .pass(directory)
+            .map_err(|corruption| {
+                reached("node: a listing fails its audit");
+                Fault {
+                    reason: format!("the audit found memory corrupted: {corruption}"),
+                    ..self.fault(corruption)
+                }
+            })
     }
 
     fn keep_logs(&mut self) {

@@ -14,8 +14,9 @@ use std::sync::Arc;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
-    CatalogVersion, DirectorySnapshot, DisconnectCosts, Divergence, Effect, Effort, Fault,
-    Offenders, Process, Promise, ReadLimiter, Report, State, StateGeneration, Stopwatch, Timings,
+    CatalogVersion, DirectoryAuditor, DirectorySnapshot, DisconnectCosts, Divergence, Effect,
+    Effort, Fault, Offenders, Process, Promise, ReadLimiter, Report, State, StateGeneration,
+    Stopwatch, Timings,
 };
 use reprise_query::Event;
 use reprise_snapshot::Label;
@@ -65,6 +66,7 @@ pub(super) struct Running {
     upgrade: Option<Arc<Standing>>,
     /// What the directory last told the other actors.
     directory: Option<DirectorySnapshot>,
+    directory_auditor: DirectoryAuditor,
     /// What it said when a majority last had its hashes.
     agreed_directory: Option<DirectorySnapshot>,
     logs: VecDeque<LogLine>,
@@ -137,6 +139,7 @@ impl Running {
             },
             upgrade: None,
             directory: None,
+            directory_auditor: DirectoryAuditor::default(),
             agreed_directory: None,
             logs: VecDeque::new(),
             waiting_since: None,

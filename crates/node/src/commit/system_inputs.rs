@@ -24,6 +24,8 @@ pub(crate) struct SystemInputs {
     logged: (Epoch, LogIndex),
     reign_began: Moment,
     rounds: Retry,
+    /// Where the world was when this copy last asked for a round.
+    round_at: Option<Position>,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
@@ -55,7 +57,9 @@ impl SystemInputs {
         let round = self
             .is_round_due(group, progress, context)
             .then_some(Check::Round);
-        let checks = round.into_iter().chain(self.attestation(progress, context));
+        let checks = round
+            .into_iter()
+            .chain(self.attestation(progress, group.commit(), context));
         intake.add(Vec::new(), checks.collect());
 
         if group.is_primary() && !progress.checks.is_disputed {
@@ -97,10 +101,25 @@ impl SystemInputs {
             WorldId::DIRECTORY => least,
             _ => context.tuning().check_interval.max(least),
         };
-        is_wanted && self.rounds.fire(interval, context)
+        // Once the last round is agreed, the next cannot get in its way.
+        let is_settled =
+            progress.checks.agreed.is_some() && progress.checks.agreed >= self.round_at;
+        if context.world == WorldId::DIRECTORY && is_wanted && is_settled {
+            self.rounds.reset();
+        }
+        let is_due = is_wanted && self.rounds.fire(interval, context);
+        if is_due {
+            self.round_at = Some(progress.position);
+        }
+        is_due
     }
 
-    fn attestation(&mut self, progress: &Progress, context: &mut Context<'_>) -> Option<Check> {
+    fn attestation(
+        &mut self,
+        progress: &Progress,
+        commit: LogIndex,
+        context: &mut Context<'_>,
+    ) -> Option<Check> {
         // Every node replays the directory, and its log must not grow with each of them.
         let is_heard = context.world != WorldId::DIRECTORY || context.votes();
         let owed = progress.checks.owed.as_ref().filter(|_| is_heard)?;
@@ -111,7 +130,8 @@ impl SystemInputs {
         } else {
             context.tuning().input_retry
         };
-        if !context.has_come(self.attested.1 + wait) {
+        let is_awaited = is_new && context.world == WorldId::DIRECTORY && progress.index >= commit;
+        if !is_awaited && !context.has_come(self.attested.1 + wait) {
             return None;
         }
         self.attested = (owed.round, context.now());

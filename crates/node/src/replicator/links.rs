@@ -38,10 +38,7 @@ impl Replicator {
         let mut wanted: BTreeSet<_> = config.fellow_founders().collect();
         let contacts = config.contacts.iter().map(|it| it.id);
         wanted.extend(contacts.filter(|&it| directory::node(directory.tables(), it).is_none()));
-        for (&world, copy) in self.copies.iter().filter(|(_, copy)| copy.is_held()) {
-            wanted.extend(copy.configuration().nodes());
-            wanted.extend(self.host.likely_voters(world));
-        }
+        wanted.extend(self.partners.current(&self.copies, &self.host));
         for world in self.host.deletions.worlds().chain(self.creations.worlds()) {
             wanted.extend(self.host.likely_voters(world));
         }
@@ -159,9 +156,7 @@ impl Replicator {
         }
         match arrival.body.filter(|_| !self.host.has_rival) {
             Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
-            Some(Body::AwaitStart(world)) if self.has_started(world) => {
-                self.host.peers.send(from, Body::Started(world), effects);
-            }
+            Some(Body::AwaitStart(world)) => self.on_start_awaited(world, from, now, effects),
             Some(Body::Started(world)) => self.on_started(world, effects),
             Some(Body::NodeReport(node_report)) => {
                 self.controller
@@ -174,7 +169,7 @@ impl Replicator {
             Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
                 self.tell_addresses(from, effects)
             }
-            Some(Body::Ping(_) | Body::AwaitStart(_) | Body::Part(_)) | None => {}
+            Some(Body::Ping(_) | Body::Part(_)) | None => {}
         }
     }
 

@@ -39,6 +39,7 @@ use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
 use crate::replicator::fleet::controller::FleetController;
 use crate::replicator::fleet::founding::Bootstrap;
+use crate::replicator::fleet::partners::Partners;
 use crate::replicator::fleet::placement::Placement;
 use crate::replicator::fleet::starting::Creations;
 use crate::replicator::links::Calls;
@@ -49,12 +50,13 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     founding: Bootstrap,
-    copies: BTreeMap<WorldId, WorldCopy>,
+    copies: BTreeMap<WorldId, Box<WorldCopy>>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
     deleted: Deleted,
     placement: Placement,
+    partners: Partners,
     creations: Creations,
     controller: FleetController,
     /// What the shell was last told to dial.
@@ -206,6 +208,7 @@ impl Replicator {
         );
         Self {
             placement: Placement::default(),
+            partners: Partners::default(),
             creations: Creations::default(),
             controller: FleetController::default(),
             dialled: Vec::new(),
@@ -365,8 +368,12 @@ impl Replicator {
             clocks: now,
             alarm: None,
         };
-        self.copies
-            .insert(world, WorldCopy::new(log, lifecycle, &mut context));
+        self.copies.insert(
+            world,
+            Box::new(WorldCopy::new(log, lifecycle, &mut context)),
+        );
+        self.placement.untold.insert(world);
+        self.partners.on_changed(world);
         self.woken.insert(world);
         self.host.are_links_stale = true;
     }

@@ -52,6 +52,7 @@ impl Replicator {
         if awaits_flush {
             self.writing.insert(world);
         }
+        self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
     }
 
@@ -73,7 +74,10 @@ impl Replicator {
             alarm: None,
         };
         let result = act(copy, &mut context);
-        self.host.are_links_stale |= (copy.is_held(), copy.configuration().at) != before;
+        if (copy.is_held(), copy.configuration().at) != before {
+            self.host.are_links_stale = true;
+            self.partners.on_changed(world);
+        }
         Some(result)
     }
 }

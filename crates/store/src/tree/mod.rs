@@ -8,6 +8,7 @@ mod branch;
 mod build;
 mod comparison;
 mod cursor;
+mod difference;
 mod hints;
 mod layout;
 mod leaf;

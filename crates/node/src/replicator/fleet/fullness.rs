@@ -6,11 +6,10 @@ use std::collections::BTreeMap;
 use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment};
 
-use crate::copy::WorldCopy;
 use crate::host::Fullness;
 use crate::limits::{
-    FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
-    MEMORY_PER_WAITING_IMPORT_BYTE,
+    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
+    MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE,
 };
 use crate::peers::reports::Memory;
 use crate::replicator::Replicator;
@@ -18,7 +17,7 @@ use crate::replicator::Replicator;
 impl Replicator {
     /// What its copies take beside their rows. For small worlds that is most of what they take.
     fn overhead_bytes(&self) -> u64 {
-        let uses = self.copies.values().map(WorldCopy::memory_use);
+        let uses = self.copies.values().map(|it| it.memory_use());
         // A log that is longer is about to be trimmed, or is a large world's, which has room set aside for it.
         let usual_log = self.host.process.config.tuning.snapshot_log_bytes;
         uses.map(|it| it.fixed + it.log.min(usual_log)).sum::<u64>()
@@ -28,10 +27,14 @@ impl Replicator {
     /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
         let tables = self.host.directory.tables();
-        let rows = self.copies.iter().map(|(&world, copy)| {
-            let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-            directory::unweighed_bytes(copy.used_bytes(), listed)
-        });
+        let rows = self
+            .copies
+            .iter()
+            .filter(|it| it.1.used_bytes() > 0)
+            .map(|(&world, copy)| {
+                let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
+                directory::unweighed_bytes(copy.used_bytes(), listed)
+            });
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
 
@@ -55,7 +58,9 @@ impl Replicator {
                     free_bytes,
                     spare_bytes,
                 }),
-                measure_at: now + config.tuning.peer_retry,
+                measure_at: now
+                    + config.tuning.peer_retry
+                        * (1 + self.copies.len() / COPIES_MEASURED_PER_RETRY) as u32,
             };
         }
     }

@@ -7,6 +7,7 @@ pub(crate) mod ending;
 pub(crate) mod founding;
 pub(crate) mod fullness;
 pub(crate) mod losses;
+pub(crate) mod partners;
 pub(crate) mod placement;
 pub(crate) mod rivals;
 pub(crate) mod starting;

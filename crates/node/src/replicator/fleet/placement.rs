@@ -4,9 +4,11 @@
 //! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
 //! have confirmed could come from corrupted memory, and found a world with voters of its own.
 
+use std::collections::BTreeSet;
+
 use rand::seq::IteratorRandom;
 use reprise_actor::{DirectorySnapshot, Effect, Now, Pending, Report};
-use reprise_directory as directory;
+use reprise_directory::{self as directory, ChangeTracker};
 use reprise_snapshot as snapshot;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position, WorldId};
@@ -25,6 +27,10 @@ pub(crate) struct Placement {
     is_fresh: bool,
     /// When to ask for another primary of the directory, if there is still none within reach.
     nominate_at: Option<Moment>,
+    /// What the copies have been told.
+    told: ChangeTracker,
+    /// The copies that are new, or of whose worlds the directory said nothing. They are told whether or not it has changed.
+    pub(crate) untold: BTreeSet<WorldId>,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
@@ -40,11 +46,12 @@ impl Replicator {
         if directory.revision() > self.host.directory.revision() {
             self.wake_all();
         }
-        if self.host.directory.update(directory).is_some() {
+        if let Some(old) = self.host.directory.update(directory) {
             self.host.are_links_stale = true;
             self.controller.on_listed(now.steady, &self.host);
             if self.placement.fresh_from.is_some() {
-                self.add_copies(now, effects);
+                let changed = directory::changed_worlds(old.tables(), self.host.directory.tables());
+                self.add_copies(&changed, now, effects);
             }
         }
     }
@@ -69,17 +76,31 @@ impl Replicator {
         let is_fresh = self.placement.fresh_from.is_some_and(|from| from <= stamp)
             || planted("trust-old-listing");
 
-        if std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh || news.is_some() {
+        let is_all_news = std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh;
+        if is_all_news {
+            let listed =
+                directory::copies_on(self.host.directory.tables(), self.host.process.config.node);
+            self.placement.told = ChangeTracker::default();
+            self.placement
+                .untold
+                .extend(listed.iter().map(|it| &it.world).chain(self.copies.keys()));
+        }
+        if is_all_news || news.is_some() {
             news.into_iter()
                 .for_each(|news| self.host.agreed_directory = news);
             // A node that restarts while the directory is down must get back all that it has acted on.
             self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
+            let mut changed = self
+                .placement
+                .told
+                .advance(self.host.agreed_directory.tables());
+            changed.append(&mut self.placement.untold);
             if is_fresh {
-                self.add_copies(now, effects);
+                self.add_copies(&changed, now, effects);
             }
-            self.tell_copies();
+            self.tell_copies(&changed);
             if is_fresh {
-                self.check_rows(now, effects);
+                self.check_rows(&changed, now, effects);
                 self.forget_deleted();
             }
         }
@@ -115,13 +136,13 @@ impl Replicator {
     }
 
     /// They stay vacant until they are told that they are wanted.
-    fn add_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let (host, node) = (&self.host, self.host.process.config.node);
-        let listed = [&host.directory, &host.agreed_directory]
-            .map(|it| directory::copies_on(it.tables(), node));
-        for copy in listed.into_iter().flatten() {
-            if !self.copies.contains_key(&copy.world) {
-                self.add_vacant_copy(copy.world, now, effects);
+    fn add_copies(&mut self, worlds: &BTreeSet<WorldId>, now: Now, effects: &mut Vec<Effect>) {
+        for &world in worlds {
+            let is_here = |it: &DirectorySnapshot| it.is_here(world, &self.host.process.config);
+            if !self.copies.contains_key(&world)
+                && (is_here(&self.host.directory) || is_here(&self.host.agreed_directory))
+            {
+                self.add_vacant_copy(world, now, effects);
             }
         }
     }
@@ -184,6 +205,7 @@ impl Replicator {
         let copy = self.copies.remove(&world).expect("it has just had a turn");
         self.dropped.insert(world, copy.empty_log(0));
         self.forget_deleted();
+        self.partners.on_changed(world);
         self.woken.remove(&world);
         self.writing.remove(&world);
         self.alarms.set(world, None);
@@ -197,10 +219,17 @@ impl Replicator {
         self.copies.contains_key(&world) || self.dropped.contains_key(&world)
     }
 
-    fn tell_copies(&mut self) {
+    fn tell_copies(&mut self, worlds: &BTreeSet<WorldId>) {
         let (directory, config) = (&self.host.agreed_directory, &self.host.process.config);
-        for (&world, copy) in &mut self.copies {
+        self.placement.untold.clear();
+        for &world in worlds {
+            let Some(copy) = self.copies.get_mut(&world) else {
+                continue;
+            };
             let placement = directory::placement(directory.tables(), world);
+            self.placement
+                .untold
+                .extend(placement.is_none().then_some(world));
             // No one missing row is taken to mean that a copy must go.
             let is_wanted = match &placement {
                 _ if !self.placement.is_fresh => None,
@@ -223,11 +252,12 @@ impl Replicator {
         }
     }
 
-    fn check_rows(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    fn check_rows(&mut self, worlds: &BTreeSet<WorldId>, now: Now, effects: &mut Vec<Effect>) {
         let tables = self.host.agreed_directory.tables();
         let nonce = |world| directory::world(tables, world).map(|row| row.nonce);
-        let doubtful = (self.copies.range(WorldId(1)..)).filter(|&(&id, it)| !it.is_of(nonce(id)));
-        for world in Vec::from_iter(doubtful.map(|(&world, _)| world)) {
+        let is_doubtful =
+            |id: &WorldId| self.copies.get(id).is_some_and(|it| !it.is_of(nonce(*id)));
+        for world in Vec::from_iter(worlds.range(WorldId(1)..).copied().filter(is_doubtful)) {
             self.with_copy(world, now, effects, WorldCopy::check_row);
         }
     }
@@ -270,7 +300,7 @@ impl Replicator {
         let mut worlds = self.copies.range(WorldId(1)..).map(|(_, copy)| copy);
         if !placement.has_retired
             && placement.leftovers.is_none()
-            && worlds.all(WorldCopy::is_vacant)
+            && worlds.all(|it| it.is_vacant())
             && directory::is_retired(host.agreed_directory.tables(), host.process.config.node)
         {
             reached("node: a node has retired");

@@ -6,23 +6,31 @@
 use std::collections::BTreeMap;
 
 use reprise_actor::{Done, Effect, Now, Ticket};
-use reprise_types::{Moment, WorldId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use crate::peers::message::Body;
 use crate::replicator::Replicator;
 
-/// The questions of this node's gateways, and until when each stands unless it is repeated.
+/// Who is waiting for a world to start, and until when each question stands unless it is repeated.
 #[derive(Default)]
-pub(crate) struct Creations(BTreeMap<(WorldId, Ticket), Moment>);
+pub(crate) struct Creations {
+    gateways: BTreeMap<(WorldId, Ticket), Moment>,
+    /// The nodes that have asked this one, itself included.
+    nodes: BTreeMap<(WorldId, NodeId), Moment>,
+}
 
 impl Creations {
     pub(crate) fn worlds(&self) -> impl Iterator<Item = WorldId> {
-        self.0.keys().map(|&(world, _)| world)
+        self.gateways.keys().map(|&(world, _)| world)
     }
 
     /// Returns whether any has lapsed.
     pub(crate) fn prune(&mut self, now: Moment) -> bool {
-        self.0.extract_if(.., |_, until| *until <= now).count() > 0
+        self.nodes.retain(|_, until| now < *until);
+        self.gateways
+            .extract_if(.., |_, until| *until <= now)
+            .count()
+            > 0
     }
 }
 
@@ -35,21 +43,53 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         let until = now.steady + self.host.process.config.tuning.node_lost;
-        self.host.are_links_stale |= self.creations.0.insert((world, ticket), until).is_none();
-        if self.has_started(world) {
-            return self.on_started(world, effects);
-        }
+        self.host.are_links_stale |= self
+            .creations
+            .gateways
+            .insert((world, ticket), until)
+            .is_none();
+        self.on_start_awaited(world, self.host.process.config.node, now, effects);
         for voter in self.host.likely_voters(world) {
             (self.host.peers).send(voter, Body::AwaitStart(world), effects);
         }
     }
 
-    pub(crate) fn has_started(&self, world: WorldId) -> bool {
+    pub(crate) fn on_start_awaited(
+        &mut self,
+        world: WorldId,
+        from: NodeId,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        let until = now.steady + self.host.process.config.tuning.node_lost;
+        self.creations.nodes.insert((world, from), until);
+        self.announce_start(world, effects);
+    }
+
+    /// Answers whoever is waiting, if the world has started by now.
+    pub(crate) fn announce_start(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
+        let askers = (world, NodeId(0))..=(world, NodeId(u64::MAX));
+        if self.creations.nodes.range(askers.clone()).next().is_none() || !self.has_started(world) {
+            return;
+        }
+        for ((_, node), _) in Vec::from_iter(self.creations.nodes.extract_if(askers, |_, _| true)) {
+            match node == self.host.process.config.node {
+                true => self.on_started(world, effects),
+                false => self.host.peers.send(node, Body::Started(world), effects),
+            }
+        }
+    }
+
+    fn has_started(&self, world: WorldId) -> bool {
         (self.copies.get(&world)).is_some_and(|it| it.has_started(&self.host.peers))
     }
 
     pub(crate) fn on_started(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
-        for ((_, ticket), _) in self.creations.0.extract_if(.., |it, _| it.0 == world) {
+        for ((_, ticket), _) in self
+            .creations
+            .gateways
+            .extract_if(.., |it, _| it.0 == world)
+        {
             effects.push(ticket.done(world, Done::Started));
             self.host.are_links_stale = true;
         }

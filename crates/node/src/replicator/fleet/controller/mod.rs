@@ -18,7 +18,9 @@ use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use self::headway::{Laggards, Stalls};
 use crate::host::Host;
-use crate::limits::{NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
+use crate::limits::{
+    NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
+};
 use crate::peers::message::{Body, Message};
 use crate::peers::reports::NodeReport;
 use crate::replicator::Replicator;
@@ -76,7 +78,10 @@ impl FleetController {
     pub(crate) fn on_listed(&mut self, now: Moment, host: &Host) {
         if let Some(state) = &mut self.state {
             let soon = now + host.process.config.tuning.survey_interval / PLANS_PER_ROUND;
-            (state.look_at, state.plan_at) = (now, state.plan_at.min(soon));
+            state.look_at = now;
+            if state.worlds.len() <= PROMPTLY_PLANNED_WORLDS || !state.moved_at.is_empty() {
+                state.plan_at = state.plan_at.min(soon);
+            }
         }
     }
 

@@ -1,0 +1,39 @@
+//! What differs between two views of the directory. A node acts on that alone, so that a change costs the same
+//! however many worlds there are.
+
+use std::collections::BTreeSet;
+
+use reprise_store::Tables;
+use reprise_types::{Data, Reader, WorldId};
+
+use super::schema::{CLOSED_WORLDS, COPIES, DEPARTURES, NODES, PLACEMENTS, WORLDS};
+
+/// The worlds of which the two views say anything different. One that came and went between them is in neither.
+pub fn changed_worlds(old: &Tables, new: &Tables) -> BTreeSet<WorldId> {
+    let tables = [WORLDS, COPIES, PLACEMENTS, DEPARTURES, CLOSED_WORLDS];
+    let rows = tables.into_iter().flat_map(|it| new.changed_rows(old, it));
+    // Each of these tables has the world in its first column.
+    rows.filter_map(|row| WorldId::unpack(&mut Reader::new(row)).ok())
+        .collect()
+}
+
+/// Whether they say anything different of a node.
+pub fn have_nodes_changed(old: &Tables, new: &Tables) -> bool {
+    new.changed_rows(old, NODES).next().is_some()
+}
+
+/// Follows the directory for a part of a node that does not see every view of it.
+#[derive(Default)]
+pub struct ChangeTracker {
+    last: Option<Tables>,
+}
+
+impl ChangeTracker {
+    /// The worlds that have changed since the last call. At first that is all of them.
+    pub fn advance(&mut self, tables: &Tables) -> BTreeSet<WorldId> {
+        match self.last.replace(tables.clone()) {
+            Some(last) => changed_worlds(&last, tables),
+            None => super::placements(tables).map(|it| it.world).collect(),
+        }
+    }
+}
