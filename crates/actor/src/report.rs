@@ -86,6 +86,8 @@ pub enum Report {
     Overloaded { world: WorldId, is_refusing: bool },
     /// The fleet controller wants a world to have these voters.
     Ordered { world: WorldId, voters: Vec<String> },
+    /// A match cannot be filled from its template. It is tried again until it expires.
+    TemplateFailed { world: WorldId, problem: String },
     /// A copy's state, snapshots and log are gone.
     Dropped { world: WorldId },
     /// The cluster has gone on without what a copy held, which is kept in the files whose names begin so.
@@ -189,7 +191,9 @@ impl Report {
             | Self::CorruptInput { .. }
             | Self::TimersDiscarded { .. }
             | Self::FirstDifference { .. } => Severity::Error,
-            Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
+            Self::TemplateFailed { .. } | Self::SnapshotFailed { .. } | Self::SetAside { .. } => {
+                Severity::Warning
+            }
             Self::Throttled { .. }
             | Self::TimerFailed { .. }
             | Self::Overloaded {
@@ -335,6 +339,9 @@ impl fmt::Display for Report {
             },
             Self::Ordered { voters, .. } => {
                 write!(out, "moving to {}", voters.join(", "))
+            }
+            Self::TemplateFailed { problem, .. } => {
+                write!(out, "its template cannot be copied: {problem}")
             }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
             Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use reprise_auth::Need;
-use reprise_directory::{Grant, Newcomer};
+use reprise_directory::{Grant, Newcomer, Template};
 use reprise_types::failed_timers::TimerOrder;
 use reprise_types::input::{Restoration, Staging};
 use reprise_types::membership::EntryId;
@@ -178,6 +178,10 @@ pub enum FleetRequest {
     /// Closes the world to all players but these testers, or with `None` opens it. It answers with the
     /// world's part of `Worlds`.
     SetAccess(Option<Vec<Identity>>),
+    /// Makes the world a template, or with `None` an ordinary world. It answers with the world's part of `Worlds`.
+    SetTemplate(Option<Template>),
+    /// Makes a match from the world, unless it has one with this key. `{"name", "nonce", "urls"}`, once that can be entered.
+    CreateMatch(String),
     /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
     /// forced, that is only tried.
     DeleteWorld {
@@ -247,7 +251,7 @@ impl RequestKind {
             Self::Guest | Self::Health => return None,
             Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,
-            Self::Call { .. } => Need::Act,
+            Self::Call { .. } | Self::Fleet(FleetRequest::CreateMatch(_)) => Need::Act,
             Self::Logs { .. } | Self::FailedTimers { .. } | Self::Fleet(Copies) => Need::Inspect,
             Self::Publish { .. }
             | Self::Restore { .. }

@@ -8,6 +8,7 @@
 use reprise_limits::Principal;
 use reprise_query::Query;
 use reprise_snapshot::{Label, Proof};
+use reprise_types::input::Action;
 use reprise_types::membership::{Configuration, Seats};
 use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_wal::Entry;
@@ -61,6 +62,8 @@ pub enum ToExecutor {
     Freeze(Proof, Promise<(Label, Frozen)>),
     /// Freezes the world for an audit.
     Lend(Promise<Audit>),
+    /// Asks for the actions that make a new world a match of this one, or why there can be none.
+    Template(Promise<Result<Vec<Action>, String>>),
     /// Asks for the position and the hashes.
     Inspect(Ticket),
     /// Asks for the module's recent log lines.

@@ -57,7 +57,9 @@ impl Api<'_> {
             | FleetRequest::CreateWorldFor(_)
             | FleetRequest::CreateClosedWorld { .. }
             | FleetRequest::ForceWorld(_)
+            | FleetRequest::SetTemplate(_)
             | FleetRequest::SetAccess(_) => self.describe_world(&self.listed_world(pending)?),
+            FleetRequest::CreateMatch(key) => return self.await_match(ticket, pending, key),
             FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
             FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
                 self.list_copies(&self.listed_world(pending)?)
@@ -88,9 +90,12 @@ impl Api<'_> {
     }
 
     pub(crate) fn on_started(&mut self, pending: &PendingRequest) {
-        let answer = self
-            .created_world(pending)
-            .map(|row| self.describe_world(&row));
+        let answer = match &pending.kind {
+            RequestKind::Fleet(FleetRequest::CreateMatch(key)) => self.describe_match(pending, key),
+            _ => self
+                .created_world(pending)
+                .map(|row| self.describe_world(&row)),
+        };
         self.respond(pending.requester, answer);
     }
 
@@ -192,6 +197,8 @@ impl Api<'_> {
                 self.check_worlds_can_close()?;
                 directory::set_access(world, testers.clone())
             }
+            FleetRequest::SetTemplate(terms) => self.template_change(pending, terms.clone())?,
+            FleetRequest::CreateMatch(key) => return self.match_creation(pending, key, nonce),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
         }))
@@ -227,7 +234,7 @@ impl Api<'_> {
         row.map(|it| it.id).ok_or_else(unknown)
     }
 
-    fn placement(&self, world: WorldId) -> Placement {
+    pub(crate) fn placement(&self, world: WorldId) -> Placement {
         directory::placement(self.directory.tables(), world).unwrap_or_default()
     }
 
@@ -285,7 +292,7 @@ impl Api<'_> {
             "bytes": placement.weight.bytes,
             "work_us_per_s": placement.weight.work_us_per_s,
         });
-        self.with_access(row.id, description)
+        self.with_match_terms(row.id, self.with_access(row.id, description))
     }
 
     fn list_copies(&self, row: &WorldRow) -> Json {

@@ -18,6 +18,7 @@ mod inquiry;
 mod limits;
 mod load;
 mod losses;
+mod matches;
 mod naming;
 mod pool;
 mod publish;

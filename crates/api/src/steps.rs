@@ -15,7 +15,7 @@ use reprise_query::{Catalog, Query};
 use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Features, Trigger, Type, WorldId};
+use reprise_types::{Error, ErrorCode, Features, Identity, Trigger, Type, WorldId};
 use serde_json::json;
 
 use crate::{Api, describe};
@@ -321,7 +321,14 @@ impl Api<'_> {
             }
             None => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
         };
-        let (origin, caller) = (self.process.origin(ticket), pending.caller);
+        let caller = match pending.kind {
+            // Only administrators may call the directory. Its rule is told who has asked, and checks that itself.
+            RequestKind::Fleet(FleetRequest::CreateMatch(_)) if !pending.caller.is_owner() => {
+                Identity::OWNER
+            }
+            _ => pending.caller,
+        };
+        let origin = self.process.origin(ticket);
         let keyed = Box::new(Keyed {
             origin,
             caller,

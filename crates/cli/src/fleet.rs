@@ -151,6 +151,10 @@ pub(crate) enum Worlds {
         #[command(flatten)]
         testers: Testers,
     },
+    /// Let matches be made from a world, and say by whom. The terms replace any that it had
+    Template(crate::matches::Template),
+    /// Make a world with a template's module and rows, unless it exists, and show its name
+    Match(crate::matches::Match),
     /// Destroy a world, on every node
     Delete {
         #[command(flatten)]
@@ -184,6 +188,8 @@ impl Worlds {
             Self::Close { named, testers } => {
                 (testers.access()).run(&Target::named(named.name, named.cluster), output)
             }
+            Self::Template(it) => it.run(output),
+            Self::Match(it) => it.run(output),
             Self::Delete { named, yes, force } => {
                 let Named { name, cluster } = named;
                 let world = Target::named(name.clone(), cluster).listed()?;

@@ -10,6 +10,7 @@ mod cluster;
 mod completions;
 mod fleet;
 mod generate;
+mod matches;
 mod node;
 mod output;
 mod past;

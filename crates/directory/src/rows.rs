@@ -154,6 +154,32 @@ records! {
         testers: Vec<Identity>,
     }
 
+    /// A world that matches may be made from.
+    Template {
+        /// Which world.
+        world: WorldId,
+        /// How many matches it may have at once.
+        max_matches: u32,
+        /// How many of them one player may have made. With 0, only administrators make any.
+        per_player: u32,
+        /// Whether a guest counts as a player. Anyone can be as many guests as they like.
+        admits_guests: bool,
+        /// How long a match may be empty before it is deleted. With 0 it never is.
+        expire_after_s: u32,
+    }
+
+    /// A world that was made from a template.
+    Match {
+        /// Which world.
+        world: WorldId,
+        /// Whose module and rows it begins with.
+        template: WorldId,
+        /// Who first asked for it.
+        creator: Identity,
+        /// As the template had it then.
+        expire_after_s: u32,
+    }
+
     /// What the fleet controller sees of a node.
     Sighting {
         /// Whether it is within reach and can write, or was a moment ago, and can run the directory's revision.

@@ -11,8 +11,9 @@ use reprise_types::{
 };
 
 use super::{
-    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, Newcomer, NodeLife, NodeRow,
-    Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Weight, WorldRow,
+    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, Match, Newcomer, NodeLife,
+    NodeRow, Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Template, Weight,
+    WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -29,6 +30,10 @@ pub(super) const RETIREES: TableId = TableId(10);
 pub(super) const DELETION_RUNS: TableId = TableId(11);
 pub(super) const OVERHEADS: TableId = TableId(12);
 pub(super) const CLOSED_WORLDS: TableId = TableId(13);
+pub(super) const TEMPLATES: TableId = TableId(14);
+pub(super) const MATCHES: TableId = TableId(15);
+/// Of matches.
+pub(super) const BY_TEMPLATE: IndexId = IndexId(1);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -64,10 +69,12 @@ pub(super) enum Rule {
     ForceWorld,
     CreateClosedWorld,
     SetAccess,
+    SetTemplate,
+    CreateMatch,
 }
 
 impl Rule {
-    const ALL: [Self; 27] = [
+    const ALL: [Self; 29] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -95,6 +102,8 @@ impl Rule {
         Self::ForceWorld,
         Self::CreateClosedWorld,
         Self::SetAccess,
+        Self::SetTemplate,
+        Self::CreateMatch,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -113,7 +122,9 @@ impl Rule {
         use Rule::{CreateClosedWorld, CreateWorld, CreateWorldFor, ForceWorld};
 
         match self {
-            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld => Type::U64,
+            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld | Self::CreateMatch => {
+                Type::U64
+            }
             _ => Type::UNIT,
         }
     }
@@ -174,6 +185,15 @@ impl Rule {
                 let testers = field::<Option<Vec<Identity>>>("testers");
                 ("set_access", vec![world, testers])
             }
+            Self::SetTemplate => (
+                "set_template",
+                vec![world, field::<Option<Template>>("terms")],
+            ),
+            Self::CreateMatch => {
+                let (key, creator) = (field::<String>("key"), field::<Identity>("creator"));
+                let (nonce, lost) = (field::<u64>("nonce"), field::<Vec<u64>>("lost_disks"));
+                ("create_match", vec![world, key, creator, nonce, lost])
+            }
             Self::DeleteUnmovedWorld => {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
@@ -212,6 +232,11 @@ pub fn schema() -> Arc<Schema> {
                 table::<DeletionRun>("deletion_run", vec![unique("last", &[0])]),
                 table::<Overhead>("overhead", vec![unique("node", &[0])]),
                 table::<ClosedWorld>("closed_world", vec![unique("world", &[0])]),
+                table::<Template>("template", vec![unique("world", &[0])]),
+                table::<Match>(
+                    "match",
+                    vec![unique("world", &[0]), unique("template", &[1, 2, 0])],
+                ),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

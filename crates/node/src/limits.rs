@@ -210,3 +210,6 @@ pub(crate) const SPARE_BYTES_PER_LENT_BYTE: u64 = 4;
 pub(crate) const LEAST_LOAN_BYTES: u64 = 1 << 20;
 /// A world whose receipts weigh less than this is far from filling even the least room.
 pub(crate) const LEAST_BORROWING_BYTES: u64 = 16 << 20;
+
+/// The matches that one copy of a template may be getting its rows ready for. Any more ask again.
+pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;

@@ -141,6 +141,8 @@ features! {
     drain_keeps_all_seats: 5,
     /// A world may be closed to players.
     closed_worlds: 6,
+    /// A world may be a template, and matches be made from it.
+    matches: 6,
 
     // World time and the state audit.
 

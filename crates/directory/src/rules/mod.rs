@@ -11,7 +11,7 @@ use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revi
 
 use super::placer::Placer;
 use super::schema::Rule;
-use super::{closed, deletions, newest_world, overheads, tokens, unpack};
+use super::{closed, deletions, matches, newest_world, overheads, tokens, unpack};
 
 pub(super) struct Refusal(pub(super) String);
 
@@ -73,6 +73,8 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
             return Ok(world.to_packed());
         }
         Rule::SetAccess => closed::set(store, unpack(arguments))?,
+        Rule::SetTemplate => matches::set(store, unpack(arguments))?,
+        Rule::CreateMatch => return Ok(matches::create(store, unpack(arguments))?.to_packed()),
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
         Rule::Order => worlds::order(store, unpack(arguments))?,
         Rule::Seat => worlds::seat(store, unpack(arguments))?,
@@ -97,7 +99,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
 /// The name, nonce and creator of a world; the bytes that it is about to be given; and the lost disks.
 type Creation = ((String, u64, Option<u64>), u64, Vec<u64>);
 
-fn create_for(
+pub(super) fn create_for(
     store: &mut Store,
     (world, bytes, lost): Creation,
     is_forced: bool,

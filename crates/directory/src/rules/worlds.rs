@@ -137,6 +137,7 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
     }
     store.insert(DELETIONS, &Deletion { world }.to_packed())?;
     crate::closed::forget(store, world);
+    crate::matches::forget(store, world);
     take(store, world)?;
     for copy in crate::copies_of(store.tables(), world) {
         store.delete(COPIES, &copy_key(world, copy.node));

@@ -26,6 +26,7 @@ impl Running {
                 self.tell_view_actors(effects, || FromExecutor::Audited { world_bytes });
                 Some(self.lend(promise, effects))
             }
+            ToExecutor::Template(promise) => Some(promise.keep(self.template())),
             ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced)),
             ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {

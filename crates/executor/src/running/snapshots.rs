@@ -1,7 +1,9 @@
-//! Answering the replicator's request for a state to write as a snapshot.
+//! Answering the replicator's request for a state to write as a snapshot, or to copy to a match.
 
+use reprise_actor::limits::MAX_TEMPLATE_BYTES;
 use reprise_actor::{Effect, Promise};
 use reprise_snapshot::{Label, Proof};
+use reprise_types::input::Action;
 use reprise_world::Frozen;
 
 use super::Running;
@@ -22,6 +24,27 @@ impl Running {
         self.wanted_snapshot = Some((Candidates::default(), promise));
         self.offer_snapshot(effects);
         None
+    }
+
+    /// A match has its template's quota, if that has one of its own.
+    pub(super) fn template(&self) -> Result<Vec<Action>, String> {
+        let room = self.world.room();
+        if room.used_bytes > MAX_TEMPLATE_BYTES {
+            return Err(format!(
+                "it has over {} MiB of rows and indexes",
+                MAX_TEMPLATE_BYTES >> 20
+            ));
+        }
+        let steps = self
+            .world
+            .template(self.process.config.tuning.message_bytes)
+            .ok_or("it has no module")?;
+        let quota = (room.quota_bytes != self.world.default_quota_bytes())
+            .then_some(Action::SetQuota(room.quota_bytes));
+        Ok(quota
+            .into_iter()
+            .chain(steps.map(Action::Restore))
+            .collect())
     }
 
     pub(super) fn offer_snapshot(&mut self, effects: &mut Vec<Effect>) {

@@ -20,6 +20,11 @@ pub(crate) struct Beginner {
 }
 
 impl Beginner {
+    /// Whether a primary may log other inputs.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
     /// Logs the beginning if that is owed, and says whether other inputs may follow.
     pub(crate) fn advance(
         &mut self,

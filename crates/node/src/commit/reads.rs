@@ -18,6 +18,8 @@ use crate::limits::MAX_WAITING_READS;
 
 enum Reader {
     Gateway(Ticket),
+    /// Another part of the copy, with what it wants of the executor.
+    Part(Box<ToExecutor>),
     /// The copy itself, to learn whether it is current enough to serve.
     Service,
 }
@@ -58,9 +60,17 @@ struct Lap {
 
 impl Reads {
     pub(crate) fn add(&mut self, ticket: Ticket) {
+        self.push(Reader::Gateway(ticket));
+    }
+
+    /// Asks the executor for something once it has every write that has been acknowledged so far.
+    pub(crate) fn add_request(&mut self, request: ToExecutor) {
+        self.push(Reader::Part(Box::new(request)));
+    }
+
+    fn push(&mut self, reader: Reader) {
         if self.waiting.len() + self.granted.len() < MAX_WAITING_READS {
-            self.waiting
-                .push_back((self.round + 1, Reader::Gateway(ticket)));
+            self.waiting.push_back((self.round + 1, reader));
         }
     }
 
@@ -98,9 +108,9 @@ impl Reads {
 
     pub(crate) fn doubt(&mut self) {
         if let CatchUpState::Asking(_) = std::mem::take(&mut self.catch_up) {
-            let is_gateway = |reader: &Reader| matches!(reader, Reader::Gateway(_));
-            self.waiting.retain(|(_, reader)| is_gateway(reader));
-            self.granted.retain(|(_, reader)| is_gateway(reader));
+            let is_service = |reader: &Reader| matches!(reader, Reader::Service);
+            self.waiting.retain(|(_, reader)| !is_service(reader));
+            self.granted.retain(|(_, reader)| !is_service(reader));
         }
     }
 
@@ -165,6 +175,7 @@ impl Reads {
         while let Some((index, reader)) = self.granted.pop_front_if(|(it, _)| *it <= delivered) {
             match reader {
                 Reader::Gateway(ticket) => context.tell_executor(ToExecutor::Sync(ticket)),
+                Reader::Part(request) => context.tell_executor(*request),
                 Reader::Service => {
                     if let CatchUpState::Asking(lap) = self.catch_up {
                         self.catch_up = CatchUpState::Running(lap, index);

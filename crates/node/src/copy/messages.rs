@@ -31,6 +31,9 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
+                if !inputs.is_empty() {
+                    self.on_use();
+                }
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -49,6 +52,8 @@ impl WorldCopy {
                 (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::WantTemplate(by) => self.on_template_wanted(from, by, context),
+            Message::Template(steps) => self.matches.on_template(from, steps, context),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
             Message::Slow => self.spread.on_slow_peer(from, context),

@@ -6,6 +6,7 @@ pub(crate) mod ending;
 mod extent;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
+mod matches;
 mod messages;
 pub(crate) mod moves;
 pub(crate) mod removed_copies;
@@ -32,6 +33,7 @@ use crate::commit::scheduling::is_thread_behind;
 use crate::commit::system_inputs::SystemInputs;
 use crate::copy::ending::Finisher;
 use crate::copy::lifecycle::{Lifecycle, Transition};
+use crate::copy::matches::Matches;
 use crate::copy::moves::Moves;
 use crate::copy::removed_copies::RemovedCopies;
 use crate::copy::scale::Scale;
@@ -62,6 +64,7 @@ pub(crate) struct WorldCopy {
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
     moves: Moves,
+    matches: Matches,
     removed_copies: RemovedCopies,
     scale: Scale,
     /// How far it had come at the last report: in its log, and towards a state.
@@ -108,6 +111,7 @@ impl WorldCopy {
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
+            matches: Matches::default(),
             removed_copies: RemovedCopies::default(),
             scale: Scale::default(),
             milestone: Default::default(),
@@ -130,6 +134,9 @@ impl WorldCopy {
     }
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
+        if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
+            self.on_use();
+        }
         match message {
             // A gateway hears of a new copy a moment before it is made.
             ToReplicator::Sync(ticket) => {
@@ -170,6 +177,11 @@ impl WorldCopy {
             | ToReplicator::Init { .. }
             | ToReplicator::Wake => {}
         }
+    }
+
+    /// A client has sent the world something.
+    fn on_use(&mut self) {
+        self.matches.on_use();
     }
 
     /// Our own code panicked over this world's state, so the state is not to be trusted.
@@ -223,6 +235,7 @@ impl WorldCopy {
             self.take_part(context);
         }
         self.review_service(context);
+        self.keep_matches(context);
         self.offer_services(context);
     }
 

@@ -95,14 +95,18 @@ impl WorldCopy {
     }
 
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
-    /// Until then such a founder is the one harm that the world can bear.
+    /// Until then such a founder is the one harm that the world can bear. A match must also have been filled.
     pub(crate) fn has_started(&self, peers: &Peers) -> bool {
         let configuration = self.configuration();
         let is_founding = configuration.at.index == LogIndex(0);
         let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
-        self.group.commit() > LogIndex(0) && !(is_founding && configuration.lives().any(is_stale))
+        let is_unfit_match = self.matches.is_match()
+            && !(self.delivery.progress().is_published && self.is_serving());
+        !is_unfit_match
+            && self.group.commit() > LogIndex(0)
+            && !(is_founding && configuration.lives().any(is_stale))
     }
 
     fn lacks_only_a_voter(&self, peers: &Peers) -> bool {

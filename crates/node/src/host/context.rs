@@ -148,6 +148,17 @@ impl Context<'_> {
             .send(peer, Body::World(self.world, message), self.effects);
     }
 
+    /// Sends to a node's copy of another world. The node may be this one.
+    pub(crate) fn send_to_world(&mut self, node: NodeId, world: WorldId, message: Message) {
+        match node == self.config().node {
+            true => self.host.local_messages.push((world, message)),
+            false => self
+                .host
+                .peers
+                .send(node, Body::World(world, message), self.effects),
+        }
+    }
+
     /// Sends what may be asked for again before it has come.
     pub(crate) fn send_keyed(&mut self, peer: NodeId, key: InFlightKey, message: Message) {
         let (body, now) = (Body::World(self.world, message), self.now());

@@ -25,6 +25,7 @@ use crate::host::deletions::Deletions;
 use crate::host::writes::Writes;
 use crate::peers::Peers;
 use crate::peers::calendar::VettedCalendar;
+use crate::peers::message::Message;
 use crate::peers::reports::Memory;
 
 /// What a node's copies share.
@@ -47,6 +48,8 @@ pub(crate) struct Host {
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
     pub directory_calls: Vec<Input>,
+    /// From one of this node's copies to another, which has it before the next turn.
+    pub local_messages: Vec<(WorldId, Message)>,
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
@@ -108,6 +111,10 @@ impl Host {
     }
 
     pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
+        self.own_action(Action::Invoke(invocation))
+    }
+
+    pub(crate) fn own_action(&mut self, action: Action) -> Input {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
             node: self.process.config.node,
@@ -118,7 +125,7 @@ impl Host {
             origin,
             caller: Identity::OWNER,
             key: self.random.random(),
-            action: Action::Invoke(invocation),
+            action,
         }))
     }
 }

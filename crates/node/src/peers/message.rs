@@ -178,6 +178,10 @@ pub(crate) enum Message {
     Traced(crate::peers::reports::Trace),
     /// An order to end, which holds only for a world that is at this position and runs no reducer.
     EndIfIdle(Position),
+    /// The sender leads this match, which is to be filled from the receiver's world.
+    WantTemplate(WorldId),
+    /// The answer to that, for the match: what to log, or why there is nothing.
+    Template(Result<Vec<reprise_types::input::Action>, String>),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

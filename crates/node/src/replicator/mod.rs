@@ -231,6 +231,7 @@ impl Replicator {
                 declared_lost: Vec::new(),
                 are_links_stale: true,
                 directory_calls: Vec::new(),
+                local_messages: Vec::new(),
                 next_trim_at: now.steady,
                 jobs: BTreeMap::new(),
                 calendar: VettedCalendar::new(now),

@@ -34,6 +34,9 @@ impl Replicator {
                     copy.on_local(calls, context)
                 });
             }
+            while let Some((world, message)) = self.host.local_messages.pop() {
+                self.deliver(self.host.process.config.node, world, message, now, effects);
+            }
             let Some(world) = self.woken.pop_first() else {
                 return;
             };

@@ -48,7 +48,18 @@ impl World {
         Some(rows.chain(failed).chain(carried).chain([open]))
     }
 
-    /// The same, but the new world runs no reducer until its next publish.
+    /// The same for only the module and the rows. The new world has none of this one's players or receipts.
+    pub fn template(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
+        let open = Restoration::Open {
+            counters: self.game.counters(),
+            present: Vec::new(),
+            state: self.game.hash(),
+        };
+        let failed = self.game.failed_timer_steps(step_bytes);
+        Some(self.game.filling(step_bytes)?.chain(failed).chain([open]))
+    }
+
+    /// As `restoration`, but the new world runs no reducer until its next publish.
     pub fn paused_restoration(
         &self,
         step_bytes: usize,

@@ -246,6 +246,7 @@ impl Replicator {
                 true => copy.on_deleted(),
                 false => copy.on_listed(placement, is_wanted),
             };
+            copy.on_match_listed(directory::match_of(directory.tables(), world));
             let has_departure = copy.on_departure(directory::departure(directory.tables(), world));
             self.woken
                 .extend((is_news || has_departure || has_new_access).then_some(world));

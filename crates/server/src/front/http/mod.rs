@@ -7,6 +7,7 @@ mod bodies;
 mod console;
 mod export;
 mod failed_timers;
+mod matches;
 mod options;
 mod probes;
 mod restoration;

@@ -159,6 +159,11 @@ async fn of_world(
         ("PUT", []) => creation(http)?,
         ("DELETE", []) => deletion(http)?,
         ("PUT" | "DELETE", ["closed"]) => super::access::request(http).await?,
+        ("PUT", ["template"]) => RequestKind::Fleet(FleetRequest::SetTemplate(Some(
+            super::matches::terms(http)?,
+        ))),
+        ("DELETE", ["template"]) => RequestKind::Fleet(FleetRequest::SetTemplate(None)),
+        ("PUT", &["matches", key]) => RequestKind::Fleet(FleetRequest::CreateMatch(key.to_owned())),
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
         ("DELETE", &["copies", node]) => {

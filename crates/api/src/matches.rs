@@ -1,0 +1,126 @@
+//! Requests about templates and their matches. A request only has a match listed, and waits: the match's own primary
+//! fills it, so a request that is cut short leaves nothing half made.
+
+use reprise_actor::limits::MAX_TEMPLATE_BYTES;
+use reprise_actor::{Ticket, ToReplicator};
+use reprise_directory::{self as directory, Template, WorldRow};
+use reprise_types::input::Invocation;
+use reprise_types::{Error, ErrorCode, Features, WorldId, WorldNonce};
+use serde_json::{Value as Json, json};
+
+use crate::steps::Stepped;
+use crate::{Api, PendingRequest, Step, Wait};
+
+impl Api<'_> {
+    pub(crate) fn template_change(
+        &self,
+        pending: &PendingRequest,
+        terms: Option<Template>,
+    ) -> Result<Invocation, Error> {
+        let (live, needed) = (self.directory.revision(), Features::SINCE.matches);
+        if !Features::at(live).matches {
+            return Err(ErrorCode::Unavailable.because(format!(
+                "there are no templates before revision {needed}, and the cluster is at {live}; it rises once \
+                 every node runs a new enough binary, without --max-revision"
+            )));
+        }
+        let row = self.listed_world(pending)?;
+        if terms.is_some() {
+            self.check_template_size(&row)?;
+        }
+        Ok(directory::set_template(row.id, terms))
+    }
+
+    /// What has the match listed, unless it is already. All of a party ask for the same one.
+    pub(crate) fn match_creation(
+        &self,
+        pending: &PendingRequest,
+        key: &str,
+        nonce: u64,
+    ) -> Result<Option<Invocation>, Error> {
+        let (row, tables) = (self.listed_world(pending)?, self.directory.tables());
+        // A refusal is not logged, so a player cannot fill the directory's log with them.
+        if directory::check_match(tables, row.id, key, pending.caller)?.is_some() {
+            return Ok(None);
+        }
+        self.check_template_size(&row)?;
+        let lost = self.process.lost_disks.all();
+        Ok(Some(directory::create_match(
+            row.id,
+            key,
+            pending.caller,
+            nonce,
+            &lost,
+        )))
+    }
+
+    fn check_template_size(&self, row: &WorldRow) -> Result<(), Error> {
+        match self.placement(row.id).weight.bytes <= MAX_TEMPLATE_BYTES {
+            true => Ok(()),
+            false => Err(ErrorCode::TooLarge.because(format!(
+                "a template's rows and indexes may take {} MiB, and `{}` has more; use `reprise fork`",
+                MAX_TEMPLATE_BYTES >> 20, row.name
+            ))),
+        }
+    }
+
+    pub(crate) fn await_match(
+        &mut self,
+        ticket: Ticket,
+        pending: &PendingRequest,
+        key: &str,
+    ) -> Stepped {
+        let row = self.listed_match(pending, key)?;
+        if self.now.since(pending.began_at) >= self.process.config.tuning.request_timeout {
+            return Err(ErrorCode::Unknown.because(format!(
+                "`{}` is listed, but has yet to be filled from `{}`; ask for it again",
+                row.name, pending.name
+            )));
+        }
+        self.tell_replicator(row.id, ToReplicator::AwaitStart(ticket));
+        Ok(Step::Wait(Wait::Start(row.id)))
+    }
+
+    pub(crate) fn describe_match(
+        &self,
+        pending: &PendingRequest,
+        key: &str,
+    ) -> Result<Json, Error> {
+        let row = self.listed_match(pending, key)?;
+        let urls = self.directory.urls(row.id, &self.process.config);
+        Ok(json!({"name": row.name, "nonce": WorldNonce(row.nonce).to_string(), "urls": urls}))
+    }
+
+    fn listed_match(&self, pending: &PendingRequest, key: &str) -> Result<WorldRow, Error> {
+        let row = directory::find(
+            self.directory.tables(),
+            &directory::match_name(&pending.name, key),
+        );
+        let row =
+            row.filter(|it| !matches!(pending.wait, Wait::Start(awaited) if awaited != it.id));
+        row.ok_or_else(|| {
+            ErrorCode::Unavailable.because("that match has just been deleted; ask for it again")
+        })
+    }
+
+    /// Adds to a world's description its terms if it is a template, and its origin if it is a match.
+    pub(crate) fn with_match_terms(&self, world: WorldId, mut description: Json) -> Json {
+        let tables = self.directory.tables();
+        if let Some(it) = directory::template(tables, world) {
+            description["template"] = json!({
+                "max_matches": it.max_matches,
+                "per_player": it.per_player,
+                "guests": it.admits_guests,
+                "expire_after_s": it.expire_after_s,
+            });
+        }
+        if let Some(it) = directory::match_of(tables, world) {
+            description["match"] = json!({
+                "template": directory::world(tables, it.template).map(|it| it.name),
+                "creator": it.creator.to_string(),
+                "expire_after_s": it.expire_after_s,
+            });
+        }
+        description
+    }
+}

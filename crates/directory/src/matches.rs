@@ -1,0 +1,152 @@
+//! Templates, and the matches that are made from them.
+//!
+//! A match is an ordinary world that begins with another's module and rows, and is deleted once it has been empty for a
+//! while. Only the cluster's owner can make a world a template, and so decides who may make matches, and how many.
+
+use reprise_store::{Direction, KeyRange, Store, Tables};
+use reprise_types::input::Invocation;
+use reprise_types::{Data, DiskId, Error, ErrorCode, Identity, WorldId};
+
+use super::rules::{Refusal, check_name, create_for};
+use super::schema::{BY_TEMPLATE, MATCHES, Rule, TEMPLATES};
+use super::{Match, Template, closed, get, key};
+
+/// The terms on which matches are made from a world, if it is a template.
+pub fn template(tables: &Tables, world: WorldId) -> Option<Template> {
+    get(tables, TEMPLATES, world.0)
+}
+
+/// Where a world came from and when it expires, if it is a match.
+pub fn match_of(tables: &Tables, world: WorldId) -> Option<Match> {
+    get(tables, MATCHES, world.0)
+}
+
+/// The name of the world that is a template's match with this key.
+pub fn match_name(template: &str, key: &str) -> String {
+    format!("{template}--{key}")
+}
+
+/// Makes a world a template on these terms, or with `None` an ordinary world again. Its matches stay as they are.
+pub fn set_template(world: WorldId, terms: Option<Template>) -> Invocation {
+    Rule::SetTemplate.call(&(world, terms))
+}
+
+/// Adds and places a match, unless the template has one with that key. Either way its value is the match's id.
+pub fn create_match(
+    template: WorldId,
+    key: &str,
+    creator: Identity,
+    nonce: u64,
+    lost: &[DiskId],
+) -> Invocation {
+    let lost = Vec::from_iter(lost.iter().map(|disk| disk.0));
+    Rule::CreateMatch.call(&((template, key.to_owned(), creator), nonce, lost))
+}
+
+/// The match that a caller is asking for, if it exists. It fails if it does not, and they may not make it now.
+pub fn check_match(
+    tables: &Tables,
+    source: WorldId,
+    key: &str,
+    creator: Identity,
+) -> Result<Option<WorldId>, Error> {
+    let forbid = |problem| Err(ErrorCode::Forbidden.because(problem));
+    let (Some(row), Some(terms)) = (super::world(tables, source), template(tables, source)) else {
+        return forbid("that world is not a template; see `reprise world template`");
+    };
+    if !creator.is_owner() && terms.per_player == 0 {
+        return forbid(
+            "only administrators may make its matches; see `reprise world template --per-player`",
+        );
+    } else if creator.is_guest() && !terms.admits_guests {
+        return forbid(
+            "guests may not make its matches; sign in, or see `reprise world template --guests`",
+        );
+    }
+
+    let name = match_name(&row.name, key);
+    let checked = check_name("match", key).and_then(|()| check_name("match", &name));
+    checked.map_err(|Refusal(problem)| ErrorCode::Malformed.because(problem))?;
+    let Some(namesake) = super::find(tables, &name) else {
+        return check_room(tables, &terms, creator).map(|()| None);
+    };
+    match match_of(tables, namesake.id).is_some_and(|it| it.template == source) {
+        true => Ok(Some(namesake.id)),
+        false => forbid("another world has the name that this match would; choose another key"),
+    }
+}
+
+pub(super) fn set(
+    store: &mut Store,
+    (world, terms): (WorldId, Option<Template>),
+) -> Result<(), Refusal> {
+    store.delete(TEMPLATES, &key(&world.0));
+    if let Some(terms) = terms {
+        super::world(store.tables(), world)
+            .ok_or_else(|| Refusal("that world has been deleted".into()))?;
+        store.insert(TEMPLATES, &Template { world, ..terms }.to_packed())?;
+    }
+    Ok(())
+}
+
+/// The template, the key and the creator of a match; its nonce; and the lost disks.
+type Creation = ((WorldId, String, Identity), u64, Vec<u64>);
+
+pub(super) fn create(
+    store: &mut Store,
+    ((source, key, creator), nonce, lost): Creation,
+) -> Result<WorldId, Refusal> {
+    let tables = store.tables();
+    if let Some(world) =
+        check_match(tables, source, &key, creator).map_err(|it| Refusal(it.message))?
+    {
+        return Ok(world);
+    }
+    let (row, terms) = super::world(tables, source)
+        .zip(template(tables, source))
+        .expect("it was just checked");
+    let name = match_name(&row.name, &key);
+    let testers = closed::testers(tables, source);
+    let world = create_for(store, ((name, nonce, None), 0, lost), false)?;
+    closed::set(store, (world, testers))?;
+    let row = Match {
+        world,
+        template: source,
+        creator,
+        expire_after_s: terms.expire_after_s,
+    };
+    store.insert(MATCHES, &row.to_packed())?;
+    Ok(world)
+}
+
+fn check_room(tables: &Tables, terms: &Template, creator: Identity) -> Result<(), Error> {
+    let count = |prefix: &[u8]| {
+        tables
+            .scan(
+                MATCHES,
+                BY_TEMPLATE,
+                &KeyRange::prefix(prefix),
+                Direction::Forward,
+            )
+            .count()
+    };
+    let (all, own) = (
+        key(&terms.world.0),
+        [key(&terms.world.0), key(&creator)].concat(),
+    );
+    let (whose, limit) = if count(&all) >= terms.max_matches as usize {
+        ("this template's", terms.max_matches)
+    } else if !creator.is_owner() && count(&own) >= terms.per_player as usize {
+        ("a player's", terms.per_player)
+    } else {
+        return Ok(());
+    };
+    Err(ErrorCode::Throttled.because(format!(
+        "{whose} limit on matches is {limit}; try again when one has expired"
+    )))
+}
+
+pub(super) fn forget(store: &mut Store, world: WorldId) {
+    store.delete(TEMPLATES, &key(&world.0));
+    store.delete(MATCHES, &key(&world.0));
+}

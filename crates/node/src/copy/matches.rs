@@ -1,0 +1,210 @@
+//! A copy's part in matches: filling one from its template, lending a template, and ending one that is empty.
+//!
+//! A match's primary asks a voter of the template for the steps of a restore, and logs them. Any primary that finds
+//! its match without a module starts again, which is safe: the first step forgets an earlier attempt, and a world
+//! that has opened refuses every step.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use reprise_actor::{Pending, Report, ToExecutor};
+use reprise_directory::Match;
+use reprise_types::input::{Action, Input};
+use reprise_types::probe::reached;
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId};
+
+use super::WorldCopy;
+use crate::commit::intake::stamp;
+use crate::host::context::Context;
+use crate::limits::MAX_TEMPLATE_LOANS;
+use crate::peers::message::Message;
+
+type Steps = Result<Vec<Action>, String>;
+
+#[derive(Default)]
+pub(super) struct Matches {
+    /// What the directory says, if this world is a match.
+    row: Option<Match>,
+    /// The epoch in which this copy last led it, and how far it has come with filling it.
+    filling: (Epoch, Filling),
+    /// How often it has asked for the template. Each time it asks another voter.
+    attempts: u32,
+    /// Since when no client has been connected or sent anything, as far as this primary knows.
+    empty_since: Option<Moment>,
+    /// The matches that are waiting for this world's rows, each with its primary and when that gives up.
+    loans: BTreeMap<WorldId, (NodeId, Moment, Pending<Steps>)>,
+}
+
+#[derive(Default)]
+enum Filling {
+    #[default]
+    NotBegun,
+    /// It waits for this node until then.
+    Asked(NodeId, Moment),
+    Logging(VecDeque<Input>),
+    /// The last step is in this entry.
+    Logged(LogIndex),
+}
+
+impl Matches {
+    /// A client has sent the world something.
+    pub(super) fn on_use(&mut self) {
+        self.empty_since = None;
+    }
+
+    pub(super) fn is_match(&self) -> bool {
+        self.row.is_some()
+    }
+
+    pub(super) fn on_template(&mut self, from: NodeId, steps: Steps, context: &mut Context<'_>) {
+        match (&self.filling.1, steps) {
+            (&Filling::Asked(lender, _), Ok(steps)) if lender == from => {
+                let inputs = steps.into_iter().map(|it| context.host.own_action(it));
+                self.filling.1 = Filling::Logging(inputs.collect());
+            }
+            (&Filling::Asked(lender, _), Err(problem)) if lender == from => {
+                report(problem, context)
+            }
+            _ => {}
+        }
+    }
+
+    fn ask(&mut self, template: WorldId, context: &mut Context<'_>) {
+        let own = context.config().node;
+        let mut voters = context.host.likely_voters(template);
+        voters.retain(|&it| context.host.peers.is_up(it));
+        let first = voters
+            .iter()
+            .position(|&it| it == own)
+            .unwrap_or(context.world.0 as usize);
+        let place = (first + self.attempts as usize).checked_rem(voters.len());
+        let lender = place.map(|it| voters[it]);
+
+        // The wait grows, so that a slow link is given the time that a large template takes.
+        self.attempts = self.attempts.saturating_add(1);
+        let until = context.wake_after(context.tuning().input_retry * 2 * self.attempts.min(60));
+        self.filling.1 = Filling::Asked(lender.unwrap_or(own), until);
+        if let Some(lender) = lender {
+            context.send_to_world(lender, template, Message::WantTemplate(context.world));
+        }
+    }
+}
+
+impl WorldCopy {
+    pub(crate) fn on_match_listed(&mut self, row: Option<Match>) {
+        self.matches.row = row;
+    }
+
+    pub(super) fn on_template_wanted(&mut self, from: NodeId, by: WorldId, context: &Context<'_>) {
+        if self.matches.loans.len() < MAX_TEMPLATE_LOANS {
+            let (steps, promise) = Pending::new(context.world);
+            let until = context.now() + context.tuning().request_timeout;
+            self.matches.loans.insert(by, (from, until, steps));
+            self.reads.add_request(ToExecutor::Template(promise));
+        }
+    }
+
+    pub(super) fn keep_matches(&mut self, context: &mut Context<'_>) {
+        self.matches
+            .loans
+            .retain(|&world, (node, until, steps)| match steps.take() {
+                Some(steps) => {
+                    context.send_to_world(*node, world, Message::Template(steps));
+                    false
+                }
+                None => !context.has_come(*until),
+            });
+
+        let Some(Match {
+            template,
+            expire_after_s,
+            ..
+        }) = self.matches.row
+        else {
+            return;
+        };
+        if !self.group.is_primary()
+            || self.fence.has_ended()
+            || self.matches.filling.0 != self.group.epoch()
+        {
+            self.matches.filling = (self.group.epoch(), Filling::NotBegun);
+            self.matches.empty_since = None;
+        }
+        if self.group.is_primary() && self.is_serving() {
+            if !self.delivery.progress().is_published && self.beginner.has_begun() {
+                self.fill(template, context);
+            }
+            self.expire(Duration::from_secs(expire_after_s.into()), context);
+        } else {
+            self.matches.empty_since = None;
+        }
+    }
+
+    fn fill(&mut self, template: WorldId, context: &mut Context<'_>) {
+        match &mut self.matches.filling.1 {
+            Filling::Asked(_, until) if !context.has_come(*until) => {}
+            Filling::NotBegun | Filling::Asked(..) => self.matches.ask(template, context),
+            Filling::Logging(steps) => {
+                while let Some(step) = steps.front()
+                    && self
+                        .group
+                        .propose(stamp(vec![step.clone()], Vec::new(), context))
+                {
+                    steps.pop_front();
+                    context.again();
+                }
+                if steps.is_empty() {
+                    reached("node: a match is filled from its template");
+                    self.matches.filling.1 = Filling::Logged(self.group.last_index());
+                }
+            }
+            Filling::Logged(last) if self.delivery.progress().index < *last => {}
+            Filling::Logged(_) => {
+                report(
+                    "this world has refused its rows, as when they are over its quota".to_owned(),
+                    context,
+                );
+                let until = context.wake_after(context.tuning().request_timeout);
+                self.matches.filling.1 = Filling::Asked(context.config().node, until);
+            }
+        }
+    }
+
+    /// The time counts only while this copy leads and serves, so an outage costs no match its players.
+    fn expire(&mut self, after: Duration, context: &mut Context<'_>) {
+        let progress = self.delivery.progress();
+        let has_just_opened = progress.is_published
+            && !matches!(
+                std::mem::take(&mut self.matches.filling.1),
+                Filling::NotBegun
+            );
+        if after.is_zero() || has_just_opened || !progress.processes.is_empty() {
+            self.matches.empty_since = None;
+        }
+        if after.is_zero() || !progress.processes.is_empty() {
+            return;
+        }
+        // One that cannot be filled goes too, once no request can still be waiting for it.
+        let grace = context.tuning().request_timeout * u32::from(!progress.is_published);
+        let since = *self.matches.empty_since.get_or_insert(context.now());
+        if context.has_come(since + after + grace)
+            && !self.has_work_pending()
+            && !self.finisher.is_asked()
+        {
+            reached("node: an empty match expires");
+            self.finisher
+                .on_asked(context.config().node, true, &mut self.group, context);
+            context.again();
+        }
+    }
+
+    /// Whether the world has begun something that it must finish before it sleeps or expires.
+    pub(super) fn has_work_pending(&self) -> bool {
+        self.delivery.progress().upgrade.is_some()
+    }
+}
+
+fn report(problem: String, context: &mut Context<'_>) {
+    let world = context.world;
+    context.report(Report::TemplateFailed { world, problem });
+}
