@@ -165,6 +165,8 @@ pub struct Tuning {
     pub moves_per_node: usize,
     /// How long a world is left where it is after it was made or moved, unless it needs repair or its node is drained.
     pub settling_time: Duration,
+    /// How long a world is idle before its rows leave memory, if they ever do.
+    pub sleep_after: Option<Duration>,
 }
 
 impl Default for Tuning {
@@ -219,6 +221,7 @@ impl Default for Tuning {
             repair_grace: Duration::from_secs(30),
             drop_absent_after: None,
             moves_per_node: 4,
+            sleep_after: Some(Duration::from_secs(300)),
             settling_time: Duration::from_secs(120),
         }
     }

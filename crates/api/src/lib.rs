@@ -439,6 +439,18 @@ impl Api<'_> {
         }
     }
 
+    /// The world's copy has fallen asleep. A read that crossed that news is asked again, which wakes it.
+    pub fn repeat_reads(&mut self, world: WorldId) {
+        let is_read = |_: &_, it: &mut PendingRequest| {
+            it.world == Some(world) && matches!(it.wait, Wait::Result)
+        };
+        for (_, pending) in Vec::from_iter(self.requests.pending.extract_if(.., is_read)) {
+            // The first attempt may yet be answered.
+            let ticket = self.host.issue_ticket();
+            self.proceed(ticket, pending);
+        }
+    }
+
     /// The directory snapshot has gone back, so none of them may take it for current.
     pub fn unsync_requests(&mut self) {
         for pending in self.requests.pending.values_mut() {

@@ -148,9 +148,11 @@ impl Api<'_> {
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
         let is_serving = status.is_some_and(|status| status.refusal.is_none());
+        let is_asleep = status.is_some_and(|status| status.is_asleep);
         let is_synced = pending.synced == Some(world) && is_running;
 
         let step = match &pending.kind {
+            _ if is_asleep && is_serving && !is_synced => Ok(self.sync(world, ticket)),
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
             RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
                 Some(world),

@@ -268,6 +268,8 @@ impl Gateway {
                 self.with_api(|api| api.abandon_reads(world, refusal));
             }
             self.with_api(|api| api.turn_requests_away(world));
+        } else if !status.has_state {
+            self.with_api(|api| api.repeat_reads(world));
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);

@@ -213,3 +213,12 @@ pub(crate) const LEAST_BORROWING_BYTES: u64 = 16 << 20;
 
 /// The matches that one copy of a template may be getting its rows ready for. Any more ask again.
 pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;
+
+/// What a copy takes while it is asleep.
+pub(crate) const SLEEPING_COPY_BYTES: u64 = 48 << 10;
+/// A copy wakes after about this long even so, to check its archive and drop what that need no longer keep.
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
+/// A node wakes one copy in each such time after a restart, or when the cluster's revision rises.
+pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
+/// A waking copy is expected to load its rows at least this fast.
+pub(crate) const WAKING_BYTES_PER_S: u64 = 256 << 20;

@@ -177,7 +177,7 @@ impl Simulation {
     }
 
     fn has_caught_up(&self, node: NodeId, world: WorldId, finish: Position) -> bool {
-        let reached = self.copy(node, world).map(|copy| copy.position());
+        let reached = self.position_at(node, world);
         reached >= Some(finish) && self.checker.ledger.has_caught_up(node, world)
     }
 

@@ -275,6 +275,9 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
         settling_time: ping_interval * 10,
+        // So short that copies sleep between two actions.
+        sleep_after: Some(ping_interval * (message_bytes % 4) as u32 / 2)
+            .filter(|it| !it.is_zero()),
         drop_absent_after: usual.drop_absent_after,
     }
 }

@@ -17,6 +17,10 @@ const REVISION: Family = Family(
     "The rules that this copy runs under.",
 );
 const SERVING: Family = Family("reprise_world_serving", "Whether this copy takes clients.");
+const ASLEEP: Family = Family(
+    "reprise_world_asleep",
+    "1 for a copy whose rows are only on disk. It has few other figures.",
+);
 const VOTES: Family = Family("reprise_world_votes", "Whether this copy is a voter.");
 const OUT_OF_ROOM: Family = Family(
     "reprise_world_out_of_room",
@@ -171,6 +175,11 @@ impl CopyMeter {
             return;
         };
         let labels = &[("world", world)];
+        page.add_flag(SERVING, labels, status.refusal.is_none());
+        page.add_flag(VOTES, labels, status.votes);
+        if status.is_asleep && status.refusal.is_none() {
+            return page.add_flag(ASLEEP, labels, true);
+        }
         for role in [
             Role::Primary,
             Role::Replica,
@@ -187,8 +196,6 @@ impl CopyMeter {
         if let Some(revision) = status.revision {
             page.add(REVISION, labels, revision);
         }
-        page.add_flag(SERVING, labels, status.refusal.is_none());
-        page.add_flag(VOTES, labels, status.votes);
         page.add_flag(OUT_OF_ROOM, labels, status.is_out_of_room);
         if let Some(archive) = &status.archive {
             page.add(ARCHIVED, labels, archive.position.unwrap_or_default());

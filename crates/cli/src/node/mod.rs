@@ -107,6 +107,10 @@ struct Node {
     /// node the same [default: 30000]
     #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
     repair_grace_ms: Option<u64>,
+    /// How long a world may have no player, call or timer before its rows leave memory. With 0 they never do
+    /// [default: 300000]
+    #[arg(long, value_name = "MS", env = "REPRISE_SLEEP_AFTER_MS")]
+    sleep_after_ms: Option<u32>,
     /// How often this node reports on its worlds, and plans moves if it is the fleet controller. Give every
     /// node the same [default: 1000]
     #[arg(long, value_name = "MS", env = "REPRISE_SURVEY_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(10..))]
@@ -335,6 +339,9 @@ impl Node {
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
             settling_time: (self.repair_grace_ms).map_or(usual.settling_time, |it| {
                 Duration::from_millis(it).saturating_mul(4)
+            }),
+            sleep_after: (self.sleep_after_ms).map_or(usual.sleep_after, |it| {
+                (it > 0).then(|| Duration::from_millis(it.into()))
             }),
             survey_interval: (self.survey_interval_ms)
                 .map_or(usual.survey_interval, Duration::from_millis),

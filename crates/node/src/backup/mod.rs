@@ -234,6 +234,20 @@ impl Archiver {
         Some((archive, self.known_of(archive.life())))
     }
 
+    /// Whether the archive has all that this copy could give it. A primary also names its snapshot.
+    pub(crate) fn is_at_rest(&self, snapshot: Option<&Snapshot>) -> bool {
+        !self.is_on_duty
+            || self.alarm.reason.is_none()
+                && self.log.is_checked()
+                && self.log.restorable() >= self.log.owed()
+                && self.snapshots.is_done_with(snapshot)
+    }
+
+    /// Whether the archive has yet to hear that the world has been closed or opened.
+    pub(crate) fn has_new_access(&self) -> bool {
+        self.is_on_duty && !self.marker.has_recorded(self.is_closed)
+    }
+
     pub(crate) fn is_on_duty(&self) -> bool {
         self.is_on_duty
     }

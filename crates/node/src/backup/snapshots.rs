@@ -30,6 +30,11 @@ impl SnapshotSender {
         self.task.problem.as_deref()
     }
 
+    /// Whether no upload is under way, and the archive has taken or declined this snapshot.
+    pub(super) fn is_done_with(&self, snapshot: Option<&Snapshot>) -> bool {
+        self.offered.is_none() && snapshot.is_none_or(|it| it.label().index <= self.done)
+    }
+
     /// The archive lacks something, so it may now need a snapshot that it has had or declined.
     /// Unless that `is_reported`, the next upload must still tell if the earlier ones have gone.
     pub(super) fn offer_again(&mut self, is_reported: bool) {

@@ -68,6 +68,10 @@ impl Reads {
         self.push(Reader::Part(Box::new(request)));
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.granted.is_empty()
+    }
+
     fn push(&mut self, reader: Reader) {
         if self.waiting.len() + self.granted.len() < MAX_WAITING_READS {
             self.waiting.push_back((self.round + 1, reader));

@@ -96,7 +96,7 @@ impl WorldCopy {
             self.apply_lag,
             self.last_primary,
         ) = Default::default();
-        (self.beginner, self.skips) = Default::default();
+        (self.beginner, self.skips, self.sleep) = Default::default();
 
         let mut log = self.empty_log(1);
         // Its epoch is of the other history too, and may be far beyond the world's.

@@ -19,7 +19,7 @@ use crate::host::context::Context;
 impl WorldCopy {
     pub(crate) fn holding(&self, world: WorldId) -> Holding {
         let is_replaying = world == WorldId::DIRECTORY && self.delivery.behind_since().is_some();
-        let condition = if self.state_manager.is_loading() {
+        let condition = if self.state_manager.is_loading() && !self.sleep.is_asleep() {
             Condition::Loading
         } else if self.group.primary().is_some() || self.group.is_forced() {
             Condition::Led

@@ -95,7 +95,13 @@ impl WorldCopy {
         self.matches.row = row;
     }
 
-    pub(super) fn on_template_wanted(&mut self, from: NodeId, by: WorldId, context: &Context<'_>) {
+    pub(super) fn on_template_wanted(
+        &mut self,
+        from: NodeId,
+        by: WorldId,
+        context: &mut Context<'_>,
+    ) {
+        self.on_use(context);
         if self.matches.loans.len() < MAX_TEMPLATE_LOANS {
             let (steps, promise) = Pending::new(context.world);
             let until = context.now() + context.tuning().request_timeout;
@@ -130,8 +136,11 @@ impl WorldCopy {
             self.matches.filling = (self.group.epoch(), Filling::NotBegun);
             self.matches.empty_since = None;
         }
-        if self.group.is_primary() && self.is_serving() {
-            if !self.delivery.progress().is_published && self.beginner.has_begun() {
+        if self.group.is_primary() && self.service.takes_clients() {
+            if self.is_serving()
+                && !self.delivery.progress().is_published
+                && self.beginner.has_begun()
+            {
                 self.fill(template, context);
             }
             self.expire(Duration::from_secs(expire_after_s.into()), context);

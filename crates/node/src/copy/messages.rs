@@ -16,6 +16,15 @@ use crate::state::Sources;
 
 impl WorldCopy {
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
+        if matches!(
+            message,
+            Message::End { .. }
+                | Message::EndIfIdle(_)
+                | Message::Abandon { .. }
+                | Message::Snapshot(SnapshotMessage::Want { .. })
+        ) {
+            self.wake(context);
+        }
         match message {
             Message::Abandon { is_order } => self.on_abandon(from, is_order, context),
             Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
@@ -32,7 +41,7 @@ impl WorldCopy {
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 if !inputs.is_empty() {
-                    self.on_use();
+                    self.on_use(context);
                 }
                 self.intake.add(inputs, checks);
             }
@@ -104,7 +113,11 @@ impl WorldCopy {
             return;
         }
         let had_rival = self.group.has_rival();
-        match self.group.on_message(message, context) {
+        let need = self.group.on_message(message, context);
+        if need.is_some() {
+            self.wake(context);
+        }
+        match need {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
                 self.state_manager

@@ -13,6 +13,7 @@ pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
 pub(crate) mod service;
+mod sleep;
 pub(crate) mod spread;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
@@ -38,6 +39,7 @@ use crate::copy::moves::Moves;
 use crate::copy::removed_copies::RemovedCopies;
 use crate::copy::scale::Scale;
 use crate::copy::service::{Parts, Service};
+use crate::copy::sleep::Sleep;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
@@ -59,6 +61,7 @@ pub(crate) struct WorldCopy {
     apply_lag: ApplyLag,
     reads: Reads,
     service: Service,
+    sleep: Sleep,
     spread: Spread,
     /// Whoever last sent it entries. It can lend a snapshot, even while this copy has lost touch.
     last_primary: Option<NodeId>,
@@ -90,7 +93,7 @@ impl WorldCopy {
             let now = context.now();
             context.host.abandonments.finish_at(context.world, now);
         }
-        Self {
+        let mut copy = Self {
             nonce: log.nonce,
             era_begun: 0,
             archiver: Archiver::new(log.archived),
@@ -107,6 +110,7 @@ impl WorldCopy {
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             service: Service::default(),
+            sleep: Sleep::default(),
             spread: Spread::default(),
             last_primary: None,
             lifecycle,
@@ -117,7 +121,9 @@ impl WorldCopy {
             milestone: Default::default(),
             skips: 0,
             is_nominated: false,
-        }
+        };
+        copy.sleep_from_the_start(context);
+        copy
     }
 
     /// Whether the copy has a part in its world.
@@ -135,7 +141,7 @@ impl WorldCopy {
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
         if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
-            self.on_use();
+            self.on_use(context);
         }
         match message {
             // A gateway hears of a new copy a moment before it is made.
@@ -179,11 +185,6 @@ impl WorldCopy {
         }
     }
 
-    /// A client has sent the world something.
-    fn on_use(&mut self) {
-        self.matches.on_use();
-    }
-
     /// Our own code panicked over this world's state, so the state is not to be trusted.
     pub(crate) fn on_panic(
         &mut self,
@@ -191,6 +192,7 @@ impl WorldCopy {
         place: Option<Place>,
         context: &mut Context<'_>,
     ) {
+        self.wake(context);
         start_executor(context);
         let fault = Fault {
             reason: match place {
@@ -215,6 +217,7 @@ impl WorldCopy {
         if self.is_split(context) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {
+                self.wake(context);
                 self.fence.review(&self.group);
                 self.keep_state(context);
             }
@@ -231,10 +234,18 @@ impl WorldCopy {
             Some(Transition::Drop) => self.vacate(context),
             None => {}
         }
-        if self.is_held() && !self.has_abandoned() {
+        let has_part = self.is_held() && !self.has_abandoned();
+        if has_part {
+            self.doze(context);
+        }
+        let is_awake = has_part && !self.sleep.is_asleep();
+        if is_awake {
             self.take_part(context);
         }
         self.review_service(context);
+        if is_awake {
+            self.review_sleep(context);
+        }
         self.keep_matches(context);
         self.offer_services(context);
     }
@@ -248,6 +259,7 @@ impl WorldCopy {
             fence: &self.fence,
             lifecycle: &self.lifecycle,
             archiver: &self.archiver,
+            sleep: &self.sleep,
         };
         self.service.review(parts, &mut self.reads, context);
         let memory = self.memory_use();
@@ -269,6 +281,10 @@ impl WorldCopy {
         let dispensable =
             self.state_manager
                 .dispensable(self.group.log(), held_by_all, &self.delivery, context);
+        let dispensable = match self.sleep.is_drowsy() {
+            true => dispensable.max(self.state_manager.dispensable_for_sleep(held_by_all)),
+            false => dispensable,
+        };
         let archived = self.archive(dispensable, context);
         self.trim(archived, context);
         if archived < dispensable && context.host.writes.is_full() {
@@ -411,7 +427,7 @@ impl WorldCopy {
     fn replicate(&mut self, context: &mut Context<'_>) {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = context.host.is_willing_to_lead()
-            && self.delivery.is_running()
+            && (self.delivery.is_running() || self.sleep.is_resting())
             && !self.apply_lag.is_straggling(&self.delivery, context);
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
         let is_deaf = context
@@ -420,6 +436,7 @@ impl WorldCopy {
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         self.begin_era(context);
+        let is_stateless = self.is_stateless();
         let group = &mut self.group;
 
         let is_behind =
@@ -428,7 +445,7 @@ impl WorldCopy {
         (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);
         if self.fence.has_ended() {
             self.intake.clear();
-        } else if self.beginner.advance(group, &self.delivery, context) {
+        } else if !is_stateless && self.beginner.advance(group, &self.delivery, context) {
             (self.system_inputs).propose(group, &self.delivery, &mut self.intake, context);
             if group.primary().is_some()
                 && let Some(doubt) = (self.state_manager.retraction).advance(

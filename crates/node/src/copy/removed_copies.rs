@@ -40,6 +40,10 @@ impl RemovedCopies {
         is_news
     }
 
+    pub(crate) fn has_uncleared(&self) -> bool {
+        self.uncleared.is_some()
+    }
+
     /// Whether this is the primary, and the node may not know that its copy has been removed and vouched
     /// for. One that knows shows nothing more, and may need the log in order to leave.
     pub(crate) fn shuts_out(&mut self, node: NodeId, group: &Group, context: &Context<'_>) -> bool {

@@ -10,7 +10,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position};
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
-use crate::limits::{COPY_BYTES, HEAVY_BYTES, HOPELESS_SKIPS};
+use crate::limits::{COPY_BYTES, HEAVY_BYTES, HOPELESS_SKIPS, SLEEPING_COPY_BYTES};
 use crate::peers::Peers;
 use crate::peers::reports::Stall;
 use crate::state::Rebuild;
@@ -73,7 +73,10 @@ impl WorldCopy {
             rows: self.used_bytes(),
             receipts: self.receipt_bytes(),
             log: self.group.log().bytes(),
-            fixed: if self.is_held() { COPY_BYTES } else { 0 },
+            fixed: match self.sleep.is_asleep() {
+                true => SLEEPING_COPY_BYTES,
+                false => COPY_BYTES * u64::from(self.is_held()),
+            },
         }
     }
 
@@ -123,6 +126,16 @@ impl WorldCopy {
         peers: &Peers,
         now: Moment,
     ) -> Option<Weight> {
+        if self.sleep.is_resting() && self.service.takes_clients() {
+            // It keeps the room that it will need when it wakes.
+            let bytes = Some(self.sleep.bytes())
+                .filter(|&it| it > 0)
+                .unwrap_or_else(listed);
+            return Some(Weight {
+                bytes,
+                work_us_per_s: 0,
+            });
+        }
         if !self.is_serving() && !self.lacks_only_a_voter(peers) {
             self.scale.pause();
             return None;
@@ -147,7 +160,10 @@ impl WorldCopy {
         if self.is_serving() {
             self.skips = 0;
         }
-        if self.is_serving() || self.group.is_primary() || self.lifecycle.explain().is_some() {
+        if self.service.takes_clients()
+            || self.group.is_primary()
+            || self.lifecycle.explain().is_some()
+        {
             return None;
         }
         match (self.primary(), rebuild) {
@@ -173,7 +189,7 @@ impl WorldCopy {
         let Some(primary) = self.primary().filter(|&it| it != node) else {
             return;
         };
-        if !self.is_serving() {
+        if !self.service.takes_clients() {
             if self.lacks_only_a_voter(&context.host.peers) {
                 self.moves.volunteer(primary, false, context);
             }

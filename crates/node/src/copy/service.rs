@@ -15,6 +15,7 @@ use reprise_replication::{Group, Obstacle};
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::lifecycle::Lifecycle;
+use super::sleep::Sleep;
 use crate::backup::Archiver;
 use crate::commit::apply_lag::ApplyLag;
 use crate::commit::delivery::Delivery;
@@ -56,6 +57,7 @@ pub(crate) struct Parts<'a> {
     pub fence: &'a Fence,
     pub lifecycle: &'a Lifecycle,
     pub archiver: &'a Archiver,
+    pub sleep: &'a Sleep,
 }
 
 fn second_history(group: &Group, context: &Context<'_>) -> Option<&'static str> {
@@ -89,6 +91,7 @@ impl Service {
             fence,
             lifecycle,
             archiver,
+            sleep,
         } = parts;
         let stop = poison::stop(state_manager, fence, group, context);
         let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
@@ -104,7 +107,10 @@ impl Service {
             None if group.is_primary() => Role::Primary,
             None => Role::Replica,
         };
-        let trouble = match (stopped, state_manager.explain()) {
+        let trouble = match (
+            stopped,
+            state_manager.explain().filter(|_| !sleep.is_resting()),
+        ) {
             _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
             _ if fence.is_up() => Some(FENCED.to_owned()),
             (Some(reason), _) => {
@@ -123,6 +129,8 @@ impl Service {
         }
 
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
+        let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
+        let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
         let (refusal, notice) = match trouble {
             Some(_) => (trouble, Duration::ZERO),
             None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
@@ -130,7 +138,7 @@ impl Service {
                 unfit("this copy is lagging", Duration::ZERO)
             }
             None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
-            None if reads.is_current(delivery, context) => (None, Duration::ZERO),
+            None if is_current || sleep.is_resting() => (None, Duration::ZERO),
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
@@ -142,6 +150,7 @@ impl Service {
             refusal,
             notice,
             is_cut_off,
+            is_asleep: sleep.is_resting() && !is_current,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
             is_out_of_room: context.is_out_of_room(),
@@ -159,6 +168,11 @@ impl Service {
     }
 
     pub(crate) fn is_serving(&self) -> bool {
+        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none() && !status.is_asleep)
+    }
+
+    /// Whether it serves, or would as soon as a client had woken it.
+    pub(crate) fn takes_clients(&self) -> bool {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 

@@ -51,6 +51,8 @@ pub(crate) struct Host {
     /// From one of this node's copies to another, which has it before the next turn.
     pub local_messages: Vec<(WorldId, Message)>,
     pub next_trim_at: Moment,
+    /// When the next sleeping copy may wake for its upkeep.
+    pub next_wake_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
     pub calendar: VettedCalendar,

@@ -233,6 +233,7 @@ impl Replicator {
                 directory_calls: Vec::new(),
                 local_messages: Vec::new(),
                 next_trim_at: now.steady,
+                next_wake_at: now.steady,
                 jobs: BTreeMap::new(),
                 calendar: VettedCalendar::new(now),
                 world_clocks: BTreeMap::new(),

@@ -30,6 +30,7 @@ mod shards;
 mod snapshot_store;
 mod storing;
 mod transfer;
+mod unloading;
 
 use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Report};

@@ -88,6 +88,11 @@ impl Retraction {
         }
     }
 
+    /// Whether it is known that nothing is owed.
+    pub(super) fn is_settled(&self) -> bool {
+        self.owed_after.is_none() && self.is_noted == Some(false)
+    }
+
     /// The doubt to propose, if one is due. The world must have a primary.
     pub(crate) fn advance(
         &mut self,

@@ -64,6 +64,13 @@ impl Saver {
         self.wanted = Some(self.wanted.map_or(first, |wanted| wanted.min(first)));
     }
 
+    /// The same, unless one is wanted already. Returns whether that is news.
+    pub(super) fn want_now(&mut self, executed: LogIndex) -> bool {
+        let is_news = self.wanted.is_none_or(|it| it > executed);
+        self.want(executed);
+        is_news
+    }
+
     pub(super) fn want_unproven(&mut self, first: LogIndex) {
         self.wanted_unproven = Some(self.wanted_unproven.map_or(first, |it| it.min(first)));
     }

@@ -276,6 +276,21 @@ impl SnapshotStore {
         newest.chain(self.anchor.snapshot())
     }
 
+    /// The anchor, if it has been read back.
+    pub(super) fn sound_anchor(&self) -> Option<&Snapshot> {
+        self.anchor
+            .snapshot()
+            .filter(|_| matches!(self.anchor, Anchor::Sound(_)))
+    }
+
+    /// Whether another snapshot is on its way to being the anchor.
+    pub(super) fn is_changing(&self) -> bool {
+        self.fresh.snapshot().is_some()
+            || self.proven.is_some()
+            || self.expected.is_some()
+            || self.is_being_added_to
+    }
+
     fn is_recording(&self) -> bool {
         matches!(self.proven, Some((_, Recording::Writing(_))))
     }

@@ -158,6 +158,18 @@ impl Simulation {
         process.executor(world)?.world()
     }
 
+    /// How far a node's copy has run, whether it is awake or asleep.
+    pub(crate) fn position_at(
+        &self,
+        node: NodeId,
+        world: WorldId,
+    ) -> Option<reprise_types::Position> {
+        let process = self.machines[node.0 as usize - 1].process.as_ref()?;
+        self.copy(node, world)
+            .map(World::position)
+            .or(process.asleep_at(world))
+    }
+
     /// Has something happen inside a node's present process.
     pub(crate) fn schedule(&mut self, node: NodeId, time: Moment, internal: Internal) {
         let life = self.machine(node).life;

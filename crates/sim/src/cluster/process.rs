@@ -134,6 +134,10 @@ macro_rules! with_seat {
 }
 
 impl Process {
+    pub(crate) fn asleep_at(&self, world: WorldId) -> Option<reprise_types::Position> {
+        self.replicator.actor.asleep_at(world)
+    }
+
     pub(super) fn new(node: Node, log: Log) -> Self {
         Self {
             replicator: Seat::new(node.replicator),

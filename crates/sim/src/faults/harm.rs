@@ -134,7 +134,7 @@ impl Simulation {
             _ if self.has_twin(node) || is_stray && self.is_astray(node, world) => false,
             true if self.has_gap(world) && !ledger.has_ever_held(node, world) => true,
             true if self.is_involved(node, world) => {
-                self.copy(node, world).is_some() && ledger.has_caught_up(node, world)
+                self.position_at(node, world).is_some() && ledger.has_caught_up(node, world)
             }
             true => self.life(node).is_some() && self.leftover(node, world).is_none(),
             false => !ledger.members(world).contains(&node),

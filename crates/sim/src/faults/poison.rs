@@ -134,7 +134,7 @@ impl Simulation {
     /// A copy has had a turn, or begun to serve.
     pub(super) fn watch_showing(&mut self, node: NodeId, world: WorldId) {
         let is_serving = self.machine(node).serving.contains(&world);
-        let reached = self.copy(node, world).map(|copy| copy.position());
+        let reached = self.position_at(node, world);
         let is_shown = |(_, place): &(_, Place)| is_serving && reached >= place.position;
         if let Some((poison, _)) = self.poison_in(world).filter(is_shown) {
             poison.shown_by.insert(node);

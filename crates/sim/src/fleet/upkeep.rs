@@ -78,7 +78,7 @@ impl Simulation {
 
     /// A disk or an executor that has been given no work cannot be known to have failed.
     fn is_disabled(&self, node: NodeId, world: WorldId) -> bool {
-        let position = |it| self.copy(it, world).map(World::position);
+        let position = |it| self.position_at(it, world);
         let is_behind = (self.voters(world).into_iter()).any(|it| position(it) > position(node));
         self.storm
             .disables(node, world, is_behind, self.is_writing(node))

@@ -219,6 +219,11 @@ impl Replicator {
         self.copies.contains_key(&world) || self.dropped.contains_key(&world)
     }
 
+    /// For the simulator: the position at which its copy of a world sleeps, if it does.
+    pub fn asleep_at(&self, world: WorldId) -> Option<Position> {
+        self.copies.get(&world)?.asleep_at()
+    }
+
     fn tell_copies(&mut self, worlds: &BTreeSet<WorldId>) {
         let (directory, config) = (&self.host.agreed_directory, &self.host.process.config);
         self.placement.untold.clear();

@@ -1,0 +1,311 @@
+//! An idle copy lets go of its state, and loads it again when it is needed.
+//!
+//! Each copy decides for itself, and only its state sleeps. It goes on logging, voting and leading, lends its snapshot
+//! and scrubs it. So sleep is no part of the argument for replication's safety, and a sleeping world seats a new life
+//! or elects a primary without loading a row. Waking is the same load that follows a restart.
+//!
+//! A client wakes the copy that it reaches, and the primary if it has an input. Whatever that logs wakes the others.
+
+use std::time::Duration;
+
+use reprise_types::input::{Batch, Check};
+use reprise_types::membership::EntryId;
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, Moment, Position, Revision, Timestamp, WorldId};
+use reprise_wal::Entry;
+
+use super::WorldCopy;
+use crate::copy::moves::lost_partner;
+use crate::host::context::Context;
+use crate::limits::{LONGEST_SLEEP, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
+
+#[derive(Default)]
+pub(crate) struct Sleep {
+    phase: Phase,
+    /// When a client was last here, or the world last moved. It is `None` if neither has happened in this process.
+    used_at: Option<Moment>,
+    /// The world's position when the copy last served.
+    position: Option<Position>,
+    /// The log's last entry at that time, and since when it had been the last.
+    quiet: (LogIndex, Moment),
+    /// The rows that it had when it last fell asleep.
+    bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    #[default]
+    Awake,
+    /// It is idle, and is saving what it needs in order to sleep.
+    Drowsy,
+    Asleep(Summary),
+    /// It has yet to run the log up to this entry and catch up. Clients wait for that until this moment.
+    Waking(LogIndex, Moment),
+}
+
+/// What a sleeping copy remembers of its state.
+#[derive(Clone, Copy)]
+struct Summary {
+    /// No entry up to this one needs to be run now.
+    through: EntryId,
+    next_timer: Option<Timestamp>,
+    revision: Revision,
+    /// When it wakes even if nothing has happened, for whatever upkeep has become due.
+    until: Moment,
+}
+
+impl Sleep {
+    pub(crate) fn is_asleep(&self) -> bool {
+        matches!(self.phase, Phase::Asleep(_))
+    }
+
+    /// Whether it is asleep or waking. It takes clients all the same, and they wait.
+    pub(crate) fn is_resting(&self) -> bool {
+        matches!(self.phase, Phase::Asleep(_) | Phase::Waking(..))
+    }
+
+    pub(super) fn is_drowsy(&self) -> bool {
+        matches!(self.phase, Phase::Drowsy)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+impl WorldCopy {
+    /// A node may hold many more worlds than it could load at once. So a copy that has logged no input since its
+    /// snapshot starts asleep. It does not know its next timer, and the copies take turns to wake and find that.
+    pub(super) fn sleep_from_the_start(&mut self, context: &mut Context<'_>) {
+        let log = self.group.log();
+        let has_no_input = |it: &Entry| {
+            it.data.is_empty() || Batch::from_entry(&it.data).is_ok_and(|it| it.inputs.is_empty())
+        };
+        let was_idle = log.base().index > LogIndex(0)
+            && log.earlier().is_empty()
+            && log
+                .between(log.base().index, log.last().index, usize::MAX)
+                .all(has_no_input);
+        if !was_idle || idle_time(context).is_none() {
+            return self.sleep.used_at = Some(context.now());
+        }
+        reached("node: a copy starts asleep");
+        self.sleep.phase = Phase::Asleep(Summary {
+            through: log.last(),
+            next_timer: None,
+            revision: Revision::NEWEST,
+            until: next_turn_to_wake(context),
+        });
+    }
+
+    /// A client has sent the world something.
+    pub(super) fn on_use(&mut self, context: &mut Context<'_>) {
+        self.matches.on_use();
+        self.sleep.used_at = Some(context.now());
+        self.wake(context);
+    }
+
+    /// Begins to load the state, if the copy is asleep.
+    pub(super) fn wake(&mut self, context: &mut Context<'_>) {
+        if let Phase::Asleep(Summary { through, .. }) = self.sleep.phase {
+            reached("node: a copy wakes");
+            let until = context.now() + load_time(self.sleep.bytes, context) * 2;
+            self.sleep.phase = Phase::Waking(through.index.min(self.group.commit()), until);
+            self.sleep.quiet.1 = context.now();
+            context.again();
+        }
+    }
+
+    /// The world's position, if this copy is asleep and has been awake.
+    pub(crate) fn asleep_at(&self) -> Option<Position> {
+        self.sleep.position.filter(|_| self.sleep.is_asleep())
+    }
+
+    /// Whether sleep has left it without a state by which to order inputs. They wait in the intake meanwhile.
+    pub(super) fn is_stateless(&self) -> bool {
+        match self.sleep.phase {
+            Phase::Asleep(_) => true,
+            Phase::Waking(through, _) => self.delivery.progress().index < through,
+            Phase::Awake | Phase::Drowsy => false,
+        }
+    }
+
+    /// The turn of a copy that is asleep.
+    pub(super) fn doze(&mut self, context: &mut Context<'_>) {
+        let Phase::Asleep(mut summary) = self.sleep.phase else {
+            return;
+        };
+        self.replicate(context);
+        self.state_manager.keep_snapshots(&self.delivery, context);
+
+        if summary.revision < context.host.directory.revision() {
+            summary.revision = context.host.directory.revision();
+            summary.until = summary.until.min(next_turn_to_wake(context));
+        }
+        let log = self.group.log();
+        let has_entries = !log.contains(summary.through)
+            || log
+                .between(summary.through.index, log.last().index, usize::MAX)
+                .any(must_be_run);
+        if !has_entries && self.group.commit() > summary.through.index {
+            summary.through = log.at(self.group.commit()).unwrap_or(summary.through);
+        }
+        self.sleep.phase = Phase::Asleep(summary);
+
+        let lead = load_time(self.sleep.bytes, context);
+        let has_timer = summary
+            .next_timer
+            .is_some_and(|due| is_within(lead, due, context));
+        if has_entries || has_timer || context.has_come(summary.until) || self.needs_state(context)
+        {
+            self.wake(context);
+        }
+    }
+
+    /// Whether the copy's upkeep calls for its state, however idle the world is.
+    fn needs_state(&self, context: &Context<'_>) -> bool {
+        self.lifecycle.explain().is_some()
+            || self.service.is_incomplete()
+            || self.group.is_forced()
+            || lost_partner(self.configuration(), &context.host.peers).is_some()
+            || self.group.is_primary() && self.removed_copies.has_uncleared()
+            || self.archiver.has_new_access()
+            || self.state_manager.has_damage()
+    }
+
+    /// Ends the turn of a copy that is not asleep.
+    pub(super) fn review_sleep(&mut self, context: &mut Context<'_>) {
+        if let Phase::Waking(_, until) = self.sleep.phase {
+            let has_failed = !self.delivery.is_running() && !self.state_manager.is_loading();
+            if !self.is_serving() && !has_failed && !context.has_come(until) {
+                return;
+            }
+            context.again();
+        }
+        let was_drowsy = self.sleep.is_drowsy();
+        self.sleep.phase = Phase::Awake;
+        if !self.is_serving() || !self.is_idle(context) {
+            return;
+        }
+
+        self.sleep.phase = Phase::Drowsy;
+        if !was_drowsy {
+            // The next turn trims the log, or begins the snapshot.
+            context.again();
+        }
+        let progress = self.delivery.progress();
+        if self
+            .state_manager
+            .prepare_to_sleep(self.group.log(), progress, context)
+            && self.archiver.is_at_rest(
+                self.state_manager
+                    .proven()
+                    .filter(|_| self.group.is_primary()),
+            )
+        {
+            self.fall_asleep(context);
+        }
+    }
+
+    fn is_idle(&mut self, context: &mut Context<'_>) -> bool {
+        let (progress, sleep, now) = (self.delivery.progress(), &mut self.sleep, context.now());
+        let Some(idle_time) = idle_time(context) else {
+            return false;
+        };
+        let has_moved = sleep
+            .position
+            .replace(progress.position)
+            .is_some_and(|it| it != progress.position);
+        if has_moved || !progress.processes.is_empty() {
+            sleep.used_at = Some(now);
+        }
+        let last = self.group.last_index();
+        if sleep.quiet.0 != last {
+            sleep.quiet = (last, now);
+        }
+        // One that was woken only for upkeep waits just for that to end.
+        let quiet_until = sleep.quiet.1 + idle_time.min(context.tuning().node_lost);
+        let idle_from = sleep
+            .used_at
+            .map_or(quiet_until, |it| quiet_until.max(it + idle_time));
+        if !progress.processes.is_empty() || !context.has_come(idle_from) {
+            return false;
+        }
+
+        let near = idle_time + load_time(progress.bytes, context);
+        let checks = &progress.checks;
+        progress.index == last
+            && checks.agreed == Some(progress.position)
+            && checks.owed.is_none()
+            && !checks.is_invalidation_owed
+            && !next_timer(progress).is_some_and(|due| is_within(near, due, context))
+            && !self.has_work_pending()
+            && !self.needs_state(context)
+            && !self.finisher.is_asked()
+            && self.reads.is_empty()
+    }
+
+    fn fall_asleep(&mut self, context: &mut Context<'_>) {
+        reached("node: a copy falls asleep");
+        let progress = self.delivery.progress();
+        self.sleep.bytes = progress.bytes;
+        self.sleep.phase = Phase::Asleep(Summary {
+            through: self.group.log().last(),
+            next_timer: next_timer(progress),
+            revision: progress.revision.max(context.host.directory.revision()),
+            until: context.now() + context.jitter(LONGEST_SLEEP),
+        });
+        self.state_manager.unload(&mut self.delivery, context);
+        self.reads.doubt();
+        (self.intake, self.system_inputs, self.apply_lag, self.scale) = Default::default();
+        self.review_service(context);
+        context.again();
+    }
+}
+
+/// How long the world must be idle before it sleeps, if it ever does.
+fn idle_time(context: &Context<'_>) -> Option<Duration> {
+    context
+        .tuning()
+        .sleep_after
+        .filter(|_| context.world != WorldId::DIRECTORY)
+}
+
+/// More than it should take to wake with so many rows.
+fn load_time(bytes: u64, context: &Context<'_>) -> Duration {
+    context.tuning().node_lost / 2
+        + Duration::from_secs_f64(bytes as f64 / WAKING_BYTES_PER_S as f64)
+}
+
+fn next_timer(progress: &reprise_actor::Progress) -> Option<Timestamp> {
+    progress
+        .next_timer
+        .into_iter()
+        .chain(progress.next_background)
+        .min()
+}
+
+/// Whether the world's time may reach `due` within `span`. A calendar can step, so the copy looks again now and then.
+fn is_within(span: Duration, due: Timestamp, context: &mut Context<'_>) -> bool {
+    let now = context.now();
+    let time = context
+        .calendars()
+        .median
+        .max(context.world_clock().unsteered(now));
+    let wait = due.since(time + span).min(context.tuning().request_timeout);
+    context.has_come(now + wait)
+}
+
+/// When a copy may wake for upkeep that all of the node's copies may have at once.
+fn next_turn_to_wake(context: &mut Context<'_>) -> Moment {
+    let turn = context.host.next_wake_at.max(context.now());
+    context.host.next_wake_at = turn + UPKEEP_WAKE_GAP;
+    turn
+}
+
+/// A new epoch, a change of voters and another copy's hashes can all wait until the copy wakes.
+fn must_be_run(entry: &Entry) -> bool {
+    let can_wait = |it: &Check| matches!(it, Check::Configuration(_) | Check::Attest(_));
+    let is_inert = |it: Batch| it.inputs.is_empty() && it.checks.iter().all(can_wait);
+    !entry.data.is_empty() && !Batch::from_entry(&entry.data).is_ok_and(is_inert)
+}

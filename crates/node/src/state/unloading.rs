@@ -1,0 +1,62 @@
+//! Letting go of a sound state, so that its copy can sleep.
+
+use reprise_actor::Progress;
+use reprise_replication::Log;
+use reprise_types::LogIndex;
+
+use super::StateManager;
+use super::need::Need;
+use crate::commit::delivery::Delivery;
+use crate::host::context::Context;
+
+impl StateManager {
+    /// Asks for a snapshot of the present state if there is none. Returns whether the disk has one that is proven
+    /// and has been read back, the log has been trimmed for it, and nothing else is under way.
+    pub(crate) fn prepare_to_sleep(
+        &mut self,
+        log: &Log,
+        progress: &Progress,
+        context: &mut Context<'_>,
+    ) -> bool {
+        if self.saver.is_busy() || self.snapshot_store.is_changing() {
+            return false;
+        }
+        if self
+            .snapshot_store
+            .sound_anchor()
+            .is_none_or(|it| it.position() != progress.position)
+        {
+            if self.saver.want_now(progress.index) {
+                context.again();
+            }
+            return false;
+        }
+        log.base().index >= self.dispensable_for_sleep(progress.checks.held_by_all)
+            && self.retraction.is_settled()
+    }
+
+    /// The last entry that neither this copy nor another needs. The snapshot may be of a later one.
+    pub(crate) fn dispensable_for_sleep(&self, held_by_all: LogIndex) -> LogIndex {
+        self.snapshot_store
+            .dispensable()
+            .unwrap_or_default()
+            .min(held_by_all)
+    }
+
+    /// Drops the state. It is loaded again once [`advance`](Self::advance) is called.
+    pub(crate) fn unload(&mut self, delivery: &mut Delivery, context: &mut Context<'_>) {
+        self.rebuild(Need::ANY, delivery, context);
+    }
+
+    /// Lends and scrubs the snapshot of a copy that is asleep.
+    pub(crate) fn keep_snapshots(&mut self, delivery: &Delivery, context: &mut Context<'_>) {
+        self.snapshot_store
+            .advance(delivery.progress(), false, context);
+        self.snapshot_store.scrub(context);
+    }
+
+    /// Whether a snapshot has been found damaged, and no other has been begun.
+    pub(crate) fn has_damage(&self) -> bool {
+        self.snapshot_store.has_damage()
+    }
+}
