@@ -51,6 +51,10 @@ enum Scenario {
     Failover(scenarios::failover::Plan),
     /// 400 worlds of every size on 12 nodes, and then the loss of a node
     Fleet(scenarios::fleet::Plan),
+    /// 20,000 worlds with no players on 6 nodes, some of which are then woken
+    IdleFleet(scenarios::fleet::idle_fleet::Plan),
+    /// 1,000 worlds and ten new matches a second, through a rollout, the loss of a zone and a reboot
+    LaunchNight(scenarios::fleet::launch_night::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
     LargeWorld,
     /// The busy world, while one reducer after another loops
@@ -123,6 +127,9 @@ struct Options {
     /// Holds each node to this many cores of its own, and the players to the rest
     #[arg(long, global = true, value_name = "N", conflicts_with = "url", value_parser = clap::value_parser!(u32).range(1..))]
     node_cores: Option<u32>,
+    /// Deals the nodes out among this many zones
+    #[arg(long, global = true, value_name = "N", conflicts_with = "url")]
+    zones: Option<u8>,
     /// Has the nodes speak TLS, to the players and to each other
     #[arg(long, global = true, conflicts_with = "url")]
     tls: bool,
@@ -171,6 +178,12 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
+        Scenario::IdleFleet(plan) => {
+            measure(|options, seed| plan.run(options, seed), &options, seed)
+        }
+        Scenario::LaunchNight(plan) => {
+            measure(|options, seed| plan.run(options, seed), &options, seed)
+        }
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),

@@ -105,7 +105,8 @@ impl Meter {
             window,
             server_cores: (self.nodes.zip(end.nodes)).map(|(start, end)| cores(start.cpu, end.cpu)),
             stage_cores: std::array::from_fn(|stage| {
-                let times = copies().filter_map(|(start, end)| start.stages[stage].zip(end.stages[stage]));
+                let times =
+                    copies().filter_map(|(start, end)| start.stages[stage].zip(end.stages[stage]));
                 times.map(|(start, end)| cores(start, end)).collect()
             }),
             server_gb: end.nodes.map(|usage| usage.resident_bytes as f64 / 1e9),

@@ -115,6 +115,8 @@ impl Venue {
             .map(|it| Backup::new(it.as_ref(), &binary(options)?))
             .transpose()?;
         let mut arguments = Vec::from_iter(options.tls.then_some("--tls"));
+        let zones = options.zones.map(|it| format!("--zones={it}"));
+        arguments.extend(zones.as_deref());
         arguments.extend(["--readers", &readers, "--"]);
         arguments.extend(node_arguments.iter().map(String::as_str));
         arguments.extend(backup.iter().flat_map(Backup::node_arguments));

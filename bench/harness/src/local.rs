@@ -184,7 +184,12 @@ impl LocalCluster {
         self.nodes[node].cores = cores.to_vec();
         self.terminate(node)?;
         self.restart(node)?;
-        let is_ready = || self.http(node, "GET", "ready", "", &[]).ok()?.success().ok();
+        let is_ready = || {
+            self.http(node, "GET", "ready", "", &[])
+                .ok()?
+                .success()
+                .ok()
+        };
         wait_for("the node to be ready", PROCESS_TIMEOUT, is_ready).map(drop)
     }
 
@@ -254,7 +259,9 @@ impl LocalCluster {
         let mut command = self.node_command(node);
         command.args(arguments).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone()?);
-        let mut process = start_on(&self.nodes[node].cores, || Ok(command.stderr(log).spawn()?))?;
+        let mut process = start_on(&self.nodes[node].cores, || {
+            Ok(command.stderr(log).spawn()?)
+        })?;
         self.set_pid(node, Some(process.id()))?;
         std::thread::spawn(move || process.wait());
         Ok(())

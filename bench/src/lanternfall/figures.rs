@@ -145,6 +145,12 @@ impl History {
         report
     }
 
+    /// How long watchers waited for the actions of a stretch.
+    pub(crate) fn watcher_waits(&self, window: &Window) -> Latencies {
+        let effects = self.effects.iter().filter(|it| window.contains(&it.due));
+        Audience::of(effects, &self.notes).waits
+    }
+
     pub(crate) fn findings(&self) -> &Findings {
         &self.findings
     }

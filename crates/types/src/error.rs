@@ -32,6 +32,11 @@ macro_rules! error_codes {
                 }
             }
 
+            /// The code that JSON spells so.
+            pub fn from_name(name: &str) -> Option<Self> {
+                [$(Self::$code,)*].into_iter().find(|it| it.name() == name)
+            }
+
             /// The HTTP status that goes with it.
             pub fn http_status(self) -> u16 {
                 match self {

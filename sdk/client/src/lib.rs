@@ -38,7 +38,7 @@ pub mod typed;
 pub use cache::{Cache, CachedTable, LiveResult, RowChange};
 pub use config::{Config, Patience};
 #[cfg(feature = "driver")]
-pub use driver::Client;
+pub use driver::{Client, Match};
 pub use expected::{Expected, Shape};
 pub use output::{Event, LinkId, Output, Verdict};
 pub use reprise_types as types;

@@ -417,5 +417,22 @@ export declare class Client {
 	/** Says goodbye, so that the player leaves the world at once. */
 	close(): void;
 }
+export interface MatchOptions {
+	/** The URLs of one or more nodes. */
+	nodes: string[];
+	/** An admin token, a player's, or the studio's JWT. */
+	token: string;
+	/** The world whose module and rows it begins with. */
+	template: string;
+	/** All who use a key get the same match. */
+	key: string;
+}
+/** A world that began as a copy of a template, and the nodes that serve it. Pass both to `connect`. */
+export interface Match {
+	world: string;
+	nodes: string[];
+}
+/** Makes the template's match with this key, unless there is one. It resolves once that can be entered. */
+export declare function createMatch(options: MatchOptions): Promise<Match>;
 
 export {};

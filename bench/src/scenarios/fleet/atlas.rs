@@ -1,6 +1,7 @@
 //! Where the directory says that each world is.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -62,6 +63,35 @@ impl Atlas {
                 std::thread::sleep(READING_GAP);
             }
             atlas
+        })
+    }
+
+    /// Does some work, and also returns the most nodes that any one world was given meanwhile.
+    pub(super) fn count_moves<T>(
+        cluster: &Cluster,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<(T, usize)> {
+        let (working, ended) = mpsc::channel::<()>();
+        let watch = move || {
+            let mut homes = BTreeMap::<String, (Vec<String>, usize)>::new();
+            let mut is_last = false;
+            loop {
+                for world in Self::read(cluster).into_iter().flat_map(|it| it.worlds) {
+                    let nodes = [world.voters, world.joining].concat();
+                    let (known, moves) = homes.entry(world.name).or_insert((nodes.clone(), 0));
+                    *moves += nodes.iter().filter(|it| !known.contains(it)).count();
+                    *known = nodes;
+                }
+                if is_last {
+                    return homes.values().map(|it| it.1).max().unwrap_or(0);
+                }
+                is_last = ended.recv_timeout(READING_GAP * 4) != Err(RecvTimeoutError::Timeout);
+            }
+        };
+        std::thread::scope(|scope| {
+            let (watcher, result) = (scope.spawn(watch), work());
+            drop(working);
+            Ok((result?, watcher.join().expect("the watcher does not panic")))
         })
     }
 

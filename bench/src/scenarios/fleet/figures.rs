@@ -14,6 +14,7 @@ use crate::report::Report;
 
 /// How many of the busiest worlds get a row, and how many of the slowest.
 const WORLDS_SHOWN: usize = 5;
+const EMPTY_NODE_BYTES: f64 = 60e6;
 
 pub(super) struct Record<'a> {
     /// Those with players, the busiest first.
@@ -24,6 +25,10 @@ pub(super) struct Record<'a> {
     pub(super) healthy: Window,
     pub(super) usage: (Usage, Usage),
     pub(super) loss: Option<Loss>,
+    pub(super) most_moves: usize,
+    /// The rows and indexes of all copies, before the loss.
+    pub(super) row_bytes: f64,
+    pub(super) nodes: usize,
 }
 
 impl Record<'_> {
@@ -81,6 +86,12 @@ impl Record<'_> {
         report.add("server_cores", cores, "all nodes together");
         let gigabytes = end.resident_bytes as f64 / 1e9;
         report.add("server_memory_gb", gigabytes, "all nodes together");
+        let beyond_nodes = end.resident_bytes as f64 - EMPTY_NODE_BYTES * self.nodes as f64;
+        report.add(
+            "memory_over_rows",
+            beyond_nodes / self.row_bytes,
+            "less 60 MB a node",
+        );
     }
 
     fn report_idleness(&self, report: &mut Report) {
@@ -142,6 +153,7 @@ impl Record<'_> {
             waiting.as_ref().map(p99_ms),
             "meanwhile",
         );
+        report.add("most_moves_of_a_world", self.most_moves, "meanwhile");
         report.add("repair_misses", waiting.map(|it| it.misses), "");
     }
 

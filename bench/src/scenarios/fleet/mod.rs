@@ -4,17 +4,21 @@
 mod atlas;
 mod figures;
 mod idle;
+pub(crate) mod idle_fleet;
+pub(crate) mod launch_night;
 mod loss;
+mod matches;
 mod realm;
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use reprise_harness::Cluster;
 
 use self::atlas::Atlas;
 use self::realm::Realm;
 use super::busy_world;
-use crate::lanternfall::{ARRIVAL_GAP, Game, WARM_UP};
+use crate::lanternfall::{ARRIVAL_GAP, Game, History, WARM_UP};
 use crate::report::Report;
 use crate::venue::Venue;
 use crate::{Options, clock};
@@ -91,22 +95,13 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     std::thread::sleep(length);
     let (healthy, usage) = (began..clock::now(), (before, nodes.reported_usage()?));
 
-    let patience = Duration::from_secs(plan.await_loss);
-    let loss = loss::suffer(&mut venue, &busy, &idle, patience)?;
+    let row_bytes = sum_of_metric(&nodes, "purpose=\"rows\"")?;
 
-    eprintln!("Checking every world");
-    let endings = each(games, usize::MAX, Game::end)?;
-    let atlas = Atlas::settled(&venue.cluster)?;
-    let histories = each(
-        busy.iter().zip(endings),
-        WORLDS_AT_ONCE,
-        |(realm, ending)| {
-            // With the players gone every world weighs less, so the fleet balances itself afresh.
-            let locate = || Atlas::read(&venue.cluster).ok()?.find(&realm.name);
-            let checked = ending.check_moving(&atlas.home(&venue, &realm.name)?, locate);
-            checked.with_context(|| realm.name.clone())
-        },
-    )?;
+    let patience = Duration::from_secs(plan.await_loss);
+    let (loss, most_moves) =
+        Atlas::count_moves(&nodes, || loss::suffer(&mut venue, &busy, &idle, patience))?;
+
+    let histories = check(&busy, games, &venue)?;
 
     let record = figures::Record {
         worlds: busy.iter().zip(&histories).collect(),
@@ -115,6 +110,9 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         healthy,
         usage,
         loss,
+        most_moves,
+        row_bytes,
+        nodes: nodes.urls.len(),
     };
     Ok(record.report(title, seed))
 }
@@ -167,6 +165,37 @@ fn open(plan: &Plan, realms: &[Realm], venue: &Venue) -> Result<Vec<Game>> {
         }
     }
     Ok(games)
+}
+
+/// Sends the players home, and checks each world.
+fn check(realms: &[Realm], games: Vec<Game>, venue: &Venue) -> Result<Vec<History>> {
+    eprintln!("Checking every world");
+    let endings = each(games, usize::MAX, Game::end)?;
+    let atlas = Atlas::settled(&venue.cluster)?;
+    each(
+        realms.iter().zip(endings),
+        WORLDS_AT_ONCE,
+        |(realm, ending)| {
+            // With the players gone every world weighs less, so the fleet balances itself afresh.
+            let locate = || Atlas::read(&venue.cluster).ok()?.find(&realm.name);
+            let checked = ending.check_moving(&atlas.home(venue, &realm.name)?, locate);
+            checked.with_context(|| realm.name.clone())
+        },
+    )
+}
+
+/// The sum, over all nodes, of the series that have this text in their name or labels.
+fn sum_of_metric(nodes: &Cluster, text: &str) -> Result<f64> {
+    let of_node = |node| -> Result<f64> {
+        let page = nodes.metrics(node, &nodes.token)?;
+        let series = page
+            .lines()
+            .filter(|it| !it.starts_with('#') && it.contains(text));
+        Ok(series
+            .filter_map(|it| it.rsplit(' ').next()?.parse::<f64>().ok())
+            .sum())
+    };
+    (0..nodes.urls.len()).map(of_node).sum()
 }
 
 /// Does something for each item, so many at a time, and keeps the results in order.

@@ -36,6 +36,7 @@ mod inputs;
 mod lives;
 mod loss_reports;
 mod losses;
+mod matches;
 mod monitoring;
 mod names;
 #[cfg(debug_assertions)]
@@ -64,6 +65,7 @@ mod scrubbing;
 mod seats;
 mod security;
 mod signatures;
+mod sleep;
 mod slow_peers;
 mod snapshots;
 mod spreading;

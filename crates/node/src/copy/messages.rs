@@ -18,7 +18,8 @@ impl WorldCopy {
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
         if matches!(
             message,
-            Message::End { .. }
+            Message::Forward { .. }
+                | Message::End { .. }
                 | Message::EndIfIdle(_)
                 | Message::Abandon { .. }
                 | Message::Snapshot(SnapshotMessage::Want { .. })

@@ -3,6 +3,7 @@
 //! The task owns everything, and a handle sends it closures. So there are no locks, and a callback
 //! may use the client that called it.
 
+mod matches;
 mod rows;
 mod socket;
 mod task;
@@ -17,6 +18,7 @@ use reprise_types::{Data, Error, ErrorCode, Position, Schema, json};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
+pub use matches::Match;
 use task::{Command, Task};
 
 /// How long [`Client::connect`] looks for a node. Once connected, a client never stops looking.

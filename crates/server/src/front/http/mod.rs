@@ -159,9 +159,9 @@ impl Front {
         };
 
         let service = service_fn(|request: HttpRequest| async {
-            let method = request.method().clone();
+            let is_shared = console::is_shared(&request);
             let response = self.answer(request, &visit).await.unwrap_or_else(refusal);
-            Ok::<_, Infallible>(console::share(&method, response))
+            Ok::<_, Infallible>(console::share(is_shared, response))
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());

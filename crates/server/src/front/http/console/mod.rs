@@ -47,8 +47,11 @@ const POLICY: &str = "default-src 'self'; connect-src *; base-uri 'none'; form-a
 pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     let builder = hyper::Response::builder();
     let response = match (request.method(), request.uri().path()) {
-        (&Method::OPTIONS, _) => (builder.status(204))
-            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET")
+        (&Method::OPTIONS, path) => (builder.status(204))
+            .header(
+                header::ACCESS_CONTROL_ALLOW_METHODS,
+                if is_match(path) { "PUT" } else { "GET" },
+            )
             .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization")
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
@@ -76,9 +79,18 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     Some(response.expect("the headers are valid"))
 }
 
-/// Lets the page of one node read from the others. Any page may, since a browser adds no token by itself.
-pub(super) fn share(method: &Method, mut response: HttpResponse) -> HttpResponse {
-    if matches!(*method, Method::GET | Method::OPTIONS) {
+fn is_match(path: &str) -> bool {
+    path.split('/').nth(4) == Some("matches")
+}
+
+/// The page of one node reads from the others, and a game's page makes matches. Any page may do either, since a
+/// browser adds no token by itself.
+pub(super) fn is_shared(request: &HttpRequest) -> bool {
+    matches!(*request.method(), Method::GET | Method::OPTIONS) || is_match(request.uri().path())
+}
+
+pub(super) fn share(is_shared: bool, mut response: HttpResponse) -> HttpResponse {
+    if is_shared {
         let anyone = HeaderValue::from_static("*");
         (response.headers_mut()).insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, anyone);
     }

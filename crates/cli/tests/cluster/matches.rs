@@ -1,0 +1,89 @@
+//! Templates, the matches that are made from them, and who may make one.
+
+use std::process::Command;
+
+use reprise_client::{Config, Match};
+use reprise_types::ErrorCode;
+use serde_json::json;
+
+use crate::rig::{Player, Stage, assert_says, finish, output, repository, run, wait_until};
+
+fn create(stage: &Stage, token: &str, key: &str) -> Result<Match, ErrorCode> {
+    let config = Config::new(&stage.urls).token(token);
+    finish(Match::create(&config, "arena", key)).map_err(|error| error.code)
+}
+
+fn notes(stage: &Stage, world: &str) -> serde_json::Value {
+    stage.rows_from(stage.voters(world), world, "SELECT text FROM note")
+}
+
+#[test]
+fn a_match_has_its_templates_rows_wherever_it_is_placed_and_lasts_while_it_has_a_player() {
+    let stage = Stage::fleet(6, &["arena"], &[], 30_000);
+    let player = |world| Player::connect(&stage.guest_at(0), world);
+    player("arena").run::<u64>("write", &"map".to_owned());
+    stage.order("world template arena --expire-after 10");
+
+    let made = stage.order("world match arena one");
+    let ann = player("arena--one");
+    ann.run::<u64>("write", &"move".to_owned());
+    stage.order("world match arena two");
+
+    assert_eq!(notes(&stage, "arena--two"), json!([{"text": "map"}]));
+    let is_listed = |name| stage.listed_worlds().iter().any(|it| it["name"] == name);
+    wait_until("the empty match to expire", || !is_listed("arena--two"));
+    assert_eq!(stage.order("world match arena one")["nonce"], made["nonce"]);
+    assert_eq!(notes(&stage, "arena--one"), json!([{"text": "map"}, {"text": "move"}]));
+    drop(ann);
+    wait_until("the other to expire", || !is_listed("arena--one"));
+    assert_eq!(notes(&stage, "arena"), json!([{"text": "map"}]));
+}
+
+#[test]
+fn players_make_matches_only_on_the_owners_terms() {
+    let stage = Stage::start("mischief", &["arena", "arena--taken"], &[]);
+    let [ann, bob, cat] = [0, 1, 2].map(|node| Player::starting_at(&stage, node).token.clone());
+    assert_eq!(create(&stage, &stage.token, "a"), Err(ErrorCode::Forbidden));
+    let own_terms = stage.http(0, "PUT", "worlds/arena/template?per_player=9", &ann, b"");
+    assert_eq!(own_terms.unwrap().status, 403);
+    for terms in ["", " --per-player 1"] {
+        stage.order(&format!("world template arena{terms}"));
+        assert_eq!(create(&stage, &ann, "a"), Err(ErrorCode::Forbidden));
+    }
+
+    stage.order("world template arena --per-player 1 --guests --max-matches 2 --expire-after 600");
+
+    let made = create(&stage, &ann, "a").unwrap();
+    assert_eq!(create(&stage, &bob, "a"), Ok(made));
+    assert_eq!(create(&stage, &ann, "b"), Err(ErrorCode::Throttled));
+    assert_eq!(create(&stage, &bob, "taken"), Err(ErrorCode::Forbidden));
+    assert_eq!(create(&stage, &bob, &"b".repeat(500)), Err(ErrorCode::Malformed));
+    assert!(create(&stage, &bob, "b").is_ok());
+    assert_eq!(create(&stage, &cat, "c"), Err(ErrorCode::Throttled));
+
+    stage.order("world template arena --per-player 1 --guests");
+    stage.order("world close arena");
+    assert_eq!(create(&stage, &cat, "c"), Err(ErrorCode::Forbidden));
+    stage.order("world match arena c");
+    assert_eq!(stage.listed("arena--c")["closed"], true);
+}
+
+#[test]
+fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena");
+    let folder = tempfile::TempDir::new().unwrap();
+    let program = folder.path().join("Match.exe");
+    let mut compile = Command::new("mcs");
+    compile.arg(format!("-recurse:{}", repository("sdk/csharp/src/*.cs").display()));
+    run(compile.arg(repository("tests/matches/Match.cs")).arg(format!("-out:{}", program.display())));
+
+    for (runner, program) in [("node", repository("tests/matches/match.js")), ("mono", program)] {
+        let ask = |template| {
+            let arguments = [&stage.urls[0], &stage.token, template, runner];
+            output(Command::new(runner).arg(&program).args(arguments)).unwrap()
+        };
+        assert_says(ask("arena"), &format!("arena--{runner} on 3 nodes"));
+        assert_says(ask("arena--node").to_lowercase(), "forbidden: that world is not a template");
+    }
+}

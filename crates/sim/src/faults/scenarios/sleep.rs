@@ -1,0 +1,83 @@
+//! Scenarios in which faults strike a world while it is asleep.
+
+use reprise_directory as directory;
+use reprise_node::FleetRequest;
+use reprise_types::{Position, WorldId};
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::faults::Fault;
+use crate::simulation::Simulation;
+
+const NAME: &str = "quiet-1";
+
+impl Simulation {
+    /// If a sleeping world left a new disk empty, the third would be the end of it.
+    pub(super) fn disks_are_replaced_under_a_sleeping_world(&mut self) -> Checked {
+        let (world, position) = self.put_a_world_to_sleep()?;
+        for node in self.cast(world) {
+            self.inflict(Fault::Wipe, node, self.now());
+            self.until("the copy to be lost", |it| {
+                it.position_at(node, world).is_none()
+            })?;
+            self.until_asleep_at(world, position)?;
+            self.until_settled()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn sleeping_world_is_repaired(&mut self) -> Checked {
+        let (world, position) = self.put_a_world_to_sleep()?;
+        let [primary, survivor, _] = self.cast(world);
+
+        self.switch_off(primary);
+        self.until("an election", |it| {
+            it.copy(survivor, world).is_some()
+                || it
+                    .checker
+                    .ledger
+                    .primary(world)
+                    .is_some_and(|it| it != primary)
+        })?;
+        self.run_for(ms(200))?;
+        require!(
+            Promise::Upkeep,
+            self.copy(survivor, world).is_none(),
+            "an election has woken world {world}"
+        );
+
+        self.until("the repair", |it| !it.voters(world).contains(&primary))?;
+        self.until_asleep_at(world, position)
+    }
+
+    pub(super) fn sleeping_world_outlasts_a_blackout(&mut self) -> Checked {
+        let (world, position) = self.put_a_world_to_sleep()?;
+        for node in self.cast(world) {
+            self.reboot(node, ms(500));
+        }
+        self.run_for(ms(100))?;
+        self.until_asleep_at(world, position)
+    }
+
+    fn put_a_world_to_sleep(&mut self) -> Checked<(WorldId, Position)> {
+        self.settings.tuning.sleep_after = Some(ms(1000));
+        self.gather()?;
+        let find = |it: &Self| directory::find(it.directory(), NAME).map(|row| row.id);
+        self.insist(|| FleetRequest::CreateWorld, NAME, |it| find(it).is_some())?;
+        self.run_for(ms(5000))?;
+
+        let world = find(self).expect("it has been created");
+        let position = self.checker.history(world)?.position();
+        self.until_asleep_at(world, position)?;
+        Ok((world, position))
+    }
+
+    fn until_asleep_at(&mut self, world: WorldId, position: Position) -> Checked {
+        self.until("every copy to sleep", |it| {
+            let sleeps = |&node: &_| {
+                it.copy(node, world).is_none() && it.position_at(node, world) == Some(position)
+            };
+            it.voters(world).iter().all(sleeps)
+        })
+    }
+}

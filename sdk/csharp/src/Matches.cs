@@ -1,0 +1,98 @@
+// Making a match from a template, which is one HTTP request to any node.
+
+using System;
+using System.IO;
+using System.Linq;
+using System.Net;
+using System.Text.RegularExpressions;
+using System.Threading.Tasks;
+
+namespace Reprise
+{
+    public static class Matches
+    {
+        /// <summary>Longer than a node takes to answer that it does not know.</summary>
+        private const int RequestTimeoutMs = 7000;
+        private const string JsonString = @"""((?:[^""\\]|\\.)*)""";
+
+        /// <summary>
+        /// Makes a match from the template that the options name, unless it has one with this key. The options need a
+        /// token. It gives the same options for the match, once that can be entered.
+        /// </summary>
+        public static Task<Options> Create(Options template, string key) => Task.Run(() =>
+        {
+            var last = new RepriseException(ErrorCode.Malformed, "give the URL of at least one node");
+            foreach (var node in template.Nodes.OrderBy(_ => Guid.NewGuid()))
+            {
+                try
+                {
+                    return Read(Ask(node, template, key), template);
+                }
+                catch (RepriseException error) when (error.IsTransient)
+                {
+                    last = error;
+                }
+                catch (Exception error) when (error is WebException || error is IOException)
+                {
+                    last = new RepriseException(ErrorCode.Unavailable, $"{node} made no match: {error.Message}");
+                }
+            }
+            throw last;
+        });
+
+        private static string Ask(string node, Options template, string key)
+        {
+            if (!Node.IsUrl(node))
+                throw new RepriseException(ErrorCode.Malformed, $"`{node}` is not a node's URL, such as http://127.0.0.1:7001");
+            var root = Regex.Replace(node, "^ws", "http").TrimEnd('/');
+            var request = WebRequest.CreateHttp(
+                $"{root}/v1/worlds/{Uri.EscapeDataString(template.World)}/matches/{Uri.EscapeDataString(key)}");
+            request.Method = "PUT";
+            request.ContentLength = 0;
+            request.Timeout = request.ReadWriteTimeout = RequestTimeoutMs;
+            request.AllowAutoRedirect = false;
+            request.Proxy = null;
+            if (!string.IsNullOrEmpty(template.Token)) request.Headers["Authorization"] = $"Bearer {template.Token}";
+            using (var response = Send(request))
+            using (var reader = new StreamReader(response.GetResponseStream()))
+                return reader.ReadToEnd();
+        }
+
+        private static WebResponse Send(WebRequest request)
+        {
+            try
+            {
+                return request.GetResponse();
+            }
+            catch (WebException refusal) when (refusal.Response != null)
+            {
+                return refusal.Response;
+            }
+        }
+
+        private static Options Read(string answer, Options template)
+        {
+            var name = Field(answer, "name").FirstOrDefault();
+            if (name == null)
+            {
+                var spelling = Field(answer, "code").FirstOrDefault()?.Replace("_", "");
+                var code = Enum.TryParse(spelling, true, out ErrorCode known) ? known : ErrorCode.Unavailable;
+                throw new RepriseException(code, Field(answer, "message").FirstOrDefault() ?? "the node made no match");
+            }
+            return new Options(name, template.Discover ? Field(answer, "urls") : template.Nodes.ToArray())
+            {
+                Token = template.Token,
+                Discover = template.Discover,
+                PingAfterMs = template.PingAfterMs,
+                LeaveAfterMs = template.LeaveAfterMs,
+                IdleMs = template.IdleMs,
+                OpenSocket = template.OpenSocket,
+            };
+        }
+
+        /// <summary>A field's string, or its list of them. .NET Standard has no reader of JSON that Unity keeps.</summary>
+        private static string[] Field(string json, string name) =>
+            Regex.Match(json, $@"""{name}"":(?:{JsonString}|\[(?:{JsonString},?)*\])").Groups.Cast<Group>().Skip(1)
+                .SelectMany(it => it.Captures.Cast<Capture>()).Select(it => Regex.Unescape(it.Value)).ToArray();
+    }
+}
