@@ -33,7 +33,10 @@ fn a_match_has_its_templates_rows_wherever_it_is_placed_and_lasts_while_it_has_a
     let is_listed = |name| stage.listed_worlds().iter().any(|it| it["name"] == name);
     wait_until("the empty match to expire", || !is_listed("arena--two"));
     assert_eq!(stage.order("world match arena one")["nonce"], made["nonce"]);
-    assert_eq!(notes(&stage, "arena--one"), json!([{"text": "map"}, {"text": "move"}]));
+    assert_eq!(
+        notes(&stage, "arena--one"),
+        json!([{"text": "map"}, {"text": "move"}])
+    );
     drop(ann);
     wait_until("the other to expire", || !is_listed("arena--one"));
     assert_eq!(notes(&stage, "arena"), json!([{"text": "map"}]));
@@ -57,7 +60,10 @@ fn players_make_matches_only_on_the_owners_terms() {
     assert_eq!(create(&stage, &bob, "a"), Ok(made));
     assert_eq!(create(&stage, &ann, "b"), Err(ErrorCode::Throttled));
     assert_eq!(create(&stage, &bob, "taken"), Err(ErrorCode::Forbidden));
-    assert_eq!(create(&stage, &bob, &"b".repeat(500)), Err(ErrorCode::Malformed));
+    assert_eq!(
+        create(&stage, &bob, &"b".repeat(500)),
+        Err(ErrorCode::Malformed)
+    );
     assert!(create(&stage, &bob, "b").is_ok());
     assert_eq!(create(&stage, &cat, "c"), Err(ErrorCode::Throttled));
 
@@ -75,15 +81,26 @@ fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
     let folder = tempfile::TempDir::new().unwrap();
     let program = folder.path().join("Match.exe");
     let mut compile = Command::new("mcs");
-    compile.arg(format!("-recurse:{}", repository("sdk/csharp/src/*.cs").display()));
-    run(compile.arg(repository("tests/matches/Match.cs")).arg(format!("-out:{}", program.display())));
+    compile.arg(format!(
+        "-recurse:{}",
+        repository("sdk/csharp/src/*.cs").display()
+    ));
+    run(compile
+        .arg(repository("tests/matches/Match.cs"))
+        .arg(format!("-out:{}", program.display())));
 
-    for (runner, program) in [("node", repository("tests/matches/match.js")), ("mono", program)] {
+    for (runner, program) in [
+        ("node", repository("tests/matches/match.js")),
+        ("mono", program),
+    ] {
         let ask = |template| {
             let arguments = [&stage.urls[0], &stage.token, template, runner];
             output(Command::new(runner).arg(&program).args(arguments)).unwrap()
         };
         assert_says(ask("arena"), &format!("arena--{runner} on 3 nodes"));
-        assert_says(ask("arena--node").to_lowercase(), "forbidden: that world is not a template");
+        assert_says(
+            ask("arena--node").to_lowercase(),
+            "forbidden: that world is not a template",
+        );
     }
 }

@@ -17,7 +17,9 @@ fn is_asleep(stage: &Stage, node: usize) -> bool {
 }
 
 fn wait_for_sleep(stage: &Stage) {
-    wait_until("every copy to sleep", || stage.running().all(|node| is_asleep(stage, node)));
+    wait_until("every copy to sleep", || {
+        stage.running().all(|node| is_asleep(stage, node))
+    });
 }
 
 #[test]
@@ -31,14 +33,20 @@ fn a_sleeping_world_answers_the_first_request_and_keeps_its_receipts() {
 
     for node in NODES {
         wait_for_sleep(&stage);
-        assert_eq!(stage.http(node, "GET", "ready", "", b"").unwrap().status, 200);
+        assert_eq!(
+            stage.http(node, "GET", "ready", "", b"").unwrap().status,
+            200
+        );
         assert_eq!(write(&stage, node), first);
     }
     let primary = stage.leader();
     wait_for_sleep(&stage);
     stage.kill(primary).unwrap();
 
-    assert_eq!(stage.rows("SELECT text FROM note"), json!([{"text": "once"}]));
+    assert_eq!(
+        stage.rows("SELECT text FROM note"),
+        json!([{"text": "once"}])
+    );
 }
 
 #[test]
@@ -48,10 +56,18 @@ fn a_world_sleeps_until_its_next_timer() {
     let alarm = (Duration::from_secs(20), None::<Duration>, false);
     Player::starting_at(&stage, 0).run::<u64>("set_alarm", &alarm);
     wait_for_sleep(&stage);
-    let snapshots = || stage.log(0).unwrap().matches("snapshot at position").count();
+    let snapshots = || {
+        stage
+            .log(0)
+            .unwrap()
+            .matches("snapshot at position")
+            .count()
+    };
     let before = snapshots();
 
-    wait_until("the world to run, and be saved again", || snapshots() > before);
+    wait_until("the world to run, and be saved again", || {
+        snapshots() > before
+    });
 
     assert_eq!(stage.rows("SELECT alarm FROM ring"), json!([{"alarm": 1}]));
 }

@@ -34,6 +34,11 @@ impl WorldCopy {
             self.record_nonce(row.nonce, context);
         }
 
+        // Looking for its snapshots would mean listing every world's.
+        if (context.host.worlds_with_files.as_ref()).is_some_and(|it| !it.contains(&context.world))
+        {
+            self.state_manager = StateManager::without_snapshots();
+        }
         let log = WorldLog {
             floor,
             configuration,

@@ -8,7 +8,7 @@ pub(crate) mod deletions;
 pub(crate) mod lost;
 pub(crate) mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -50,6 +50,9 @@ pub(crate) struct Host {
     pub directory_calls: Vec<Input>,
     /// From one of this node's copies to another, which has it before the next turn.
     pub local_messages: Vec<(WorldId, Message)>,
+    /// The worlds that had snapshots here when the process started, once that is known. A copy of any other has
+    /// none when it is made, since a copy that is dropped removes its files.
+    pub worlds_with_files: Option<BTreeSet<WorldId>>,
     pub next_trim_at: Moment,
     /// When the next sleeping copy may wake for its upkeep.
     pub next_wake_at: Moment,

@@ -232,6 +232,7 @@ impl Replicator {
                 are_links_stale: true,
                 directory_calls: Vec::new(),
                 local_messages: Vec::new(),
+                worlds_with_files: None,
                 next_trim_at: now.steady,
                 next_wake_at: now.steady,
                 jobs: BTreeMap::new(),

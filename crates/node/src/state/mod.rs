@@ -152,6 +152,14 @@ impl StateManager {
         }
     }
 
+    /// For a copy that is known to have no files.
+    pub(crate) fn without_snapshots() -> Self {
+        Self {
+            restore: Some(Restore::without_snapshots()),
+            ..Self::new()
+        }
+    }
+
     pub(crate) fn stopped(&self) -> Option<&str> {
         self.stopped.as_deref()
     }

@@ -94,6 +94,13 @@ impl Restore {
         }
     }
 
+    pub(super) fn without_snapshots() -> Self {
+        Self {
+            step: Step::Choosing(Vec::new()),
+            ..Self::new(Need::ANY)
+        }
+    }
+
     pub(super) fn explain(&self) -> &'static str {
         match &self.step {
             Step::Fetching(fetch) if fetch.is_unanswered() => {

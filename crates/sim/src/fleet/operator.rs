@@ -30,6 +30,7 @@ enum Whim {
     Delete,
     DeleteLate,
     DeleteGame,
+    Match,
 }
 
 /// With no node to spare, nothing can be drained.
@@ -50,6 +51,7 @@ const FOR_FLEET: &[(Whim, u32)] = &[
     (Whim::Delete, 12),
     (Whim::DeleteLate, 6),
     (Whim::DeleteGame, 1),
+    (Whim::Match, 12),
 ];
 
 impl Simulation {
@@ -122,6 +124,7 @@ impl Simulation {
             Whim::Drain => (FleetRequest::Drain(node, true), game),
             Whim::Resume => (FleetRequest::Drain(self.any_draining()?, false), game),
             Whim::Create => (FleetRequest::CreateWorld, quiet),
+            Whim::Match => (self.match_order(&game, quiet)?, game),
             Whim::Delete => {
                 self.delete_by_name(&quiet);
                 return None;
@@ -135,6 +138,19 @@ impl Simulation {
                 return None;
             }
             _ => (FleetRequest::Copies, game),
+        })
+    }
+
+    /// The next step towards a match of a game.
+    fn match_order(&self, game: &str, key: String) -> Option<FleetRequest> {
+        let world = directory::find(self.directory(), game)?.id;
+        Some(match directory::template(self.directory(), world) {
+            Some(_) => FleetRequest::CreateMatch(key),
+            None => FleetRequest::SetTemplate(Some(directory::Template {
+                max_matches: 2,
+                expire_after_s: 1,
+                ..Default::default()
+            })),
         })
     }
 
@@ -229,6 +245,8 @@ impl Simulation {
         use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
         let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
             || error.code.is_transient()
+            // The game may have been deleted since, and its name given to another world.
+            || error.message.contains("is not a template")
             || error.code == ErrorCode::NonceRequired && self.excuse_nonce_refusal()
             || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
             || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));

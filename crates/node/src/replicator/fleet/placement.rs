@@ -33,7 +33,7 @@ pub(crate) struct Placement {
     pub(crate) untold: BTreeSet<WorldId>,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
-    leftovers: Option<Pending<Vec<WorldId>>>,
+    leftovers: Option<Pending<Option<BTreeSet<WorldId>>>>,
 }
 
 impl Replicator {
@@ -274,8 +274,7 @@ impl Replicator {
         let folder = self.host.process.folder.clone();
         let list = move || {
             // If the folder cannot be read, the next start tries again.
-            let listed = snapshot::worlds_with_files(&*folder).unwrap_or_default();
-            promise.keep(listed.into_iter().collect())
+            promise.keep(snapshot::worlds_with_files(&*folder).ok())
         };
         effects.push(Effect::vital_job(
             WorldId::DIRECTORY,
@@ -291,7 +290,8 @@ impl Replicator {
             return;
         };
         self.placement.leftovers = None;
-        for world in worlds {
+        self.host.worlds_with_files.clone_from(&worlds);
+        for world in worlds.into_iter().flatten() {
             if !self.copies.contains_key(&world) {
                 reached("node: snapshots have outlived their log");
                 self.add_vacant_copy(world, now, effects);
