@@ -59,7 +59,7 @@ pub enum Effect {
     Gateway(GatewayId, GatewayEvent),
     /// Has the shell make a world an executor, which needs polling once. Only the replicator does this.
     StartExecutor(WorldId, Arc<Process>),
-    /// Lets go of a deleted world's executor, which has been retired, and of its view actors.
+    /// Lets go of a deleted or sleeping world's executor, which has been retired, and of its view actors.
     ForgetWorld(WorldId),
     /// Sends a message, which may be lost, to a peer's replicator. Only the replicator does this.
     SendPeer(NodeId, Vec<u8>),

@@ -65,6 +65,11 @@ pub enum Need {
 }
 
 impl Group {
+    /// Frees what an idle group does not need. It is allocated again when entries flow.
+    pub fn free_buffers(&mut self) {
+        self.raft.raft.maybe_free_inflight_buffers();
+    }
+
     /// Starts from what the disk holds. `life` is the node's.
     pub fn new(life: VoterId, stored: WorldLog, settings: Settings) -> Self {
         let life = VoterId {

@@ -26,7 +26,7 @@ const ACCOUNT_BYTES: f64 = 12.0;
 const ACCOUNTS_PER_CALL: u32 = 2000;
 const BALANCE: i64 = 100;
 /// How many creations are timed one at a time, once the fleet has its size, and how many worlds are woken.
-const SAMPLES: u32 = 200;
+const SAMPLES: u32 = 100;
 /// Long enough for freed memory to be given back, and to count in the system's ticks of 10 ms.
 const WATCH: Duration = Duration::from_secs(4);
 

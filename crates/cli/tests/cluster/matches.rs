@@ -93,8 +93,8 @@ fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
         ("node", repository("tests/matches/match.js")),
         ("mono", program),
     ] {
-        let ask = |template| {
-            let arguments = [&stage.urls[0], &stage.token, template, runner];
+        let ask = |template: &str| {
+            let arguments = [&*stage.urls[0], &stage.token, template, runner];
             output(Command::new(runner).arg(&program).args(arguments)).unwrap()
         };
         assert_says(ask("arena"), &format!("arena--{runner} on 3 nodes"));

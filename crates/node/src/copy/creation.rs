@@ -90,6 +90,7 @@ impl WorldCopy {
     /// Leaves the copy as if it were new. It keeps its executor, and the counts that tell news of an old
     /// state or an old read from the present one.
     pub(super) fn vacate(&mut self, context: &mut Context<'_>) {
+        self.wake(context);
         self.delivery.retire(context);
         self.reads.abandon();
         context.host.world_clocks.remove(&context.world);

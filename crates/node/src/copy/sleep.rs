@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use reprise_actor::{Effect, Progress};
 use reprise_types::input::{Batch, Check};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
@@ -30,6 +31,8 @@ pub(crate) struct Sleep {
     quiet: (LogIndex, Moment),
     /// The rows that it had when it last fell asleep.
     bytes: u64,
+    /// Whether the shell has let go of its executor and view actors, with their queues.
+    has_no_actors: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,6 +51,7 @@ enum Phase {
 struct Summary {
     /// No entry up to this one needs to be run now.
     through: EntryId,
+    since: Moment,
     next_timer: Option<Timestamp>,
     revision: Revision,
     /// When it wakes even if nothing has happened, for whatever upkeep has become due.
@@ -92,6 +96,7 @@ impl WorldCopy {
         reached("node: a copy starts asleep");
         self.sleep.phase = Phase::Asleep(Summary {
             through: log.last(),
+            since: context.now(),
             next_timer: None,
             revision: Revision::NEWEST,
             until: next_turn_to_wake(context),
@@ -109,6 +114,9 @@ impl WorldCopy {
     pub(super) fn wake(&mut self, context: &mut Context<'_>) {
         if let Phase::Asleep(Summary { through, .. }) = self.sleep.phase {
             reached("node: a copy wakes");
+            if std::mem::take(&mut self.sleep.has_no_actors) {
+                super::start_executor(context);
+            }
             let until = context.now() + load_time(self.sleep.bytes, context) * 2;
             self.sleep.phase = Phase::Waking(through.index.min(self.group.commit()), until);
             self.sleep.quiet.1 = context.now();
@@ -137,6 +145,15 @@ impl WorldCopy {
         };
         self.replicate(context);
         self.state_manager.keep_snapshots(&self.delivery, context);
+
+        // By then they have finished whatever they had been given.
+        if !self.sleep.has_no_actors
+            && context.has_come(summary.since + context.tuning().peer_timeout)
+        {
+            self.sleep.has_no_actors = true;
+            context.effects.push(Effect::ForgetWorld(context.world));
+        }
+        self.group.free_buffers();
 
         if summary.revision < context.host.directory.revision() {
             summary.revision = context.host.directory.revision();
@@ -251,6 +268,7 @@ impl WorldCopy {
         self.sleep.bytes = progress.bytes;
         self.sleep.phase = Phase::Asleep(Summary {
             through: self.group.log().last(),
+            since: context.now(),
             next_timer: next_timer(progress),
             revision: progress.revision.max(context.host.directory.revision()),
             until: context.now() + context.jitter(LONGEST_SLEEP),
@@ -277,7 +295,7 @@ fn load_time(bytes: u64, context: &Context<'_>) -> Duration {
         + Duration::from_secs_f64(bytes as f64 / WAKING_BYTES_PER_S as f64)
 }
 
-fn next_timer(progress: &reprise_actor::Progress) -> Option<Timestamp> {
+fn next_timer(progress: &Progress) -> Option<Timestamp> {
     progress
         .next_timer
         .into_iter()
