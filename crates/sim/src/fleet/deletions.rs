@@ -101,7 +101,8 @@ impl Simulation {
             }
             require!(
                 Promise::Survival,
-                deletions.orders.iter().any(|(row, _)| row.id == world),
+                deletions.orders.iter().any(|(row, _)| row.id == world)
+                    || self.checker.expiring.contains(&world),
                 "world {world} is deleted by an order for another `{name}`"
             );
             require!(

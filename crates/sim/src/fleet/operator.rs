@@ -226,11 +226,11 @@ impl Simulation {
         })
     }
 
-    /// Only a creation is answered with one world and its voters.
+    /// Only a creation is answered with one world and its voters, and no template's terms.
     pub(crate) fn order_answered(&self, answer: &serde_json::Value) -> Checked {
         let created = answer["id"]
             .as_u64()
-            .filter(|_| answer["voters"].is_array());
+            .filter(|_| answer["voters"].is_array() && answer["template"].is_null());
         require!(
             Promise::Progress,
             created.is_none_or(|it| self.checker.ledger.has_committed(WorldId(it))),
