@@ -337,8 +337,8 @@ impl Node {
             receipt_lifetime: (self.receipt_lifetime_ms)
                 .map_or(usual.receipt_lifetime, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
-            settling_time: (self.repair_grace_ms).map_or(usual.settling_time, |it| {
-                Duration::from_millis(it).saturating_mul(4)
+            settling_time: (self.survey_interval_ms).map_or(usual.settling_time, |it| {
+                Duration::from_millis(it).saturating_mul(120)
             }),
             sleep_after: (self.sleep_after_ms).map_or(usual.sleep_after, |it| {
                 (it > 0).then(|| Duration::from_millis(it.into()))

@@ -56,17 +56,15 @@ fn a_world_sleeps_until_its_next_timer() {
     let alarm = (Duration::from_secs(20), None::<Duration>, false);
     Player::starting_at(&stage, 0).run::<u64>("set_alarm", &alarm);
     wait_for_sleep(&stage);
-    let snapshots = || {
-        stage
-            .log(0)
-            .unwrap()
-            .matches("snapshot at position")
-            .count()
+    let saved_position = || -> u64 {
+        let log = stage.log(0).unwrap();
+        let (_, rest) = log.rsplit_once("world 1: snapshot at position ").unwrap();
+        rest.split(',').next().unwrap().parse().unwrap()
     };
-    let before = snapshots();
+    let before = saved_position();
 
     wait_until("the world to run, and be saved again", || {
-        snapshots() > before
+        saved_position() > before
     });
 
     assert_eq!(stage.rows("SELECT alarm FROM ring"), json!([{"alarm": 1}]));
