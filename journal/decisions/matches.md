@@ -1,0 +1,23 @@
+# Matches, and what a creation costs
+
+## The problem
+
+200 forks of a 3 MB template took 166 s. A creation took 130 ms, mostly in retry intervals, and at 20,000 worlds each change cost every node a 14 ms audit.
+The floor is six flushes in a row (the row, a round, its attestations, two votes and a first entry), or 12 to 24 ms with flushes of 2 ms.
+
+## Who copies the template
+
+| Option | Verdict |
+|---|---|
+| The node that takes the request | It must hold both worlds, so every match would crowd onto the template's nodes. Not built |
+| Spare worlds, made ahead | They go stale with each write to the template. Not built |
+| The match's primary asks a voter of the template, and logs a restore | Chosen. It needs no new input, and the next primary starts again by itself |
+
+## Cost at any size
+
+Nodes act on the difference between two views of the directory, which skips the tree nodes that they share. Each change audits 128 KiB, which is all of a small directory.
+In a large one, a flipped bit can now be read before the audit comes round to it. A round starts as soon as the last is agreed, and voters announce a start when it happens.
+
+On three nodes and an overloaded machine, a match cost 43 ms of processor time with up to 400 worlds and 41 ms with up to 800. A creation took 35 to 87 ms there, which was mostly that load.
+In a small `launch-night`, all eight players of a match were in after 162 ms (p99 184), against a target of 100. The changes were not measured one by one, nor at 20,000 worlds.
+The controller's plan and each node's report still read all their worlds once a second.

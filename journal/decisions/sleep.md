@@ -1,0 +1,20 @@
+# Only a copy's state sleeps
+
+An idle copy took 1.4 MB and all its rows. The target is 50 KB.
+
+The design had a world's replication sleep too, by agreement, and wake for each new life. We kept the Raft group running instead: an idle one already costs no message, and nothing about safety then changes.
+Each copy sleeps by itself once it has a proven snapshot, and waking is the load that follows a restart. Elections and changes of voters wake nothing.
+
+| Three nodes, 820 banks of 24 kB | KB for each further copy |
+|---|---|
+| The state is dropped | 128 |
+| Its executor, view actors and Raft's windows too | 102 |
+
+That misses the target. We had guessed that the actors' queues were most of it, and they were a fifth at most. The rest has not been profiled.
+A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still lists the data folder, which takes longer with more worlds.
+
+## What went wrong
+
+- A sleeping primary ignored a joiner's request for a hash check, since that has no input, so moves never ended. Seven of 149 seeds failed, and none of 299 afterwards.
+- A restarted node would have loaded every world at once. A copy with no input since its snapshot now starts asleep, and 50 a second wake to find their timers.
+  After a whole cluster restarts, a timer may be late by that wait. Storing the next timer in the log would end that.
