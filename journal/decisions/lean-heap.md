@@ -27,3 +27,5 @@ Reading old entries back from the disk was not built, since a snapshot frees the
 | An empty node | 320 MB | 43 |
 
 That is still four times the floor. Resume history, a third of what was live, is untouched here.
+
+`busy-world --players 3000 --gb 0.1`, twice each in turn, took 14.0 and 13.3 µs of the thread for an action before, and 13.6 and 14.1 after. Its p99 was 22 and 60 ms, and then 44 and 52, so the tail needs a quiet machine.

@@ -18,3 +18,8 @@ A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still
 - A sleeping primary ignored a joiner's request for a hash check, since that has no input, so moves never ended. Seven of 149 seeds failed, and none of 299 afterwards.
 - A restarted node would have loaded every world at once. A copy with no input since its snapshot now starts asleep, and 50 a second wake to find their timers.
   After a whole cluster restarts, a timer may be late by that wait. Storing the next timer in the log would end that.
+
+## At 4,000 worlds
+
+One run of `idle-fleet --worlds 4000 --kb 50 --large 1 --gb 0.1`, on 16 shared cores: 115 KB a copy, and 0.28 cores in all. A small world woke in 32 ms (p99 47), and the large one at 5.5 s a GB, with rows of 12 bytes.
+A creation took 38 ms (p99 52), and a match 89 (p99 112). Only the small worlds' waking meets its target.
