@@ -77,7 +77,7 @@ impl Running {
         let verdict = permit.and_then(|permit| {
             let admission = self
                 .world
-                .admit(admit.player.identity(), admit.time)
+                .admit(admit.player.identity(), admit.account.clone(), admit.time)
                 .map_err(|fault| {
                     ErrorCode::Unavailable
                         .because(format!("this node cannot run the module: {fault}"))
@@ -90,7 +90,8 @@ impl Running {
 
     fn inspect(&self) -> Done {
         let world = &self.world;
-        Done::Inspected(world.position(), world.hashes(), world.room())
+        let clients = world.attached_processes().map(|(.., count)| count).sum();
+        Done::Inspected(world.position(), world.hashes(), world.room(), clients)
     }
 
     fn permit(

@@ -6,6 +6,7 @@ import {
   onDisconnect,
   onInit,
   reducer,
+  refusals,
   t,
   table,
 } from "@reprise/module";
@@ -21,7 +22,10 @@ export const notes = table("note", {
 export const shouts = event("shout", { columns: { text: t.string }, public: true });
 
 export const init = onInit((tx) => notes.insert({ owner: tx.caller, text: "init" }));
-export const arrive = onConnect((tx) => ensure(!bans.get(tx.caller), "you are banned"));
+export const arrive = onConnect(
+  (tx, { account }) => ensure(account === null && !bans.get(tx.caller), "you are banned"),
+  { account: true },
+);
 export const leave = onDisconnect((tx) => notes.insert({ owner: tx.caller, text: "left" }));
 export const few_bans = invariant(() => ensure(bans.count() < 2, "too many bans"));
 
@@ -74,3 +78,14 @@ export const roll = reducer({
 /** The generator's first bytes while the script is loaded, when its key is all zeros. */
 const unseeded = Math.random();
 export const keystream = reducer({ returns: t.f64, run: () => unseeded });
+
+const Door = refusals("DoorError", "Locked");
+
+export const knock = reducer({
+  args: { plain: t.struct({ times: t.u8 }), manner: t.enum("soft", "loud").named("Manner") },
+  returns: t.struct({ times: t.u8 }).named("Echo"),
+  run(_tx, { plain, manner }) {
+    ensure(manner === "loud", Door.Locked);
+    return plain;
+  },
+});

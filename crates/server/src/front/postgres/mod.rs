@@ -4,6 +4,7 @@
 //! HTTP does, token and all, so there are no rules of access here to get wrong.
 
 mod arguments;
+mod describing;
 mod numeric;
 mod parser;
 mod places;
@@ -12,6 +13,7 @@ mod settings;
 mod statement;
 mod values;
 mod wire;
+mod writes;
 
 use std::io;
 

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = files![
     "outage.js",
     "plot.js",
     "pulse.js",
+    "views/change.js",
     "views/grid.js",
     "views/history.js",
     "views/logs.js",
@@ -47,12 +48,12 @@ const POLICY: &str = "default-src 'self'; connect-src *; base-uri 'none'; form-a
 pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     let builder = hyper::Response::builder();
     let response = match (request.method(), request.uri().path()) {
-        (&Method::OPTIONS, path) => (builder.status(204))
+        (&Method::OPTIONS, _) => (builder.status(204))
+            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT")
             .header(
-                header::ACCESS_CONTROL_ALLOW_METHODS,
-                if is_match(path) { "PUT" } else { "GET" },
+                header::ACCESS_CONTROL_ALLOW_HEADERS,
+                "Authorization, Idempotency-Key, Reprise-Nonce",
             )
-            .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization")
             .header(header::ACCESS_CONTROL_MAX_AGE, 7200)
             .body(Default::default()),
         // The location is relative, since a proxy may serve the node under a path.
@@ -79,14 +80,13 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     Some(response.expect("the headers are valid"))
 }
 
-fn is_match(path: &str) -> bool {
-    path.split('/').nth(4) == Some("matches")
-}
-
-/// The page of one node reads from the others, and a game's page makes matches. Any page may do either, since a
-/// browser adds no token by itself.
+/// Lets the page of one node read from the others, and a game's page make matches. Any page may, since a browser
+/// adds no token by itself.
+/// A page may see what came of a `POST` only if it has a token, so that it cannot get one as a guest.
 pub(super) fn is_shared(request: &HttpRequest) -> bool {
-    matches!(*request.method(), Method::GET | Method::OPTIONS) || is_match(request.uri().path())
+    let has_token = request.headers().contains_key(header::AUTHORIZATION)
+        && request.uri().path().starts_with("/v1/worlds/");
+    matches!(*request.method(), Method::GET | Method::OPTIONS) || has_token
 }
 
 pub(super) fn share(is_shared: bool, mut response: HttpResponse) -> HttpResponse {
