@@ -56,6 +56,7 @@ impl Data for Account {
 
 impl Schema {
     /// As clients are told it. None can call `connect`, and older ones take its parameter for a fault.
+    /// Nor does the clients' protocol have the triggers of the outside, so those pass as the owner's.
     pub fn for_clients(self: &Arc<Self>) -> Arc<Self> {
         let mut schema = self.clone();
         if let Some(connect) = self.reducer_for(Trigger::Connect)
@@ -64,6 +65,11 @@ impl Schema {
             Arc::make_mut(&mut schema).reducers[usize::from(connect.0)]
                 .parameters
                 .clear();
+        }
+        for (place, reducer) in self.reducers.iter().enumerate() {
+            if let Trigger::Message | Trigger::Outcome | Trigger::Webhook = reducer.trigger {
+                Arc::make_mut(&mut schema).reducers[place].trigger = Trigger::Owner;
+            }
         }
         schema
     }

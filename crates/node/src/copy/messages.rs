@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use reprise_actor::{Report, ToGateway};
+use reprise_actor::{Mail, Report, ToGateway};
 use reprise_replication::Need;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
@@ -62,6 +62,7 @@ impl WorldCopy {
                 (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::Outside(mail) => self.on_mail(from, mail, context),
             Message::WantTemplate(by) => self.on_template_wanted(from, by, context),
             Message::Template(steps) => self.matches.on_template(from, steps, context),
             Message::Nominate => self.nominate(),
@@ -100,6 +101,16 @@ impl WorldCopy {
                 }
             }
         }
+    }
+
+    pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        self.courier.on_mail(
+            from,
+            mail,
+            (&self.group, &self.delivery),
+            &mut self.intake,
+            context,
+        );
     }
 
     fn on_replication(
