@@ -255,5 +255,7 @@ pub(crate) const SLEEPING_COPY_BYTES: u64 = 48 << 10;
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
 /// A node wakes one copy in each such time after a restart, or when the cluster's revision rises.
 pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
+/// The parcels that a waking copy keeps until it can take them. Any more are sent again.
+pub(crate) const MAX_WAKING_MAIL: usize = 16;
 /// A waking copy is expected to load its rows at least this fast.
 pub(crate) const WAKING_BYTES_PER_S: u64 = 256 << 20;

@@ -6,6 +6,7 @@ use reprise_client::{Config, Match};
 use reprise_types::ErrorCode;
 use serde_json::json;
 
+use crate::outside::{crates, set_secret, ship};
 use crate::rig::{Player, Stage, assert_says, finish, output, repository, run, wait_until};
 
 fn create(stage: &Stage, token: &str, key: &str) -> Result<Match, ErrorCode> {
@@ -103,4 +104,41 @@ fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
             "forbidden: that world is not a template",
         );
     }
+}
+
+#[test]
+fn a_match_has_no_secret_or_message_of_its_templates_and_delivers_its_own_before_it_expires() {
+    let stage = Stage::start("caravan", &["west", "east"], &["--sleep-after-ms=300"]);
+    stage.order("messages accept we* --world east");
+    stage.run("stock", json!({"first": 1, "count": 2}));
+    stage.order("setting set season winter --world west");
+    set_secret(&stage, "shop-key", "hush");
+    stage.order("outbox hold --world west");
+    ship(&stage, "east");
+    stage.order("world template west --expire-after 8");
+
+    stage.order("world match west one");
+    let ann = Player::connect(&stage.guest_at(0), "west--one");
+    let shown = stage.order("outbox show --world west--one");
+    assert_eq!(shown["outbox"]["waiting"], 0);
+    assert_eq!(shown["outbox"]["held"], false);
+    let list = |kind| {
+        stage
+            .order(&format!("{kind} list --world west--one"))
+            .to_string()
+    };
+    assert_says(list("setting"), "winter");
+    assert!(!list("secret").contains("shop-key"));
+
+    stage.order("outbox hold --world west--one");
+    ann.run::<()>("ship", &"east".to_owned());
+    drop(ann);
+    let is_listed = |name: &str| stage.listed_worlds().iter().any(|it| it["name"] == name);
+    stage.order("world template west --expire-after 15");
+    stage.order("world match west two");
+    wait_until("a later match to expire", || !is_listed("west--two"));
+    stage.order("outbox release --world west--one");
+
+    wait_until("the first to expire", || !is_listed("west--one"));
+    assert_eq!(crates(&stage, "east"), [2]);
 }

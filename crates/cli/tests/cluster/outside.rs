@@ -24,7 +24,7 @@ fn trading_pair() -> (Stage, TempDir, String) {
     (stage, folder, archive)
 }
 
-fn crates(stage: &Stage, world: &str) -> Vec<u64> {
+pub(crate) fn crates(stage: &Stage, world: &str) -> Vec<u64> {
     let rows = stage.rows_from(stage.running(), world, "SELECT id FROM cargo ORDER BY id");
     rows.as_array()
         .unwrap()
@@ -43,13 +43,13 @@ fn wait_for_outbox(stage: &Stage) -> Json {
     })
 }
 
-fn ship(stage: &Stage, to: &str) {
+pub(crate) fn ship(stage: &Stage, to: &str) {
     stage.run("ship", json!({ "to": to }));
 }
 
-fn set_secret(stage: &Stage, name: &str, text: &str) {
+pub(crate) fn set_secret(stage: &Stage, name: &str, text: &str) {
     let mut command = stage.command();
-    command.args(["secret", "set", name, "--world", "west"]);
+    command.args(["secret", "set", name, "--world", stage.world()]);
     let mut child = command
         .stdin(Stdio::piped())
         .stdout(Stdio::null())

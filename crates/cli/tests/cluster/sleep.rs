@@ -1,10 +1,12 @@
 //! Idle worlds, which leave memory and wake when they are needed.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use reprise_harness::Shop;
 use serde_json::json;
 
-use crate::rig::{NODES, Player, Stage, wait_until};
+use crate::outside::{crates, set_secret, ship};
+use crate::rig::{NODES, Player, Stage, json_lines, others, wait_until};
 
 fn start() -> Stage {
     Stage::start("mischief", &["vale"], &["--sleep-after-ms=300"])
@@ -49,23 +51,113 @@ fn a_sleeping_world_answers_the_first_request_and_keeps_its_receipts() {
     );
 }
 
-#[test]
-fn a_world_sleeps_until_its_next_timer() {
-    let stage = start();
+/// Nothing is asked of the world until its timer has fired.
+fn sleep_until_timer(meanwhile: impl FnOnce(&mut Stage)) {
+    let mut stage = start();
     wait_for_sleep(&stage);
     let alarm = (Duration::from_secs(20), None::<Duration>, false);
+    let nearly_due = Instant::now() + alarm.0 - Duration::from_secs(1);
     Player::starting_at(&stage, 0).run::<u64>("set_alarm", &alarm);
     wait_for_sleep(&stage);
-    let saved_position = || -> u64 {
+    let saved_position = |stage: &Stage| -> Option<u64> {
         let log = stage.log(0).unwrap();
-        let (_, rest) = log.rsplit_once("world 1: snapshot at position ").unwrap();
-        rest.split(',').next().unwrap().parse().unwrap()
+        let (_, rest) = log.rsplit_once("world 1: snapshot at position ")?;
+        rest.split(',').next()?.parse().ok()
     };
-    let before = saved_position();
+    let mut before = saved_position(&stage);
+    meanwhile(&mut stage);
 
     wait_until("the world to run, and be saved again", || {
-        saved_position() > before
+        let saved = saved_position(&stage);
+        if Instant::now() < nearly_due {
+            before = before.max(saved);
+        }
+        saved > before
     });
 
     assert_eq!(stage.rows("SELECT alarm FROM ring"), json!([{"alarm": 1}]));
+}
+
+#[test]
+fn a_world_sleeps_until_its_next_timer() {
+    sleep_until_timer(|_| {});
+}
+
+#[test]
+fn its_timer_fires_after_every_machine_has_rebooted() {
+    sleep_until_timer(|stage| {
+        stage.kill_together(&NODES);
+        NODES.iter().for_each(|&it| stage.erase_mark(it).unwrap());
+        stage.restart_all(&NODES);
+    });
+}
+
+fn wait_until_ready(stage: &Stage, node: usize) {
+    wait_until("the node to be ready", || {
+        (stage.http(node, "GET", "ready", "", b"")).is_ok_and(|it| it.status == 200)
+    });
+}
+
+#[test]
+fn a_sleeping_world_outlasts_each_of_its_disks() {
+    let mut stage = start();
+    stage.run("write", json!({"text": "kept"}));
+
+    for node in NODES {
+        wait_for_sleep(&stage);
+        stage.kill(node).unwrap();
+        stage.wipe(node).unwrap();
+        stage.restart(node).unwrap();
+        wait_until_ready(&stage, node);
+    }
+
+    assert_eq!(
+        stage.rows("SELECT text FROM note"),
+        json!([{"text": "kept"}])
+    );
+}
+
+#[test]
+fn a_world_that_sleeps_through_a_rotation_keeps_its_secrets() {
+    let shop = Shop::open().unwrap();
+    let allowed = format!("--allow-http={}", shop.url);
+    let mut stage = Stage::start("caravan", &["vale"], &["--sleep-after-ms=300", &allowed]);
+    set_secret(&stage, "shop", "hush");
+
+    for step in ["add", "switch", "finish"] {
+        // The primary goes last, so its heir is asleep as it takes over.
+        let primary = stage.leader();
+        wait_for_sleep(&stage);
+        let file = stage.data(0).with_file_name("secrets.json");
+        let token =
+            json_lines(stage.command().args(["cluster", "rotate", step]).arg(file))[0]["token"]
+                .take();
+        stage.set_token(token.as_str().unwrap());
+        for node in others(primary).into_iter().chain([primary]) {
+            wait_for_sleep(&stage);
+            stage.terminate(node).unwrap();
+            stage.restart(node).unwrap();
+            wait_until_ready(&stage, node);
+        }
+    }
+
+    stage.run("buy", json!({"url": shop.url}));
+    wait_until("the order", || !shop.orders().is_empty());
+    assert_eq!(shop.orders()[0].authorization, "Bearer hush");
+}
+
+#[test]
+fn a_message_wakes_a_sleeping_world() {
+    let stage = Stage::start("caravan", &["west", "vale"], &["--sleep-after-ms=300"]);
+    stage.order("messages accept west --world vale");
+    stage.run("stock", json!({"first": 1, "count": 1}));
+    wait_for_sleep(&stage);
+
+    ship(&stage, "vale");
+
+    wait_until("the message to be delivered", || {
+        stage.order("outbox show --world west")["outbox"]["delivered"] == 1
+    });
+    assert_eq!(crates(&stage, "vale"), [1]);
+    wait_for_sleep(&stage);
 }

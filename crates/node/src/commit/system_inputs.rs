@@ -61,7 +61,9 @@ impl SystemInputs {
                 .is_due(group, progress, intake.has_inputs(), context.now());
         let round =
             (is_prompt || self.is_round_due(group, progress, context)).then_some(Check::Round);
-        let checks = round.into_iter().chain(self.attestation(progress, group.commit(), context));
+        let checks = round
+            .into_iter()
+            .chain(self.attestation(progress, group.commit(), context));
         let checks = checks.chain(self.prompt_rounds.attestations(progress, group.commit()));
         intake.add(Vec::new(), checks.collect());
 

@@ -194,11 +194,16 @@ impl WorldCopy {
             return;
         }
         // One that cannot be filled goes too, once no request can still be waiting for it.
-        let grace = context.tuning().request_timeout * u32::from(!progress.is_published);
+        let is_unfilled = self.is_serving() && !progress.is_published;
+        let grace = context.tuning().request_timeout * u32::from(is_unfilled);
         let since = *self.matches.empty_since.get_or_insert(context.now());
-        if context.has_come(since + after + grace)
-            && !self.has_work_pending()
-            && !self.finisher.is_asked()
+        if !context.has_come(since + after + grace) {
+            return;
+        }
+        // Only a state that has run the whole log can tell that there is no player and nothing to deliver.
+        let has_run_all = progress.index == self.group.last_index() && !self.intake.has_inputs();
+        self.wake(context);
+        if has_run_all && self.is_serving() && !self.has_work_pending() && !self.finisher.is_asked()
         {
             reached("node: an empty match expires");
             self.finisher
@@ -209,7 +214,11 @@ impl WorldCopy {
 
     /// Whether the world has begun something that it must finish before it sleeps or expires.
     pub(super) fn has_work_pending(&self) -> bool {
-        self.delivery.progress().upgrade.is_some()
+        let progress = self.delivery.progress();
+        // A held outbox can wait on disk, but would be lost with its match.
+        let has_outbox = progress.has_outbox()
+            || self.matches.is_match() && progress.outside.outbox.waiting() > 0;
+        progress.upgrade.is_some() || has_outbox || self.courier.is_busy(progress)
     }
 }
 

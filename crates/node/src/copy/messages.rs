@@ -104,6 +104,9 @@ impl WorldCopy {
     }
 
     pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        if self.sleep.is_resting() && self.group.is_primary() {
+            return self.wake_for_mail(from, mail, context);
+        }
         self.courier.on_mail(
             from,
             mail,

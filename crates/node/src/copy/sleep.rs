@@ -8,17 +8,17 @@
 
 use std::time::Duration;
 
-use reprise_actor::{Effect, Progress};
+use reprise_actor::{Effect, Mail, Progress};
 use reprise_types::input::{Batch, Check};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
-use reprise_types::{LogIndex, Moment, Position, Revision, Timestamp, WorldId};
+use reprise_types::{LogIndex, Moment, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_wal::Entry;
 
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
-use crate::limits::{LONGEST_SLEEP, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
+use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
 
 #[derive(Default)]
 pub(crate) struct Sleep {
@@ -33,6 +33,10 @@ pub(crate) struct Sleep {
     bytes: u64,
     /// Whether the shell has let go of its executor and view actors, with their queues.
     has_no_actors: bool,
+    /// Whether the world had secrets when the copy last fell asleep. A new primary may have to seal them again.
+    has_secrets: bool,
+    /// What other worlds have sent while it wakes, and from which nodes.
+    mail: Vec<(NodeId, Mail)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -108,6 +112,14 @@ impl WorldCopy {
         self.matches.on_use();
         self.sleep.used_at = Some(context.now());
         self.wake(context);
+    }
+
+    /// Only the state can tell whether a sender is accepted, so mail waits for it.
+    pub(super) fn wake_for_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        self.wake(context);
+        if self.sleep.mail.len() < MAX_WAKING_MAIL {
+            self.sleep.mail.push((from, mail));
+        }
     }
 
     /// Begins to load the state, if the copy is asleep.
@@ -186,6 +198,7 @@ impl WorldCopy {
             || self.group.is_forced()
             || lost_partner(self.configuration(), &context.host.peers).is_some()
             || self.group.is_primary() && self.removed_copies.has_uncleared()
+            || self.sleep.has_secrets && self.courier.is_unprepared(&self.group)
             || self.archiver.has_new_access()
             || self.state_manager.has_damage()
     }
@@ -201,6 +214,11 @@ impl WorldCopy {
         }
         let was_drowsy = self.sleep.is_drowsy();
         self.sleep.phase = Phase::Awake;
+        for (from, mail) in std::mem::take(&mut self.sleep.mail) {
+            self.sleep.used_at = Some(context.now());
+            self.on_mail(from, mail, context);
+            context.again();
+        }
         if !self.is_serving() || !self.is_idle(context) {
             return;
         }
@@ -260,12 +278,14 @@ impl WorldCopy {
             && !self.needs_state(context)
             && !self.finisher.is_asked()
             && self.reads.is_empty()
+            && !self.intake.has_inputs()
     }
 
     fn fall_asleep(&mut self, context: &mut Context<'_>) {
         reached("node: a copy falls asleep");
         let progress = self.delivery.progress();
         self.sleep.bytes = progress.bytes;
+        self.sleep.has_secrets = progress.outside.secret_names().next().is_some();
         self.sleep.phase = Phase::Asleep(Summary {
             through: self.group.log().last(),
             since: context.now(),

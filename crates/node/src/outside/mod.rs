@@ -188,6 +188,11 @@ impl Courier {
         may_send && self.traffic.as_deref().is_some_and(is_at_work)
     }
 
+    /// Whether this copy leads, and has yet to see that the world's secrets are well sealed.
+    pub(crate) fn is_unprepared(&self, group: &Group) -> bool {
+        group.is_primary() && self.prepared != Some(group.epoch())
+    }
+
     /// While the world `is_behind`, a crowded outbox is gone through more slowly.
     #[inline]
     pub(crate) fn advance(

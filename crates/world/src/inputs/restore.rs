@@ -54,7 +54,7 @@ impl World {
         )
     }
 
-    /// The same for only the module and the rows. The new world has none of this one's players or receipts.
+    /// The same for a match, which has none of this world's players, receipts, secrets, webhooks or outbox.
     pub fn template(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
         let open = Restoration::Open {
             counters: self.game.counters(),
@@ -62,7 +62,9 @@ impl World {
             state: self.game.hash(),
         };
         let failed = self.game.failed_timer_steps(step_bytes);
-        Some(self.game.filling(step_bytes)?.chain(failed).chain([open]))
+        let outside = self.game.outside.template(step_bytes);
+        let rows = self.game.filling(step_bytes)?;
+        Some(rows.chain(failed).chain(outside).chain([open]))
     }
 
     /// As `restoration`, but the new world runs no reducer until its next publish.

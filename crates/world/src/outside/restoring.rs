@@ -21,13 +21,30 @@ enum Piece {
     Delivery(Timestamp, DeliveryId),
 }
 
+fn steps(pieces: impl Iterator<Item = Piece>, step_bytes: usize) -> Vec<Restoration> {
+    let pieces = Vec::from_iter(pieces.map(|it| wire::encode(&it)));
+    let steps = crate::game::in_steps(pieces.iter().map(Vec::as_slice), step_bytes);
+    steps.map(Restoration::Outside).collect()
+}
+
 impl Outside {
-    /// The steps that give a new world all this. A request keeps its stream and number, and so its key.
-    pub(crate) fn restoration(&self, step_bytes: usize) -> Vec<Restoration> {
+    /// The orders that give another world the same senders and settings.
+    fn plain_orders(&self) -> impl Iterator<Item = Order> {
         let accepted = self.accepted().map(|it| Order::Accept(it.clone(), true));
         let settings = self
             .settings()
             .map(|it| Order::Setting(it.0.clone(), Some(it.1.clone())));
+        accepted.chain(settings)
+    }
+
+    /// The steps that give a match only those. It has sent nothing that it could repeat, so its outbox is not held.
+    pub(crate) fn template(&self, step_bytes: usize) -> Vec<Restoration> {
+        let orders = self.plain_orders().chain([Order::Hold(false)]);
+        steps(orders.map(Piece::Order), step_bytes)
+    }
+
+    /// The steps that give a new world all this. A request keeps its stream and number, and so its key.
+    pub(crate) fn restoration(&self, step_bytes: usize) -> Vec<Restoration> {
         let secrets = self
             .secrets
             .iter()
@@ -35,8 +52,8 @@ impl Outside {
         let webhooks = self
             .webhooks()
             .map(|it| Order::Webhook(it.0.clone(), Some(it.1.clone())));
-        let pieces = (accepted
-            .chain(settings)
+        let pieces = (self
+            .plain_orders()
             .chain(secrets)
             .chain(webhooks)
             .map(Piece::Order))
@@ -60,9 +77,7 @@ impl Outside {
                 .iter()
                 .map(|(it, ())| Piece::Delivery(it.0, it.1)),
         );
-        let pieces = Vec::from_iter(pieces.map(|it| wire::encode(&it)));
-        let steps = crate::game::in_steps(pieces.iter().map(Vec::as_slice), step_bytes);
-        steps.map(Restoration::Outside).collect()
+        steps(pieces, step_bytes)
     }
 
     /// Takes one of those steps. It is its sender's word, so it is held to the usual bounds.

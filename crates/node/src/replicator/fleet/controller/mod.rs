@@ -7,7 +7,7 @@
 mod headway;
 mod node_report;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
 use reprise_directory::{
@@ -45,6 +45,8 @@ struct ControllerState {
     stalls: Stalls,
     /// When each world was last seen to be moving, if that was not long ago.
     moved_at: BTreeMap<WorldId, Moment>,
+    /// The newest world that has served for long. Ids only rise, so no earlier one is young, even after an outage.
+    newest_lasting: Option<WorldId>,
     /// When it next considers moves that no failure calls for.
     balance_at: Moment,
     /// When to compare the nodes with their rows.
@@ -258,17 +260,25 @@ impl ControllerState {
         self.plan = Some(plan);
     }
 
+    fn young(&mut self, tuning: &Tuning, now: Moment) -> BTreeSet<WorldId> {
+        let lasting = (self.worlds.iter()).rfind(|(_, it)| now >= it.since + tuning.settling_time);
+        self.newest_lasting = self.newest_lasting.max(lasting.map(|(&world, _)| world));
+        let worlds = self.worlds.keys().copied();
+        worlds
+            .filter(|&it| Some(it) > self.newest_lasting)
+            .collect()
+    }
+
     fn survey(&mut self, host: &Host, now: Moment) -> Survey {
         let tuning = &host.process.config.tuning;
         self.moved_at
             .retain(|_, at| now < *at + tuning.settling_time);
-        let young = (self.worlds.iter()).filter(|(_, it)| now < it.since + tuning.settling_time);
         let is_resting = now < self.balance_at;
         if !is_resting {
             self.balance_at = now + tuning.survey_interval;
         }
         let mut survey = Survey {
-            young: young.map(|(&world, _)| world).collect(),
+            young: self.young(tuning, now),
             lately_moved: self.moved_at.keys().copied().collect(),
             is_resting,
             worlds: self
@@ -314,5 +324,31 @@ fn founder(
         url,
         peer,
         ..Newcomer::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_break_in_its_reports_does_not_make_a_world_young_again() {
+        let (mut state, tuning) = (ControllerState::default(), Tuning::default());
+        let heard = |since| Reign {
+            observed: Observed {
+                primary: NodeId(0),
+                weight: Default::default(),
+            },
+            at: since,
+            since,
+        };
+        let later = Moment(0) + tuning.settling_time;
+        state.worlds.insert(WorldId(1), heard(Moment(0)));
+        state.worlds.insert(WorldId(2), heard(later));
+        assert_eq!(state.young(&tuning, later), [WorldId(2)].into());
+
+        state.worlds.insert(WorldId(1), heard(later));
+
+        assert_eq!(state.young(&tuning, later), [WorldId(2)].into());
     }
 }
