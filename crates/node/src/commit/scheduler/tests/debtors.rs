@@ -1,10 +1,10 @@
-//! Several callers who owe the same reducer, whose one queue pays for them in turn.
+//! Several callers in the quarantine of one reducer, which tries them in turn.
 
 use super::*;
 
 const DEBTORS: u128 = 6;
 
-/// Each uses up a budget of 1 ms once, on a machine where that takes 28 ms and so costs 8 s. Then each repeats
+/// Each uses up a budget of 1 ms once, on a machine where that takes 28 ms. Then each repeats
 /// a cheap call until it has run. Returns how many of those run in time.
 fn through_within(mut model: Model, seconds: u32) -> u128 {
     let mut waiting = Vec::from_iter((0..DEBTORS).map(|it| payer(2 + it, 0)));
@@ -36,9 +36,7 @@ fn six_callers_who_each_used_up_one_budget_get_through_within_twenty_seconds() {
     assert_eq!(through_within(Model::new(), 20), DEBTORS);
 }
 
-/// What is left of N97, which is expected to fail.
 #[test]
-#[should_panic = "some are still throttled"]
 fn six_callers_who_each_used_up_two_budgets_get_through_within_twenty_seconds() {
     let through = through_within(with_a_record(), 20);
     assert_eq!(through, DEBTORS, "some are still throttled");
