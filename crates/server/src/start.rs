@@ -79,8 +79,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
     let metrics = gauges.actors.clone();
     tokio.spawn(async move {
         loop {
-            tokio::time::sleep(limits::INTERRUPT_TICK).await;
-            runtime.tick();
+            tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
             reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
         }
     });
