@@ -113,6 +113,9 @@ impl Api<'_> {
         pending: &PendingRequest,
         step: &Restoration,
     ) -> Stepped {
+        if let Restoration::Outside(_) = step {
+            self.check_reaches_outside(world)?;
+        }
         // A copy that met rules that it does not know would stop, and not refuse.
         if matches!(step, Restoration::Begin { metering, .. } if *metering != METERING_VERSION) {
             let problem = "this node does not know the rules that the module was metered by";

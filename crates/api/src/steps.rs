@@ -190,13 +190,6 @@ impl Api<'_> {
                 self.propose(world, ticket, pending, action, TimerOrder::result_type())
             }
             RequestKind::Outside { request, .. } => self.outside(world, ticket, pending, request),
-            RequestKind::Restore {
-                step: step @ Restoration::Outside(_),
-                ..
-            } => {
-                self.check_reaches_outside(world)?;
-                self.restore(world, ticket, pending, step)
-            }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
             RequestKind::Write { sql, arguments, .. } => {

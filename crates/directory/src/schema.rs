@@ -130,8 +130,20 @@ impl Rule {
     }
 
     fn describe(self) -> Reducer {
+        let (name, parameters) = self.signature();
+        Reducer {
+            name: name.into(),
+            trigger: Trigger::Owner,
+            parameters,
+            returns: self.returns(),
+            budget_us: None,
+        }
+    }
+
+    fn signature(self) -> (&'static str, Vec<reprise_types::Field>) {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
-        let (name, parameters) = match self {
+        let terms = field::<Option<Template>>("terms");
+        match self {
             Self::Found => {
                 let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
                 ("found", vec![founders])
@@ -185,10 +197,7 @@ impl Rule {
                 let testers = field::<Option<Vec<Identity>>>("testers");
                 ("set_access", vec![world, testers])
             }
-            Self::SetTemplate => (
-                "set_template",
-                vec![world, field::<Option<Template>>("terms")],
-            ),
+            Self::SetTemplate => ("set_template", vec![world, terms]),
             Self::CreateMatch => {
                 let (key, creator) = (field::<String>("key"), field::<Identity>("creator"));
                 let (nonce, lost) = (field::<u64>("nonce"), field::<Vec<u64>>("lost_disks"));
@@ -198,13 +207,6 @@ impl Rule {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
             }
-        };
-        Reducer {
-            name: name.into(),
-            trigger: Trigger::Owner,
-            parameters,
-            returns: self.returns(),
-            budget_us: None,
         }
     }
 }

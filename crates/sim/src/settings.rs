@@ -200,16 +200,20 @@ impl Settings {
     }
 }
 
+fn nearly_usual(usual: Tuning) -> Tuning {
+    Tuning {
+        repair_grace: Duration::from_secs(3),
+        settling_time: Duration::from_secs(3),
+        token_lease: usual.peer_timeout * 2,
+        ..usual
+    }
+}
+
 /// Time-outs stay above the network's delay, or no progress would be owed.
 fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     if dice.one_in(4) {
-        return Tuning {
-            repair_grace: Duration::from_secs(3),
-            settling_time: Duration::from_secs(3),
-            token_lease: usual.peer_timeout * 2,
-            ..usual
-        };
+        return nearly_usual(usual);
     }
     let ping_interval = dice.millis(20..=100);
     let message_bytes = dice.magnitude(200..=1 << 20) as usize;

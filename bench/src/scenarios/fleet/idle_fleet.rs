@@ -47,15 +47,7 @@ pub(crate) struct Plan {
 impl Plan {
     pub(crate) fn run(&self, options: &Options, seed: u64) -> Result<Report> {
         let module = Venue::module(options, "bank")?;
-        let fleet = match options.url.is_empty() {
-            true => Venue::local(
-                options,
-                String::new(),
-                NODES,
-                &["--sleep-after-ms=2000".into()],
-            )?,
-            false => Venue::elsewhere(options, String::new())?,
-        };
+        let fleet = start(options)?;
         let empty = watch(&fleet)?;
         let template = format!("idle_{:04x}", rand::random::<u16>());
         let small_accounts = accounts_in(f64::from(self.kb) * 1e3);
@@ -97,20 +89,6 @@ impl Plan {
             .iter()
             .map(|it| wake(it, large_accounts, &mut findings));
         let slowest = large_wakes.collect::<Result<Vec<_>>>()?.into_iter().max();
-        let cluster = &fleet.cluster;
-        let creations = time(|it| {
-            let path = format!("worlds/{template}_empty_{it}");
-            cluster
-                .http(
-                    it as usize % cluster.urls.len(),
-                    "PUT",
-                    &path,
-                    &cluster.token,
-                    &[],
-                )?
-                .success()
-        })?;
-        let matches = time(|it| matches::create(&fleet, &template, self.worlds + it))?;
 
         let mut report = Report::new(
             format!("idle-fleet: {}", fleet.describe()),
@@ -124,22 +102,7 @@ impl Plan {
             made_per_s,
             "from the template, twelve at a time",
         );
-        report.add(
-            "empty_node_mb",
-            empty.resident_bytes as f64 / 1e6 / cluster.urls.len() as f64,
-            "",
-        );
-        let added = idle.resident_bytes.saturating_sub(empty.resident_bytes);
-        report.add(
-            "idle_kb_per_copy",
-            added as f64 / 1e3 / copies,
-            "all that the nodes take beyond that",
-        );
-        report.add(
-            "idle_cores",
-            idle.cpu.div_duration_f64(WATCH),
-            "all nodes together",
-        );
+        report_cost(&fleet, &empty, &idle, copies, &mut report);
         report.add(
             "wake_p50_ms",
             wakes.percentile_ms(50.0),
@@ -151,6 +114,26 @@ impl Plan {
             slowest.map(|it| it.as_secs_f64() / gigabytes),
             "of the slowest large world",
         );
+        self.time_creations(&fleet, &template, &mut report)?;
+        Ok(report)
+    }
+
+    fn time_creations(&self, fleet: &Venue, template: &str, report: &mut Report) -> Result<()> {
+        let cluster = &fleet.cluster;
+        let creations = time(|it| {
+            let path = format!("worlds/{template}_empty_{it}");
+            cluster
+                .http(
+                    it as usize % cluster.urls.len(),
+                    "PUT",
+                    &path,
+                    &cluster.token,
+                    &[],
+                )?
+                .success()
+        })?;
+        let matches = time(|it| matches::create(fleet, template, self.worlds + it))?;
+
         report.add(
             "create_p50_ms",
             creations.percentile_ms(50.0),
@@ -163,8 +146,39 @@ impl Plan {
             "of a world from the template",
         );
         report.add("match_p99_ms", matches.percentile_ms(99.0), "");
-        Ok(report)
+        Ok(())
     }
+}
+
+fn start(options: &Options) -> Result<Venue> {
+    match options.url.is_empty() {
+        true => Venue::local(
+            options,
+            String::new(),
+            NODES,
+            &["--sleep-after-ms=2000".into()],
+        ),
+        false => Venue::elsewhere(options, String::new()),
+    }
+}
+
+fn report_cost(fleet: &Venue, empty: &Usage, idle: &Usage, copies: f64, report: &mut Report) {
+    report.add(
+        "empty_node_mb",
+        empty.resident_bytes as f64 / 1e6 / fleet.cluster.urls.len() as f64,
+        "",
+    );
+    let added = idle.resident_bytes.saturating_sub(empty.resident_bytes);
+    report.add(
+        "idle_kb_per_copy",
+        added as f64 / 1e3 / copies,
+        "all that the nodes take beyond that",
+    );
+    report.add(
+        "idle_cores",
+        idle.cpu.div_duration_f64(WATCH),
+        "all nodes together",
+    );
 }
 
 fn accounts_in(bytes: f64) -> u32 {

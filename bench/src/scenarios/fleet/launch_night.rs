@@ -60,23 +60,8 @@ impl Plan {
         );
         let module = Venue::module(options, "lanternfall")?;
         let mut fleet = start(options)?;
-        let first_players = f64::from(options.players.unwrap_or(FIRST_PLAYERS)) * self.load;
-        let run = rand::random::<u16>();
-        let realm = |rank: u32, players| Realm {
-            name: format!("night_{run:04x}_{rank}"),
-            players,
-            seed: seed.wrapping_add(rank.into()),
-        };
         let inhabited = self.worlds * 3 / 10;
-        let players = |rank: u32| {
-            if rank <= inhabited {
-                (first_players as u32 / rank).max(1)
-            } else {
-                0
-            }
-        };
-        let mut realms = Vec::from_iter((1..=self.worlds).map(|rank| realm(rank, players(rank))));
-        realms.push(realm(0, MATCH_PLAYERS));
+        let realms = self.realms(inhabited, options, seed);
         let (busy, template) = (&realms[..inhabited as usize], &realms[self.worlds as usize]);
 
         eprintln!("Making {} worlds", self.worlds);
@@ -131,6 +116,27 @@ impl Plan {
         );
         night.report_matches(&played, &mut report);
         Ok(report)
+    }
+
+    /// The lasting worlds, and then the template.
+    fn realms(&self, inhabited: u32, options: &Options, seed: u64) -> Vec<Realm> {
+        let first_players = f64::from(options.players.unwrap_or(FIRST_PLAYERS)) * self.load;
+        let run = rand::random::<u16>();
+        let realm = |rank: u32, players| Realm {
+            name: format!("night_{run:04x}_{rank}"),
+            players,
+            seed: seed.wrapping_add(rank.into()),
+        };
+        let players = |rank: u32| {
+            if rank <= inhabited {
+                (first_players as u32 / rank).max(1)
+            } else {
+                0
+            }
+        };
+        let mut realms = Vec::from_iter((1..=self.worlds).map(|rank| realm(rank, players(rank))));
+        realms.push(realm(0, MATCH_PLAYERS));
+        realms
     }
 
     fn live_through(
@@ -223,11 +229,16 @@ fn inflict_faults(fleet: &mut Venue, absence: Duration) -> Result<()> {
     zone().try_for_each(|it| nodes.restart(it))
 }
 
+fn replies(histories: &[&History], window: &Window) -> Vec<Replies> {
+    histories.iter().map(|it| it.replies(window)).collect()
+}
+
+fn p99_ms(replies: &Replies) -> f64 {
+    replies.waits.percentile_ms(99.0)
+}
+
 impl Night {
     fn report_play(&self, histories: &[&History], report: &mut Report) {
-        let replies =
-            |window: &Window| Vec::from_iter(histories.iter().map(|it| it.replies(window)));
-        let p99_ms = |it: &Replies| it.waits.percentile_ms(99.0);
         let mut watchers = Latencies::default();
         for history in histories {
             report.add_findings(history.findings());
@@ -235,7 +246,7 @@ impl Night {
             watchers.add(&history.watcher_waits(&self.calm));
         }
 
-        let each_calm = replies(&self.calm);
+        let each_calm = replies(histories, &self.calm);
         let (calm, worst) = (
             Replies::sum(&each_calm),
             each_calm.iter().map(p99_ms).fold(0.0, f64::max),
@@ -263,8 +274,11 @@ impl Night {
         report.add("worst_world_reply_p99_ms", worst, "");
         report.add("watcher_p99_ms", watchers.percentile_ms(99.0), "");
         report.add("generator_lag_p99_ms", calm.lags.percentile_ms(99.0), "");
+        self.report_faults(histories, report);
+    }
 
-        let whole = Replies::sum(&replies(&(self.calm.start..self.faults.end)));
+    fn report_faults(&self, histories: &[&History], report: &mut Report) {
+        let whole = Replies::sum(&replies(histories, &(self.calm.start..self.faults.end)));
         let outages = histories
             .iter()
             .map(|it| it.outage(&self.faults, self.faults.start).replies);
@@ -272,12 +286,12 @@ impl Night {
         report.add("rollout_s", clock::seconds(&self.rollout), "");
         report.add(
             "rollout_reply_p99_ms",
-            p99_ms(&Replies::sum(&replies(&self.rollout))),
+            p99_ms(&Replies::sum(&replies(histories, &self.rollout))),
             "",
         );
         report.add(
             "fault_reply_p99_ms",
-            p99_ms(&Replies::sum(&replies(&self.faults))),
+            p99_ms(&Replies::sum(&replies(histories, &self.faults))),
             "",
         );
         report.add(

@@ -13,14 +13,14 @@ fn start() -> Stage {
 }
 
 /// Unlike a request to the world, a scrape does not wake it.
-fn is_asleep(stage: &Stage, node: usize) -> bool {
+fn is_asleep(stage: &Stage, node: usize, world: &str) -> bool {
     let page = stage.metrics(node, &stage.token).unwrap_or_default();
-    page.contains("reprise_world_asleep{world=\"vale\"} 1")
+    page.contains(&format!("reprise_world_asleep{{world=\"{world}\"}} 1"))
 }
 
 fn wait_for_sleep(stage: &Stage) {
     wait_until("every copy to sleep", || {
-        stage.running().all(|node| is_asleep(stage, node))
+        stage.running().all(|node| is_asleep(stage, node, "vale"))
     });
 }
 
@@ -160,4 +160,16 @@ fn a_message_wakes_a_sleeping_world() {
     });
     assert_eq!(crates(&stage, "vale"), [1]);
     wait_for_sleep(&stage);
+}
+
+#[test]
+fn a_sleeping_match_can_be_asked_for_again() {
+    let stage = start();
+    stage.order("world template vale --expire-after 0");
+    let made = stage.order("world match vale one");
+    wait_until("the match to sleep", || {
+        NODES.iter().all(|&it| is_asleep(&stage, it, "vale--one"))
+    });
+
+    assert_eq!(stage.order("world match vale one")["nonce"], made["nonce"]);
 }

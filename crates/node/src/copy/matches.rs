@@ -95,6 +95,13 @@ impl WorldCopy {
         self.matches.row = row;
     }
 
+    /// Someone has asked for this world and will soon enter it. A match must be awake to say that it is filled.
+    pub(crate) fn on_awaited(&mut self, context: &mut Context<'_>) {
+        if self.sleep.is_asleep() || self.delivery.progress().is_published {
+            self.on_use(context);
+        }
+    }
+
     pub(super) fn on_template_wanted(
         &mut self,
         from: NodeId,

@@ -15,16 +15,21 @@ use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
 use crate::state::Sources;
 
+/// Whether a sleeping copy must wake for it.
+fn needs_state(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Forward { .. }
+            | Message::End { .. }
+            | Message::EndIfIdle(_)
+            | Message::Abandon { .. }
+            | Message::Snapshot(SnapshotMessage::Want { .. })
+    )
+}
+
 impl WorldCopy {
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
-        if matches!(
-            message,
-            Message::Forward { .. }
-                | Message::End { .. }
-                | Message::EndIfIdle(_)
-                | Message::Abandon { .. }
-                | Message::Snapshot(SnapshotMessage::Want { .. })
-        ) {
+        if needs_state(&message) {
             self.wake(context);
         }
         match message {
@@ -89,12 +94,7 @@ impl WorldCopy {
                 if context.is_crossing(from, InFlightKey::FetchedEntries(base)) => {}
             Message::FetchEntries { base } => self.on_fetch_entries(from, base, context),
             Message::FetchedEntries { after, entries } => {
-                if self.state_manager.is_fetching_entries()
-                    && let Some(write) = self.group.prepend(after, entries, context)
-                {
-                    self.state_manager
-                        .on_fetched_entries(Some(from), after, write, context);
-                }
+                self.on_fetched(from, after, entries, context)
             }
         }
     }
@@ -110,6 +110,21 @@ impl WorldCopy {
             &mut self.intake,
             context,
         );
+    }
+
+    fn on_fetched(
+        &mut self,
+        from: NodeId,
+        after: EntryId,
+        entries: Vec<reprise_wal::Entry>,
+        context: &mut Context<'_>,
+    ) {
+        if self.state_manager.is_fetching_entries()
+            && let Some(write) = self.group.prepend(after, entries, context)
+        {
+            self.state_manager
+                .on_fetched_entries(Some(from), after, write, context);
+        }
     }
 
     fn on_fetch_entries(&mut self, from: NodeId, base: EntryId, context: &mut Context<'_>) {

@@ -60,6 +60,15 @@ pub(crate) struct Parts<'a> {
     pub sleep: &'a Sleep,
 }
 
+fn role(group: &Group, is_stopped: bool) -> Role {
+    match is_stopped {
+        true => Role::Stopped,
+        false if group.is_stand_in() => Role::Recovering,
+        false if group.is_primary() => Role::Primary,
+        false => Role::Replica,
+    }
+}
+
 fn second_history(group: &Group, context: &Context<'_>) -> Option<&'static str> {
     let own = group.has_rival().then_some(WORLD_HAS_TWO_HISTORIES);
     context.host.has_rival.then_some(TWO_HISTORIES).or(own)
@@ -101,16 +110,9 @@ impl Service {
             true => INCOMPLETE_ALONE,
             false => INCOMPLETE,
         }));
-        let role = match stopped {
-            Some(_) => Role::Stopped,
-            None if group.is_stand_in() => Role::Recovering,
-            None if group.is_primary() => Role::Primary,
-            None => Role::Replica,
-        };
-        let trouble = match (
-            stopped,
-            state_manager.explain().filter(|_| !sleep.is_resting()),
-        ) {
+        let role = role(group, stopped.is_some());
+        let loading = state_manager.explain().filter(|_| !sleep.is_resting());
+        let trouble = match (stopped, loading) {
             _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
             _ if fence.is_up() => Some(FENCED.to_owned()),
             (Some(reason), _) => {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use reprise_actor::{Done, Effect, Now, Ticket};
 use reprise_types::{Moment, NodeId, WorldId};
 
+use crate::copy::WorldCopy;
 use crate::peers::message::Body;
 use crate::replicator::Replicator;
 
@@ -63,6 +64,9 @@ impl Replicator {
     ) {
         let until = now.steady + self.host.process.config.tuning.node_lost;
         self.creations.nodes.insert((world, from), until);
+        if self.copies.contains_key(&world) {
+            self.with_copy(world, now, effects, WorldCopy::on_awaited);
+        }
         self.announce_start(world, effects);
     }
 

@@ -1,5 +1,6 @@
 //! The terms of a template, as a request gives them.
 
+use reprise_actor::{FleetRequest, RequestKind};
 use reprise_directory::Template;
 use reprise_types::Error;
 
@@ -9,7 +10,7 @@ use super::options::{flag, malformed, parameter};
 const DEFAULT_MAX_MATCHES: u32 = 1000;
 const DEFAULT_EXPIRE_AFTER_S: u32 = 60;
 
-pub(super) fn terms(http: &HttpRequest) -> Result<Template, Error> {
+pub(super) fn set_template(http: &HttpRequest) -> Result<RequestKind, Error> {
     let terms = Template {
         max_matches: parameter(http, "max_matches")?.unwrap_or(DEFAULT_MAX_MATCHES),
         per_player: parameter(http, "per_player")?.unwrap_or(0),
@@ -24,6 +25,6 @@ pub(super) fn terms(http: &HttpRequest) -> Result<Template, Error> {
         1.. if terms.expire_after_s == 0 => Err(malformed(
             "matches that players make must expire, since players cannot delete them",
         )),
-        _ => Ok(terms),
+        _ => Ok(RequestKind::Fleet(FleetRequest::SetTemplate(Some(terms)))),
     }
 }

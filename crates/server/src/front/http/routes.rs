@@ -164,9 +164,7 @@ async fn of_world(
         ("PUT", []) => creation(http)?,
         ("DELETE", []) => deletion(http)?,
         ("PUT" | "DELETE", ["closed"]) => super::access::request(http).await?,
-        ("PUT", ["template"]) => RequestKind::Fleet(FleetRequest::SetTemplate(Some(
-            super::matches::terms(http)?,
-        ))),
+        ("PUT", ["template"]) => super::matches::set_template(http)?,
         ("DELETE", ["template"]) => RequestKind::Fleet(FleetRequest::SetTemplate(None)),
         ("PUT", &["matches", key]) => RequestKind::Fleet(FleetRequest::CreateMatch(key.to_owned())),
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
