@@ -12,3 +12,6 @@ Repairs and drains ignore all of this. A new controller takes every world for yo
 
 We first tied the rest to the repair grace. Tests that put repair off then never balanced, and an operator would have met the same.
 The rules are proved in the planner's scenarios. The 90 s of churn have not been measured again, and nor has each rule by itself. A small `launch-night` moved no world.
+
+Youth was first counted from the last break in a world's reports. In one test run a new node then got a fourth copy of four, which no weights explain unless a world that it led had turned young and left the count.
+Ids only rise, so the controller now remembers the newest world that has lasted, and takes no earlier one for young.

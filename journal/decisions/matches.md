@@ -21,3 +21,9 @@ In a large one, a flipped bit can now be read before the audit comes round to it
 On three nodes and an overloaded machine, a match cost 43 ms of processor time with up to 400 worlds and 41 ms with up to 800. A creation took 35 to 87 ms there, which was mostly that load.
 In a small `launch-night`, all eight players of a match were in after 162 ms (p99 184), against a target of 100. The changes were not measured one by one, nor at 20,000 worlds.
 The controller's plan and each node's report still read all their worlds once a second.
+
+## What a second reading found
+
+- A match is filled by a restore, which holds the outbox, so no match could have sent its result. Its last step now releases that, and brings the template's settings and senders, since no operator is there to set them.
+- Expiry trusted whatever the copy knew. One that had started asleep knew of no player, and one that was behind its log knew of no new message. It now wakes, and logs the end only straight after the last entry that it has run.
+- A sleeping match never said that it was filled, so asking for it again timed out. The question now wakes it, and restarts its count.

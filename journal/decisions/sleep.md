@@ -18,6 +18,8 @@ A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still
 - A sleeping primary ignored a joiner's request for a hash check, since that has no input, so moves never ended. Seven of 149 seeds failed, and none of 299 afterwards.
 - A restarted node would have loaded every world at once. A copy with no input since its snapshot now starts asleep, and 50 a second wake to find their timers.
   After a whole cluster restarts, a timer may be late by that wait. Storing the next timer in the log would end that.
+- A sleeping primary had no state by which to take a message, and dropped it without waking. It now wakes, and keeps a few parcels until it has loaded.
+- Only a waking primary seals secrets again, so a world that slept through a rotation could lose them. A world with secrets now wakes once for each new primary.
 
 ## At 4,000 worlds
 
