@@ -1,7 +1,7 @@
 //! The terms of a template, as a request gives them.
 
-use reprise_actor::{FleetRequest, RequestKind};
 use reprise_directory::Template;
+use reprise_node::{FleetRequest, RequestKind};
 use reprise_types::Error;
 
 use super::HttpRequest;
