@@ -15,3 +15,5 @@ The rules are proved in the planner's scenarios. The 90 s of churn have not been
 
 Youth was first counted from the last break in a world's reports. In one test run a new node then got a fourth copy of four, which no weights explain unless a world that it led had turned young and left the count.
 Ids only rise, so the controller now remembers the newest world that has lasted, and takes no earlier one for young.
+
+A lead first moved only if the gap was twice its cost, so two busy worlds on one node were never parted unless another node led nothing. The gap is now one and a half times.

@@ -323,7 +323,7 @@ impl Planner<'_> {
                     && count(&received, node) < self.survey.moves_per_node as u64
             });
             if let Some(heir) = heirs.min_by_key(|&node| count(&leads, node))
-                && count(&leads, heir) + 2 * cost <= count(&leads, primary)
+                && count(&leads, heir) + cost * 3 / 2 <= count(&leads, primary)
                 && self.is_at_rest(placement)
             {
                 *leads.entry(primary).or_default() -= cost;
