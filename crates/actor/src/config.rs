@@ -159,8 +159,9 @@ pub struct Tuning {
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
     pub repair_grace: Duration,
-    /// How long a voter may be out of reach before the other two give up its seat, if they ever do.
-    pub drop_absent_after: Option<Duration>,
+    /// How long a voter may be out of reach before the other two give up its seat. Worlds take turns over half as
+    /// long again.
+    pub drop_absent_after: Duration,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
 }
@@ -215,7 +216,7 @@ impl Default for Tuning {
             load_jobs: 8,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
-            drop_absent_after: None,
+            drop_absent_after: Duration::from_secs(2),
             moves_per_node: 4,
         }
     }

@@ -122,6 +122,10 @@ pub enum Report {
     RivalCopy { world: WorldId, peer: String },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
+    /// After [`Stop`](crate::ReplicatorEvent::Stop): the process has nothing more to do. It may have left a note.
+    Exiting { keeper: Option<String> },
+    /// The peer that kept the last life's note has spent it on this one.
+    Succeeded { keeper: String },
 }
 
 /// What there is to tell of an archive.
@@ -340,6 +344,17 @@ impl fmt::Display for Report {
             Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
             Self::Drained => write!(out, "every world has been handed over"),
+            Self::Exiting { keeper: None } => write!(out, "stopping"),
+            Self::Exiting {
+                keeper: Some(keeper),
+            } => write!(
+                out,
+                "stopping; node {keeper} can vouch for this disk after a reboot"
+            ),
+            Self::Succeeded { keeper } => write!(
+                out,
+                "node {keeper} vouches that this disk is as it was left"
+            ),
         }
     }
 }

@@ -47,6 +47,8 @@ pub struct Status {
     pub notice: Duration,
     /// Whether the refusal is one that waiting here is unlikely to end.
     pub is_cut_off: bool,
+    /// Whether it answers local reads despite that refusal, since no other copy could do more.
+    pub serves_local_reads: bool,
     /// Whether its executor has a world to read.
     pub has_state: bool,
     /// That of its state, if it has one.

@@ -41,6 +41,12 @@ pub enum ReplicatorEvent {
     /// The process is about to exit: pass every world and client on, then report
     /// [`Drained`](crate::Report::Drained).
     HandOver,
+    /// The clients have gone: leave a note with a peer if that would help, then report
+    /// [`Exiting`](crate::Report::Exiting).
+    Stop {
+        /// Whether the mark is unlikely to be there at the next start.
+        expects_reboot: bool,
+    },
     /// A world's executor panicked and has been dropped, or a job that was vital to it panicked.
     Panicked {
         /// Whose.

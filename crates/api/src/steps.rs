@@ -119,10 +119,15 @@ impl Api<'_> {
 
     /// A node is healthy once it serves the directory, and the fleet controller has seen its present life.
     fn health(&mut self) -> Stepped {
-        if let Some(refusal) = self.host.route(WorldId::DIRECTORY).refusal() {
+        let (config, life) = (&self.process.config, self.process.life);
+        let route = self.host.route(WorldId::DIRECTORY);
+        // Worlds go on without the directory, so a load balancer must keep the nodes that serve them.
+        let is_down = route.status().is_some_and(|it| it.is_cut_off) || route.stopped().is_some();
+        if is_down && self.process.metrics.serves_a_world() {
+            return Ok(Step::Respond(json!({"node": config.name})));
+        } else if let Some(refusal) = route.refusal() {
             return Err(refusal);
         }
-        let (config, life) = (&self.process.config, self.process.life);
         match directory::node(self.directory.tables(), config.node).map(|row| row.sighting) {
             Some(sighting) if sighting.is_up && sighting.life == life.into() => {
                 Ok(Step::Respond(json!({"node": config.name})))
@@ -147,7 +152,9 @@ impl Api<'_> {
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
-        let is_serving = status.is_some_and(|status| status.refusal.is_none());
+        let is_read = matches!(pending.kind, RequestKind::Sql { .. });
+        let is_serving =
+            status.is_some_and(|it| it.refusal.is_none() || is_read && it.serves_local_reads);
         let is_synced = pending.synced == Some(world) && is_running;
 
         let step = match &pending.kind {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, list, table};
-use crate::recover::declare_lost;
+use crate::recover::Lost;
 
 const NODE_COLUMNS: &[&str] = &[
     "id",
@@ -57,7 +57,7 @@ pub(crate) enum Nodes {
     /// Remove a node that has no votes. It sends its clients elsewhere, drops its copies and exits
     Retire(Named),
     /// Declare a machine gone for good, so that no world waits for it. Its disk is never let back in
-    Lost(Named),
+    Lost(Lost),
     /// Let the worlds' time follow the nodes' clocks after a leap, where they agree with this machine's.
     /// Timers up to that time fire, and it cannot be undone
     AcceptClocks(Cluster),
@@ -98,7 +98,7 @@ impl Nodes {
                     await_empty(&named, id)?
                 }
             }
-            Self::Lost(node) => return declare_lost(&node.name, &node.cluster, output),
+            Self::Lost(lost) => return lost.run(output),
             Self::AcceptClocks(cluster) => return crate::clocks::accept(&cluster, output),
             Self::Resume(node) => {
                 let path = drain(&node, node.node_id()?);

@@ -37,6 +37,9 @@ pub(crate) enum Action {
     ObeyStale(Host),
     Restart(Host),
     Reboot(Host),
+    /// A node leaves a note and reboots, with or without an image of its disk being taken in between.
+    CleanReboot(Host, bool),
+    SpendNote(Host),
     TakeImage(Host),
     Harm(Host, Harm),
     RepeatLoss,
@@ -56,6 +59,7 @@ pub(crate) struct Budget {
     pub(crate) orders: u8,
     pub(crate) restarts: u8,
     pub(crate) reboots: u8,
+    pub(crate) notes: u8,
     pub(crate) images: u8,
     pub(crate) harms: u8,
     pub(crate) acceptances: u8,
@@ -72,7 +76,15 @@ macro_rules! allow {
 
 impl Budget {
     allow!(elections, writes, changes, delays, trims, orders);
-    allow!(restarts, reboots, images, harms, acceptances, settles);
+    allow!(
+        restarts,
+        reboots,
+        notes,
+        images,
+        harms,
+        acceptances,
+        settles
+    );
 
     pub(crate) const NONE: Self = Self {
         elections: 0,
@@ -83,6 +95,7 @@ impl Budget {
         orders: 0,
         restarts: 0,
         reboots: 0,
+        notes: 0,
         images: 0,
         harms: 0,
         acceptances: 0,
@@ -99,6 +112,7 @@ impl Budget {
             Action::Order(_) => &mut self.orders,
             Action::Restart(_) | Action::ObeyStale(_) => &mut self.restarts,
             Action::Reboot(_) => &mut self.reboots,
+            Action::CleanReboot(..) => &mut self.notes,
             Action::TakeImage(_) => &mut self.images,
             Action::Harm(..) => &mut self.harms,
             Action::AcceptLoss(..) => &mut self.acceptances,
@@ -167,6 +181,8 @@ impl State {
                 self.commit_own_change(host);
             }
             Action::Reboot(host) => self.reboot(host),
+            Action::CleanReboot(host, is_imaged) => self.reboot_cleanly(host, is_imaged),
+            Action::SpendNote(host) => self.spend_note(host)?,
             Action::TakeImage(host) => self.take_image(host),
             Action::Harm(host, harm) => self.harm(host, harm)?,
             Action::RepeatLoss => self.repeat_loss()?,

@@ -35,6 +35,7 @@ impl State {
         let machine = &mut self[host];
         machine.copy = machine.copy.map(Replica::restarted);
         (machine.is_informed, machine.order_seen, machine.listing) = (false, 0, None);
+        machine.claim = None;
     }
 
     pub(crate) fn reboot(&mut self, host: Host) {
@@ -86,6 +87,7 @@ impl State {
         machine.image = Image {
             life: machine.life,
             copy,
+            has_note: false,
         };
     }
 
@@ -108,6 +110,8 @@ impl State {
         if is_new_disk || !self.has(Flaw::LifeSurvivesRollback) {
             self.draw_life(host, is_new_disk);
         }
+        let has_note = image.has_note || self.has(Flaw::NoteNotLogged);
+        self[host].claim = (has_note && !is_new_disk).then_some(image.life);
         self.commit_own_change(host);
     }
 
@@ -127,6 +131,7 @@ impl State {
         Some(Image {
             life: self[host].life,
             copy: Some(stored),
+            has_note: false,
         })
     }
 
@@ -137,7 +142,7 @@ impl State {
                 incarnation: 0,
                 ..life
             },
-            copy: None,
+            ..Image::default()
         };
         let has_twin = self[Host::Twin].is_running;
         match harm {

@@ -46,6 +46,17 @@ pub enum Flaw {
     /// A reboot empties the log.
     RebootForgetsLog,
 
+    /// An heir is counted like any other stand-in.
+    HeirIgnored,
+    /// A note is spent on any next life, whether or not its log has the note.
+    NoteNotLogged,
+    /// The keeper of a note spends it on every life that has it.
+    NoteSpentTwice,
+    /// A life that has left a note goes on, if its mark is still there.
+    LifeOutlivesNote,
+    /// An absent voter keeps its seat, and is counted as agreeing, like a lost one.
+    AbsentSeatAgrees,
+
     /// Only a seated life may stand.
     OnlySeatedStand,
     /// A copy stands although its log lacks its floor.

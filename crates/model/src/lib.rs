@@ -15,6 +15,7 @@ mod lone;
 mod mutants;
 mod names;
 mod network;
+mod notes;
 mod properties;
 mod quorum;
 mod scenario;

@@ -118,6 +118,7 @@ impl State {
             .map(|it| self.copy(it).log)
             .chain([self.history.committed]);
         let mut possible = logs.flat_map(|log| log.configurations().take_while(is_current));
-        possible.all(|configuration| rules::is_quorum(configuration, &disks, agrees))
+        let successions = self.successions();
+        possible.all(|it| rules::is_quorum(&rules::with_heirs(it, &successions), &disks, agrees))
     }
 }

@@ -1,7 +1,7 @@
 //! Counting votes and acknowledgements, with the product's own rules.
 
 use reprise_replication::rules;
-use reprise_types::membership::{Seats, VoterId};
+use reprise_types::membership::{Configuration, Seats, VoterId};
 use reprise_types::{DiskId, LogIndex, NodeId};
 
 use crate::flaw::Flaw;
@@ -49,6 +49,10 @@ impl State {
         prefer: Prefer,
         count: impl Fn(&[DiskId], &dyn Fn(&Peer) -> bool) -> Count,
     ) -> Count {
+        if self.has(Flaw::AbsentSeatAgrees) {
+            let seats = self.configuration(host).lives();
+            return count(&Vec::from_iter(seats.map(|it| it.disk)), &|_| true);
+        }
         let without = count(&[], &|_| true);
         let may_count = |peer: &Peer| {
             peer.is_informed
@@ -82,8 +86,16 @@ impl State {
         self.setup.flaw.filter(|flaw| flaw.is_in_rules())
     }
 
+    /// A copy may or may not have heard of an heir, so either count will do.
     pub(crate) fn has_votes(&self, host: Host, prefer: Prefer) -> bool {
-        let configuration = self.configuration(host);
+        let inherited = self
+            .with_heirs(host)
+            .filter(|_| self.copy(host).forced.is_none());
+        self.has_votes_in(self.configuration(host), host, prefer)
+            || inherited.is_some_and(|it| self.has_votes_in(&it, host, prefer))
+    }
+
+    fn has_votes_in(&self, configuration: &Configuration, host: Host, prefer: Prefer) -> bool {
         let is_forced = self.copy(host).forced.is_some() && !self.has(Flaw::ForcedByMajority);
         self.best(host, prefer, |lost, may_count| {
             let mut votes = [None; MACHINES];
@@ -105,17 +117,20 @@ impl State {
     /// The last entry that is on enough disks. Stand-ins count only from the barrier on, so that all who
     /// are counted were alive at one moment.
     pub(crate) fn commit_index(&self, host: Host, prefer: Prefer) -> u8 {
-        let configuration = self.configuration(host);
-        let index = self.best(host, prefer, |lost, may_count| {
-            let counted = self.heard(host, prefer).filter(may_count);
-            let held: Vec<_> = counted
-                .map(|it| (it.life.life(), LogIndex(it.agreed.into())))
-                .collect();
-            match self.flaw_in_rules() {
-                Some(flaw) => mutants::commit_index(flaw, configuration, lost, &held).0 as u8,
-                None => rules::commit_index(configuration, lost, &held).0 as u8,
-            }
-        });
+        let index_in = |configuration: &Configuration| {
+            self.best(host, prefer, |lost, may_count| {
+                let counted = self.heard(host, prefer).filter(may_count);
+                let held: Vec<_> = counted
+                    .map(|it| (it.life.life(), LogIndex(it.agreed.into())))
+                    .collect();
+                match self.flaw_in_rules() {
+                    Some(flaw) => mutants::commit_index(flaw, configuration, lost, &held).0 as u8,
+                    None => rules::commit_index(configuration, lost, &held).0 as u8,
+                }
+            })
+        };
+        let inherited = self.with_heirs(host).map_or(0, |it| index_in(&it));
+        let index = index_in(self.configuration(host)).max(inherited);
         let may_count =
             index >= self.copy(host).barrier || self.has(Flaw::AcknowledgementsFromLaterLives);
         self.seated_commit_index(host)

@@ -200,6 +200,13 @@ impl Search {
         if machine.copy.is_some() {
             offer(Action::Restart(host));
             offer(Action::Reboot(host));
+            offer(Action::CleanReboot(host, false));
+            if scenario.victims.has(host) && state.budget.harms > 0 {
+                offer(Action::CleanReboot(host, true));
+            }
+        }
+        if machine.claim.is_some() {
+            offer(Action::SpendNote(host));
         }
         if scenario.victims.has(host) && state.budget.harms > 0 && !state.is_loss_accepted {
             offer(Action::TakeImage(host));

@@ -12,6 +12,7 @@ use crate::flaw::Flaw;
 use crate::log::{EPOCHS_PER_ERA, Log};
 use crate::names::{Host, Hosts, LifeId, MACHINES, hosts, show};
 use crate::network::Message;
+use crate::notes::Notes;
 
 /// When a change of configuration takes effect.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, clap::ValueEnum)]
@@ -186,6 +187,8 @@ pub(crate) struct Machine {
     pub(crate) listing: Option<Listing>,
     /// What its disk may be rolled back to.
     pub(crate) image: Image,
+    /// The life whose note this process found in its log, until it has asked the keeper.
+    pub(crate) claim: Option<LifeId>,
 }
 
 /// A disk as it once was.
@@ -193,6 +196,8 @@ pub(crate) struct Machine {
 pub(crate) struct Image {
     pub(crate) life: LifeId,
     pub(crate) copy: Option<Stored>,
+    /// Whether that life had logged its note.
+    pub(crate) has_note: bool,
 }
 
 /// The durable part of a [`Replica`].
@@ -242,6 +247,7 @@ pub(crate) struct State {
     pub(crate) lost: [Option<LifeId>; 2],
     /// From the operator's word until the directory hears that the world has gone on.
     pub(crate) is_loss_accepted: bool,
+    pub(crate) notes: Notes,
     pub(crate) delayed: [Option<Message>; 2],
     pub(crate) history: History,
     pub(crate) budget: Budget,
@@ -258,7 +264,10 @@ impl State {
             Machine {
                 life,
                 is_running: name != Host::Twin,
-                image: Image { life, copy: None },
+                image: Image {
+                    life,
+                    ..Image::default()
+                },
                 ..Machine::default()
             }
         });
@@ -274,6 +283,7 @@ impl State {
             directory: Listing::first(log),
             lost: [None; 2],
             is_loss_accepted: false,
+            notes: Notes::default(),
             delayed: [None; 2],
             history: History {
                 committed: log,

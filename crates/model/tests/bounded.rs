@@ -30,6 +30,19 @@ fn a_world_survives_reboots_and_harm() {
 }
 
 #[test]
+fn a_world_survives_a_reboot_beside_an_absent_voter() {
+    assert_hold(
+        Variant::A,
+        &[
+            "absent-and-reboot",
+            "absent-and-old-disk",
+            "clean-reboot",
+            "note-and-old-disk",
+        ],
+    );
+}
+
+#[test]
 fn a_world_moves_and_is_not_misled_by_what_it_leaves_behind() {
     assert_hold(
         Variant::A,

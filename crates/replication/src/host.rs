@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::membership::EntryId;
+use reprise_types::membership::{EntryId, Succession};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 use reprise_wal::RecordBody;
 
@@ -68,6 +68,10 @@ pub trait Host {
     fn declared_lost(&self) -> &[NodeId];
     /// Whether a node is one of those, and no other machine has been seen to take its place.
     fn is_lost(&self, node: NodeId) -> bool;
+    /// The lives that are known to have heirs.
+    fn successions(&self) -> &[Succession] {
+        &[]
+    }
 
     /// Whether `moment` has come. If it has not, the group is woken when it does.
     fn has_come(&mut self, moment: Moment) -> bool {

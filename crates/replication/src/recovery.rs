@@ -83,7 +83,11 @@ impl Group {
             return rules::is_unanimous(&self.configuration, agrees);
         }
         !rules::is_void(self.configuration.at, self.epoch())
-            && rules::is_quorum(&self.configuration, &self.lost_seats(host), agrees)
+            && rules::is_quorum(&self.with_heirs(host), &self.lost_seats(host), agrees)
+    }
+
+    fn with_heirs(&self, host: &impl Host) -> Configuration {
+        rules::with_heirs(&self.configuration, host.successions())
     }
 
     /// The latest from a node's present life.
@@ -221,7 +225,7 @@ impl Group {
             .into_iter()
             .chain(followers)
             .collect();
-        let index = rules::commit_index(&self.configuration, &lost, &held);
+        let index = rules::commit_index(&self.with_heirs(host), &lost, &held);
 
         // As with votes, every stand-in must have been there before the question was put.
         let raft = &mut self.raft.raft;

@@ -4,7 +4,7 @@
 //! if it does not [continue](VoterId::continues) that one, and so may lack what that one acknowledged.
 
 use reprise_types::membership::{
-    Configuration, EntryId, Growth, LEAST_SEATS, MAX_SEATS, Seats, VoterId,
+    Configuration, EntryId, Growth, LEAST_SEATS, MAX_SEATS, Seats, Succession, VoterId,
 };
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
@@ -27,6 +27,26 @@ pub fn is_quorum(
     let is_enough = |seats| has_majority(seats, &agrees) || has_every_node(seats, lost, &agrees);
     is_enough(&configuration.voters)
         && (!configuration.is_joint() || is_enough(&configuration.outgoing))
+}
+
+/// The configuration to count quorums in: an heir has the seat of the life that it succeeds.
+///
+/// That life has stopped for good, and has only one heir, which has all that it wrote. So the two are one
+/// voter that has forgotten nothing. A copy that has lost entries is another incarnation, and inherits no seat.
+pub fn with_heirs(configuration: &Configuration, successions: &[Succession]) -> Configuration {
+    let holder = |seat: VoterId| {
+        let is_of_seat = |it: &&Succession| {
+            (it.ended.node, it.ended.disk, it.ended.nonce) == (seat.node, seat.disk, seat.nonce)
+        };
+        let succession = successions.iter().find(is_of_seat);
+        let nonce = succession.map_or(seat.nonce, |it| it.heir);
+        VoterId { nonce, ..seat }
+    };
+    Configuration {
+        voters: configuration.voters.lives().map(holder).collect(),
+        outgoing: configuration.outgoing.lives().map(holder).collect(),
+        ..*configuration
+    }
 }
 
 fn has_majority(seats: &Seats, agrees: impl Fn(NodeId) -> Option<VoterId>) -> bool {

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a hand-over may take before the node exits anyway.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a stopping node waits for its note to be durable, and before that to hear whether the machine is stopping.
+pub(crate) const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the last replies get to leave before the process exits.
 pub(crate) const EXIT_GRACE: Duration = Duration::from_millis(50);
 /// How often a full disk is tried again.

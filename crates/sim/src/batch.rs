@@ -99,7 +99,8 @@ impl Simulator {
             Some(scenario) => (scenario.settings(&mut dice), Storm::none()),
             None => (Settings::draw(&mut dice), Storm::draw(&mut dice)),
         };
-        drawn.0.tuning.drop_absent_after = self.drop_absent_after;
+        let timeout = &mut drawn.0.tuning.drop_absent_after;
+        *timeout = self.drop_absent_after.unwrap_or(*timeout);
         let script = self
             .scenario
             .map_or(Simulation::run as fn(&mut _) -> _, |it| it.script);

@@ -43,7 +43,7 @@ pub struct Command {
     /// Play this directed scenario, instead of a storm
     #[arg(long, value_name = "NAME", value_parser = scenario_names(), hide_possible_values = true)]
     scenario: Option<String>,
-    /// Have two voters give up the seat of a third that has been away for so long
+    /// Have two voters give up the seat of a third that has been away for so long [default: 2000]
     #[arg(long, value_name = "MS")]
     drop_absent_after: Option<u64>,
     /// Write a page that draws the seed's nodes, epochs and faults over time

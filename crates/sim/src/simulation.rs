@@ -104,8 +104,7 @@ impl Simulation {
             )
         };
         let games = (1..=settings.worlds).map(game).collect();
-        let mut checker = Checker::new(&runtime, settings.founders(), games);
-        checker.ledger.may_drop_absent = settings.tuning.drop_absent_after.is_some();
+        let checker = Checker::new(&runtime, settings.founders(), games);
         let modules = (checker.histories[1..].iter()).flat_map(|it| it.model().game.modules());
         modules.for_each(|module| settings.make_room_for(module.len()));
         trace.detail(Moment(0), || format!("{settings:?}"));

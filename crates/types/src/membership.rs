@@ -62,6 +62,15 @@ impl VoterId {
     }
 }
 
+/// A life that stopped cleanly, and the one life that has been shown to go on from all that it wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The life that left a note.
+    pub ended: VoterId,
+    /// The nonce of the life that the note was spent on.
+    pub heir: u64,
+}
+
 /// Up to [`MAX_SEATS`] lives, each of another node.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -140,6 +140,9 @@ pub enum RecordBody {
     Forget,
     /// A world that is among the deleted is listed again. Its next copy is of this incarnation.
     Relist(u32),
+    /// This life has stopped cleanly, and has promised nothing that is not in the log before this record. It
+    /// never goes on, even if its mark does. This concerns every world.
+    Note(VoterId),
 }
 
 /// What a copy has last found in one life of its world's archive, or sent there.
@@ -179,6 +182,8 @@ pub struct Recovered {
     pub damage: Option<Damage>,
     /// The life of every copy here, but for each one's own incarnation.
     pub life: VoterId,
+    /// The life before this one, if that ended with a [note](RecordBody::Note) and the log seems whole.
+    pub predecessor: Option<VoterId>,
     /// The disks that have been declared gone for good.
     pub lost: BTreeSet<DiskId>,
     /// The founding that it belongs to, if that has been recorded.
@@ -268,6 +273,8 @@ pub enum RecoveryReason {
     Empty,
     /// There is no mark, as after a reboot.
     NoMark,
+    /// The last life left a note, and a peer may let another life succeed it.
+    Noted,
     /// The log is not the one that the mark describes.
     Old,
     /// The end of the log is unreadable, and it is not a torn tail.
@@ -282,6 +289,10 @@ impl fmt::Display for RecoveryReason {
         match self {
             Self::Empty => write!(formatter, "the data folder is new or has been wiped"),
             Self::NoMark => write!(formatter, "no mark vouches for the log, as after a reboot"),
+            Self::Noted => write!(
+                formatter,
+                "the node stopped cleanly, and left a note with a peer"
+            ),
             Self::Old => write!(formatter, "the log is not the one that was last written"),
             Self::Damaged { file } => write!(formatter, "{file} is damaged or missing"),
         }

@@ -86,18 +86,35 @@ impl Metrics {
             .ok_or_else(|| unknown_world(name))
     }
 
-    /// Fails unless every copy that this node should have is serving.
+    /// Fails unless every copy that this node should have is serving, and has any seat that is meant for it.
+    /// Until then it is not safe to stop another node.
     pub fn check_ready(&self, config: &Config) -> Result<(), Error> {
         let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
         let worlds = directory::worlds(directory.tables());
-        for world in worlds.filter(|world| directory.is_here(world.id, config)) {
-            let copy = copies.get(&world.id).ok_or_else(starting)?;
-            if let Some(reason) = copy.refusal() {
-                let message = format!("world {} is not served here: {reason}", world.id);
-                return Err(ErrorCode::Unavailable.because(message));
-            }
+        let here = worlds
+            .map(|it| it.id)
+            .filter(|&it| directory.is_here(it, config));
+        for world in here.chain([WorldId::DIRECTORY]) {
+            let copy = copies.get(&world).ok_or_else(starting)?;
+            let placement = || directory::placement(directory.tables(), world);
+            let message = match copy.refusal() {
+                Some(reason) => format!("world {world} is not served here: {reason}"),
+                None if !copy.votes()
+                    && placement().is_some_and(|it| it.goal.contains(&config.node)) =>
+                {
+                    format!("this node has yet to be given its seat in world {world}")
+                }
+                None => continue,
+            };
+            return Err(ErrorCode::Unavailable.because(message));
         }
         Ok(())
+    }
+
+    /// Whether any copy but the directory's is serving.
+    pub fn serves_a_world(&self) -> bool {
+        (lock(&self.copies).range(WorldId(1)..))
+            .any(|(_, copy)| copy.upgrade().is_some_and(|it| it.refusal().is_none()))
     }
 
     /// What clients call a world, if this node has heard.

@@ -29,6 +29,9 @@ pub struct Inventory {
     pub stamp: (u64, Position),
     /// The nodes in that directory snapshot.
     pub nodes: Vec<Member>,
+    /// The zone of each of them.
+    #[serde(default)]
+    pub zones: Vec<(NodeId, String)>,
     /// The worlds in it.
     pub worlds: Vec<(WorldId, String)>,
     /// The nodes that it has been told are lost, and has not seen replaced.
@@ -49,6 +52,9 @@ pub struct Holding {
     pub world: WorldId,
     /// Where its log ends.
     pub last: EntryId,
+    /// The nodes that have seats, by that log.
+    #[serde(default)]
+    pub voters: Vec<NodeId>,
     /// What that log leads to.
     #[serde(default)]
     pub extent: Extent,
@@ -246,6 +252,7 @@ mod tests {
             copies: vec![Holding {
                 world: WORLD,
                 last: entry(last),
+                voters: Vec::new(),
                 extent: Extent::default(),
                 nonce: None,
                 condition,

@@ -3,18 +3,20 @@
 //! The directory may be down, and any one node's directory snapshot out of date. So both begin by asking every node.
 
 mod account;
+mod lost;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use reprise_node::survey::{DIRECTORY_NAME, Inventory, Survey, Verdict};
 use reprise_types::membership::EntryId;
 use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
 use self::account::{Account, Backups};
+pub(crate) use self::lost::Lost;
 use crate::api::{Cluster, Refusal, Request};
 use crate::output::{Output, list};
 
@@ -330,44 +332,6 @@ pub(crate) fn survey(
     Ok((survey, urls))
 }
 
-pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Result<()> {
-    let (survey, urls) = survey(cluster, name)?;
-    // A world may wait for a node that has been retired, and so has only its id.
-    let listed = survey.nodes().iter().find(|it| it.name == name);
-    let is_retired = |&id: &NodeId| survey.nodes().iter().all(|it| it.id != id);
-    let id = (listed.map(|it| it.id)).or(name.parse().ok().map(NodeId).filter(is_retired));
-    let id = id.with_context(|| format!("no node named `{name}` has joined"))?;
-    // However late the request comes, it then harms no machine that has replaced this one.
-    let disks = survey.0.iter().flat_map(|it| &it.disks);
-    let disks = disks.filter(|it| it.0 == id).map(|it| it.1.0.to_string());
-    let disks = Vec::from_iter(BTreeSet::from_iter(disks)).join(",");
-    let request = Request::put(format!("nodes/{name}/lost?id={id}&disks={disks}"), "");
-    let first = cluster.send(&request)?;
-
-    let mut worlds = BTreeSet::from_iter(names(&first));
-    let others = survey.nodes().iter().filter(|it| it.id != id);
-    let mut silent = BTreeMap::from_iter(others.map(|it| (it.id, it.name.clone())));
-    let (nodes, urls): (Vec<_>, Vec<_>) = urls.into_iter().filter(|it| it.0 != id).unzip();
-    for (node, answer) in nodes.iter().zip(ask_each(cluster, &urls, &request)) {
-        if let Ok(answer) = answer {
-            worlds.extend(names(&answer));
-            silent.remove(node);
-        }
-    }
-    let silent = BTreeSet::from_iter(silent.into_values());
-    let answer = json!({"lost": name, "worlds": worlds, "not_told": silent});
-    output.show(&answer, || {
-        let mut text = format!("{name} is lost; it had a seat in {} worlds", worlds.len());
-        if !silent.is_empty() {
-            text += &format!(
-                "\nnot told: {}; repeat this if a world still waits",
-                joined(&silent)
-            );
-        }
-        text
-    })
-}
-
 pub(crate) fn ask_each(
     cluster: &Cluster,
     urls: &[String],
@@ -385,11 +349,6 @@ pub(crate) fn ask_each(
                 .map(|it| it.join().expect("asking does not panic")),
         )
     })
-}
-
-fn names(answer: &Value) -> impl Iterator<Item = String> {
-    let worlds = list(&answer["worlds"]).iter();
-    worlds.filter_map(|it| Some(it.as_str()?.to_owned()))
 }
 
 fn joined(names: &BTreeSet<String>) -> String {

@@ -50,6 +50,7 @@ mod presence;
 mod projects;
 mod psql;
 mod read_copies;
+mod reboots;
 mod rejoining;
 mod repairs;
 mod restored_machines;

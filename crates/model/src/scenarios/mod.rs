@@ -4,6 +4,7 @@ mod faults;
 mod growing;
 mod moving;
 mod random;
+mod reboots;
 
 use crate::action::Action::{self, *};
 use crate::action::Budget;
@@ -50,6 +51,8 @@ pub fn all() -> Vec<Scenario> {
         faults::fixed_nodes(),
         faults::harm(),
         faults::founding(),
+        reboots::absences(),
+        reboots::notes(),
         moving::moves(),
         moving::second_thoughts(),
         moving::stale_copies(),
@@ -115,6 +118,9 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         CommitBeforeOwnFlush => "slow-disks",
         MajorityOfNames | LifeSurvivesRollback | ReadByNames | ReadBeforeOwnCommit => "one-harm",
         NoBoundOnHarmed | NewDiskUnharmed | NewIncarnationUnharmed => "two-harms",
+        HeirIgnored => "clean-reboot",
+        NoteNotLogged | NoteSpentTwice | LifeOutlivesNote => "note-and-old-disk",
+        AbsentSeatAgrees => "absent-and-old-disk",
         UnknownFounderHarmed => "founders-wiped",
         NoCommitFromVotes | NoEntryBeforeReport => "move",
         OutgoingHalfIgnored | IncomingHalfIgnored | OverlappingChanges | NoJointConfiguration => {

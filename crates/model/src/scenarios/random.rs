@@ -18,6 +18,7 @@ fn walk(name: &'static str, steps: usize) -> Scenario {
             .orders(4)
             .restarts(3)
             .reboots(4)
+            .notes(3)
             .images(4)
             .harms(4)
             .settles(6),

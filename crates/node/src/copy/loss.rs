@@ -33,6 +33,7 @@ impl WorldCopy {
         Holding {
             world,
             last: self.group.log().last(),
+            voters: self.configuration().nodes().collect(),
             condition,
             extent: self.extent(world),
             nonce: self.nonce,

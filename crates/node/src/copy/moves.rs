@@ -12,10 +12,11 @@ use rand::seq::IteratorRandom;
 use reprise_directory::{self as directory, Duty, Placement, calls};
 use reprise_limits::Retry;
 use reprise_replication::Group;
-use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, VoterId};
+use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use crate::copy::seat::is_gone;
 use crate::host::context::Context;
 use crate::peers::Peers;
 use crate::peers::message::Message;
@@ -110,7 +111,10 @@ impl Moves {
         let mut nodes: Vec<_> = present.voters.nodes().collect();
         let mut order = present.order;
         if nodes.len() > LEAST_SEATS
-            && let Some(gone) = present.voters.lives().find(|&seat| is_gone(seat, context))
+            && let Some(gone) = present
+                .voters
+                .lives()
+                .find(|&seat| is_gone(seat, group, context))
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
@@ -193,17 +197,4 @@ pub(crate) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Opti
 fn needs_no_order(context: &Context<'_>) -> bool {
     context.world == WorldId::DIRECTORY
         && lost_partner(&context.configuration, &context.host.peers).is_some()
-}
-
-/// Without a seat that no one will fill, either of the other two can reboot and need no operator.
-fn is_gone(seat: VoterId, context: &mut Context<'_>) -> bool {
-    context
-        .host
-        .peers
-        .down_since(seat.node)
-        .is_some_and(|since| {
-            let timeout = context.tuning().drop_absent_after;
-            context.host.peers.lost().contains(&seat.disk)
-                || timeout.is_some_and(|timeout| context.has_come(since + timeout))
-        })
 }

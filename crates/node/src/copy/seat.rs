@@ -3,7 +3,8 @@
 
 use reprise_actor::DirectorySnapshot;
 use reprise_directory::{Departure, Placement, Weight};
-use reprise_types::membership::{Configuration, Growth, VoterId};
+use reprise_replication::Group;
+use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
 use reprise_types::{LogIndex, Moment, NodeId, Position};
 
 use super::WorldCopy;
@@ -13,6 +14,9 @@ use crate::limits::HOPELESS_SKIPS;
 use crate::peers::Peers;
 use crate::peers::reports::Stall;
 use crate::state::Rebuild;
+
+/// Worlds give up an absent voter's seat at one of this many moments, so that thousands do not all write at once.
+const ABSENCE_SLOTS: u32 = 64;
 
 impl WorldCopy {
     /// The directory has changed, and may say whether it wants a copy here. Returns whether the copy
@@ -169,6 +173,14 @@ impl WorldCopy {
         }
     }
 
+    /// Whether the world has a majority only for as long as both of two voters keep their lives.
+    pub(crate) fn has_absent_voter(&self, peers: &Peers) -> bool {
+        let voters = self.configuration().nodes();
+        self.configuration().names(self.group.life().node)
+            && voters.clone().count() > LEAST_SEATS
+            && voters.clone().any(|it| !peers.is_up(it))
+    }
+
     /// Whether the world would do as well without this copy.
     pub(crate) fn is_dispensable(&self, peers: &Peers) -> bool {
         (peers.best_flush_time(self.configuration().nodes())).is_none()
@@ -176,4 +188,36 @@ impl WorldCopy {
             || self.group.has_rival()
             || self.primary().is_some() && !self.group.is_primary()
     }
+}
+
+/// Whether the primary should give up a seat. Without one that no one fills, either of the other two voters can
+/// reboot and need no operator. But the world then needs both, so they must be sound.
+pub(super) fn is_gone(seat: VoterId, group: &Group, context: &mut Context<'_>) -> bool {
+    let Some(since) = context.host.peers.down_since(seat.node) else {
+        return false;
+    };
+    if context.host.peers.lost().contains(&seat.disk) {
+        return true;
+    }
+    let timeout = context.tuning().drop_absent_after;
+    let slot = (context.world.0 % u64::from(ABSENCE_SLOTS)) as u32;
+    let due = since + timeout + timeout / 2 * slot / ABSENCE_SLOTS;
+    if !context.has_come(due) {
+        return false;
+    }
+
+    let host = &context.host;
+    let is_sound = |node| match node == group.life().node {
+        true => host.is_willing_to_lead(),
+        false => host.peers.is_willing_to_lead(node),
+    };
+    let mut others = group.configuration().nodes().filter(|&it| it != seat.node);
+    // The directory's word shows that it is more than this node's link to it that has failed.
+    let is_gone = others.all(is_sound) && !host.directory.is_up(seat.node);
+    if !is_gone {
+        // Nothing wakes a world when either changes, so it looks again, ever more seldom.
+        let overdue = context.now().since(due);
+        context.wake_after((overdue / 2).clamp(timeout / 8, timeout * 4));
+    }
+    is_gone
 }

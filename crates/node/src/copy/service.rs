@@ -44,6 +44,10 @@ pub(crate) struct Service {
     is_incomplete: bool,
     /// Whether that has been reported.
     has_raised_alarm: bool,
+    /// Whether it has served, and nothing but the want of a quorum has troubled it since.
+    is_sound: bool,
+    /// Whether the whole world waits, for an absent voter or for room, and not only this copy.
+    is_world_waiting: bool,
     meter: Option<Arc<CopyMeter>>,
 }
 
@@ -117,6 +121,10 @@ impl Service {
                 .then(|| "this copy is catching up with its peers".to_owned()),
         };
         let trouble = absence(lifecycle, context).or(trouble);
+        self.is_sound = (self.is_sound || self.is_serving())
+            && trouble == cut_off
+            && matches!(role, Role::Primary | Role::Replica)
+            && delivery.is_running();
         let is_lagging = role == Role::Replica && apply_lag.is_straggling(delivery, context);
         if trouble.is_some() || is_lagging {
             reads.doubt();
@@ -142,6 +150,7 @@ impl Service {
             refusal,
             notice,
             is_cut_off,
+            serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
             is_out_of_room: context.is_out_of_room(),
@@ -213,6 +222,8 @@ impl Service {
         // Full disks look like stalled ones, and their nodes like absent ones.
         let is_stalled = context.host.writes.is_stalled();
         let is_absent = matches!(obstacle, Some(Obstacle::Absent(_) | Obstacle::Unreachable));
+        self.is_world_waiting =
+            context.is_out_of_room() || matches!(obstacle, Some(Obstacle::Absent(_)));
         if context.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
             return Some(OUT_OF_ROOM.to_owned());
         } else if is_stalled {

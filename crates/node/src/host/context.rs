@@ -8,7 +8,7 @@ use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecu
 use reprise_directory as directory;
 use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
-use reprise_types::membership::{Configuration, EntryId};
+use reprise_types::membership::{Configuration, EntryId, Succession};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_wal::{Folder, Owner, RecordBody};
 
@@ -287,6 +287,10 @@ impl reprise_replication::Host for Context<'_> {
 
     fn lost_disks(&self) -> &[DiskId] {
         self.host.peers.lost()
+    }
+
+    fn successions(&self) -> &[Succession] {
+        &self.host.successions
     }
 
     fn declared_lost(&self) -> &[NodeId] {

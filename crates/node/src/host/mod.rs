@@ -16,6 +16,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{DirectorySnapshot, Process};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::membership::Succession;
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::abandonments::Abandonments;
@@ -43,6 +44,8 @@ pub(crate) struct Host {
     pub fullness: Fullness,
     /// The nodes that an operator has told this process are lost.
     pub declared_lost: Vec<NodeId>,
+    /// The last clean reboot of each node that has told of one, this node included.
+    pub successions: Vec<Succession>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.

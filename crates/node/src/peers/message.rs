@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_snapshot::Proof;
 use reprise_types::input::Check;
-use reprise_types::membership::{EntryId, Growth, VoterId};
+use reprise_types::membership::{EntryId, Growth, Succession, VoterId};
 use reprise_types::{
     BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Position, Revision, Timestamp,
     WorldId, wire,
@@ -53,6 +53,34 @@ pub(crate) enum Body {
     Started(WorldId),
     /// Some of a world's message that is large, or has waited behind one.
     Part(super::Part),
+    Note(Note),
+}
+
+/// Between a node that stops cleanly and the peer that keeps its note.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// The sender's life has ended, and its note is durable.
+    Left,
+    /// The receiver's life is the heir that its pings claim to be.
+    Spent,
+}
+
+/// The life whose note a node found in its log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    pub nonce: u64,
+    /// Whether the keeper has spent that note on the present life.
+    pub is_confirmed: bool,
+}
+
+impl Predecessor {
+    pub(crate) fn succeeded_by(self, heir: VoterId) -> Succession {
+        let nonce = self.nonce;
+        Succession {
+            ended: VoterId { nonce, ..heir },
+            heir: heir.nonce,
+        }
+    }
 }
 
 /// The one sign of life that all of a node's worlds share.
@@ -105,6 +133,7 @@ pub(crate) struct Health {
     /// Whether it has stopped, because the cluster has two histories.
     pub has_rival: bool,
     pub calendar: crate::peers::calendar::Trust,
+    pub predecessor: Option<Predecessor>,
 }
 
 /// A revision that every listed node has told the sender that it can run.

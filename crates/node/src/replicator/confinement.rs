@@ -122,6 +122,7 @@ impl Reach {
                 ping.crowding.clear();
                 ping.health.votes_in_directory = false;
                 ping.health.fleet_revision = None;
+                ping.health.predecessor = None;
                 (ping.health.growth, ping.health.has_rival) = (None, false);
                 Some(Body::Ping(ping))
             }

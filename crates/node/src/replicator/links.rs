@@ -171,10 +171,14 @@ impl Replicator {
                 self.told_addresses.extend(addresses);
                 self.host.are_links_stale = true;
             }
-            Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
-                self.tell_addresses(from, effects)
+            Some(Body::Ping(ping)) => {
+                self.review_claim(from, &ping, effects);
+                if ping.health.lacks_addresses {
+                    self.tell_addresses(from, effects);
+                }
             }
-            Some(Body::Ping(_) | Body::AwaitStart(_) | Body::Part(_)) | None => {}
+            Some(Body::Note(note)) => self.on_note(from, note, effects),
+            Some(Body::AwaitStart(_) | Body::Part(_)) | None => {}
         }
     }
 

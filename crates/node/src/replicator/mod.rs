@@ -9,6 +9,7 @@ mod calendar;
 mod confinement;
 mod fleet;
 mod links;
+mod notes;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,7 @@ use crate::replicator::fleet::founding::Bootstrap;
 use crate::replicator::fleet::placement::Placement;
 use crate::replicator::fleet::starting::Creations;
 use crate::replicator::links::Calls;
+use crate::replicator::notes::Notes;
 
 /// Replicates every world of one node.
 pub struct Replicator {
@@ -66,6 +68,7 @@ pub struct Replicator {
     /// What its pings say of the other nodes. It is worked out once for each round of pings.
     fleet_revision: Option<FleetRevision>,
     calls: Calls,
+    notes: Notes,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -83,6 +86,8 @@ impl Actor for Replicator {
     fn handle(&mut self, event: ReplicatorEvent, now: Now, effects: &mut Vec<Effect>) {
         self.start(now, effects);
         match event {
+            _ if self.notes.has_ended() => self.finish_note(&event, effects),
+            ReplicatorEvent::Stop { expects_reboot } => self.stop(expects_reboot, now, effects),
             ReplicatorEvent::Peer(bytes) => self.receive(&bytes, now, effects),
             ReplicatorEvent::PeerSending(peer) => self.host.peers.on_sending(peer, now.steady),
             ReplicatorEvent::Reader(it, bytes) => {
@@ -112,6 +117,9 @@ impl Actor for Replicator {
     }
 
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.notes.has_ended() {
+            return;
+        }
         self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
@@ -162,6 +170,7 @@ impl Actor for Replicator {
             growth: self.directory_copy().growth(),
             has_rival: self.host.has_rival,
             calendar: self.host.calendar.trust(now),
+            predecessor: self.notes.predecessor,
         };
         let peers = &self.host.peers;
         if is_ping_due {
@@ -188,6 +197,7 @@ impl Actor for Replicator {
         .into_iter()
         .flatten()
         .min()
+        .filter(|_| !self.notes.has_ended())
     }
 }
 
@@ -214,6 +224,7 @@ impl Replicator {
             lacks_addresses: false,
             fleet_revision: None,
             calls: Calls::default(),
+            notes: Notes::new(recovered.predecessor),
             readers: BTreeMap::new(),
             host: Host {
                 directory: process.empty_directory(),
@@ -226,6 +237,7 @@ impl Replicator {
                 has_rival: false,
                 fullness: Default::default(),
                 declared_lost: Vec::new(),
+                successions: Vec::new(),
                 are_links_stale: true,
                 directory_calls: Vec::new(),
                 next_trim_at: now.steady,

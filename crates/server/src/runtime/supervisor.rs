@@ -20,7 +20,7 @@ use crate::front::metrics::Gauges;
 use crate::limits;
 use crate::runtime::mailbox::Mailbox;
 use crate::settings::Settings;
-use crate::storage::disk::FoundingNotes;
+use crate::storage::disk::{FoundingNotes, is_mark_about_to_go};
 
 /// How the other threads reach the main one.
 #[derive(Clone)]
@@ -31,6 +31,7 @@ pub(crate) struct Reports {
     receiver: UnboundedReceiver<Result<Report>>,
     gauges: Arc<Gauges>,
     notes: FoundingNotes,
+    has_mark: bool,
 }
 
 /// Why a node has stopped, if it has not failed.
@@ -68,6 +69,7 @@ impl Supervisor {
                 receiver,
                 gauges,
                 notes: settings.founding.clone(),
+                has_mark: settings.mark_folder.is_some(),
             },
         )
     }
@@ -113,7 +115,7 @@ impl Reports {
         }
         let accepting = tokio::spawn(front.clone().serve(listener));
         tokio::select! {
-            ended = self.until_drained() => return ended,
+            ended = self.until(|_| false) => return ended,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
@@ -121,16 +123,24 @@ impl Reports {
         tracing::info!("asked to stop; handing over");
         accepting.abort();
         replicator.post([ReplicatorEvent::HandOver]);
-        let finished = async { tokio::join!(self.until_drained(), front.close()) };
-        let Ok((ended, _closed)) = timeout(limits::HAND_OVER_TIMEOUT, finished).await else {
-            tracing::warn!("stopping, though not everything has been handed over");
-            return Ok(Exit::Stopped);
-        };
-        sleep(limits::EXIT_GRACE).await;
-        ended.map(|_| Exit::Stopped)
+        let drained = self.until(|it| matches!(it, Report::Drained));
+        let finished = async { tokio::join!(drained, front.close()) };
+        match timeout(limits::HAND_OVER_TIMEOUT, finished).await {
+            Ok((ended, _closed)) => _ = ended?,
+            Err(_) => tracing::warn!("stopping, though not everything has been handed over"),
+        }
+
+        let expects_reboot = !self.has_mark || is_mark_about_to_go().await;
+        replicator.post([ReplicatorEvent::Stop { expects_reboot }]);
+        let stopped = self.until(|it| matches!(it, Report::Exiting { .. }));
+        if let Ok(ended) = timeout(limits::NOTE_TIMEOUT, stopped).await {
+            ended?;
+            sleep(limits::EXIT_GRACE).await;
+        }
+        Ok(Exit::Stopped)
     }
 
-    async fn until_drained(&mut self) -> Result<Exit> {
+    async fn until(&mut self, is_awaited: fn(&Report) -> bool) -> Result<Exit> {
         while let Some(report) = self.receiver.recv().await.transpose()? {
             self.gauges.note(&report);
             if let Report::Founding(id) = report {
@@ -145,7 +155,7 @@ impl Reports {
                 Severity::Error => tracing::error!(event, world, "{text}"),
             }
             match report {
-                Report::Drained => break,
+                _ if is_awaited(&report) => break,
                 Report::Retired | Report::DeclaredLost => return Ok(Exit::Dismissed),
                 Report::Outgrown | Report::Restored => return Ok(Exit::Again),
                 _ => {}

@@ -1,6 +1,6 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
-use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, Report, Role};
+use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, ReplicatorEvent, Report, Role};
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json, probe};
 use serde_json::Value as Json;
@@ -218,7 +218,23 @@ impl Simulation {
         if is_up {
             self.machine(node).reaches.push(peer.into());
             self.watch_link(node, peer);
+        } else {
+            let now = self.now();
+            self.machine(node).lost_touch.insert(peer.into(), now);
         }
+    }
+
+    /// The nodes whose seats this one may give up. A quarter of the time is allowed for its clock's drift.
+    pub(super) fn long_out_of_reach(&self, node: NodeId) -> Vec<NodeId> {
+        let machine = &self.machines[node.0 as usize - 1];
+        let timeout = self.settings.tuning.drop_absent_after * 3 / 4;
+        let is_absent = |peer: &NodeId| {
+            let name = peer.to_string();
+            let since = machine.lost_touch.get(&name).unwrap_or(&machine.started_at);
+            !machine.reaches.contains(&name)
+                && self.now() >= machine.started_at.max(*since) + timeout
+        };
+        self.settings.node_ids().filter(is_absent).collect()
     }
 
     fn hear_of_clock(&mut self, node: NodeId, report: &Report) {
@@ -285,7 +301,13 @@ impl Simulation {
                 world,
                 news: ArchiveNews::OnlyInMemory(_),
             } => self.keeps_entries_in_memory(node, world),
-            Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
+            Report::Drained => {
+                let expects_reboot = self.process(node).expects_reboot;
+                let stop = Mail::Replicator(ReplicatorEvent::Stop { expects_reboot });
+                self.schedule(node, at + self.settings.weather.delay, Internal::Mail(stop));
+            }
+            Report::Succeeded { .. } => self.checker.ledger.succeed(node)?,
+            Report::Exiting { .. } => self.exit_at(node, at + self.settings.weather.delay),
             Report::ClockLeap(_) | Report::ClockTrusted => self.hear_of_clock(node, report),
             Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,

@@ -68,6 +68,7 @@ impl Simulation {
         machine.life += 1;
         machine.serving.clear();
         machine.reaches.clear();
+        machine.started_at = time;
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));
@@ -151,6 +152,18 @@ impl Simulation {
     pub(crate) fn exit_at(&mut self, node: NodeId, time: Moment) {
         self.process(node).is_exiting = true;
         self.schedule(node, time, Internal::Exit);
+    }
+
+    /// A node that expects a reboot is sometimes wrong. An image from now has its note, and so is the most
+    /// misleading one to be rolled back to.
+    pub(super) fn exit(&mut self, node: NodeId) {
+        if !self.process(node).expects_reboot {
+            return self.stop(node, Ending::Crash);
+        }
+        let endings = [Ending::Crash, Ending::PowerCut, Ending::PowerCut];
+        let ending = *self.dice.pick(&endings);
+        self.stop(node, ending);
+        self.back_up(node);
     }
 
     pub(crate) fn open_log(

@@ -11,6 +11,7 @@ mod stopwatch;
 mod upkeep;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -53,6 +54,9 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The names of the peers that its process last said are within reach.
     pub(crate) reaches: Vec<String>,
+    /// When it last said of each that it no longer is.
+    pub(crate) lost_touch: BTreeMap<String, Moment>,
+    pub(crate) started_at: Moment,
     /// When a message of its last arrived anywhere, which can be long after it died.
     pub(crate) last_heard_at: Moment,
     /// The old ones are kept, since a world may have had other voters altogether then.
@@ -106,6 +110,8 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             reaches: Vec::new(),
+            lost_touch: BTreeMap::new(),
+            started_at: Moment(0),
             last_heard_at: Moment(0),
             backups: Vec::new(),
             hung: Vec::new(),
@@ -172,7 +178,7 @@ impl Simulation {
         match internal {
             Internal::Mail(mail) => self.deliver(node, mail),
             Internal::Alarm(address) => self.ring(node, address),
-            Internal::Exit => self.stop(node, Ending::Crash),
+            Internal::Exit => self.exit(node),
             _ if paused_until > self.now() => self.schedule(node, paused_until, internal),
             Internal::Turn(address) => self.take_turn(node, address)?,
             Internal::Job(job) => self.run_job(node, job)?,

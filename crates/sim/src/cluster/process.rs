@@ -31,6 +31,7 @@ pub(crate) struct Process {
     pub(crate) unsent: MemoryPool,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
+    pub(crate) expects_reboot: bool,
     pub(crate) has_flipped_entry: bool,
     pub(crate) will_flip_input: bool,
     /// Whether it has said that its calendar has leapt, and not yet that this is over.
@@ -148,6 +149,7 @@ impl Process {
             unsent: node.unsent,
             paused_until: Moment(0),
             is_exiting: false,
+            expects_reboot: false,
             has_flipped_entry: false,
             will_flip_input: false,
             has_clock_alarm: false,

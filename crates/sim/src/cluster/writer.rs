@@ -63,6 +63,7 @@ impl Simulation {
         write: u64,
         mut records: Vec<Record>,
     ) -> Checked {
+        self.checker.ledger.long_absent = self.long_out_of_reach(node);
         for (world, configuration) in self.checker.ledger.appended(node, &records)? {
             self.harass_move(self.name_of(node), world, &configuration);
         }

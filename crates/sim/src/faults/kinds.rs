@@ -14,6 +14,8 @@ pub(crate) enum Fault {
     Absence,
     Blackout,
     HandOver,
+    /// The same, after which the machine may well lose power.
+    Shutdown,
     Pause,
     BusyThread,
     Starvation,
@@ -126,6 +128,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::SocketReset, 6),
     (Fault::SocketSilence, 3),
     (Fault::StrandedCalls, 2),
+    (Fault::Shutdown, 5),
 ];
 
 impl Fault {
@@ -140,7 +143,7 @@ impl Fault {
             Self::Stop(Ending::Crash) | Self::Absence => ("process", "crash"),
             Self::Stop(Ending::PowerCut) | Self::Blackout => ("process", "power"),
             Self::StopAmidDiskWork(_) => ("process", "dies"),
-            Self::HandOver => ("process", "exit"),
+            Self::HandOver | Self::Shutdown => ("process", "exit"),
             Self::Pause => ("process", "pause"),
             Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
             Self::SlowViews | Self::HungViews(_) => ("process", "busy"),

@@ -57,8 +57,13 @@ impl Simulation {
         Blow::lasting(nodes, "every node loses power".into())
     }
 
-    pub(super) fn hand_over(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
-        self.life(node)?;
+    pub(super) fn hand_over(
+        &mut self,
+        node: NodeId,
+        expects_reboot: bool,
+        until: Moment,
+    ) -> Option<Blow> {
+        self.machine(node).process.as_mut()?.expects_reboot = expects_reboot;
         self.machine(node).down_until = until;
         self.deliver(node, Mail::Replicator(ReplicatorEvent::HandOver));
         self.exit_at(node, self.now() + HAND_OVER_GRACE);
@@ -159,6 +164,12 @@ impl Simulation {
         let is_wanted = self.storm.mix.iter().any(|(it, _)| *it == Fault::RollBack);
         if is_wanted && !self.is_growing() && self.dice.one_in(2) {
             let node = self.settings.any_node(&mut self.dice);
+            self.back_up(node);
+        }
+    }
+
+    pub(crate) fn back_up(&mut self, node: NodeId) {
+        if !self.is_growing() {
             let machine = self.machine(node);
             machine.backups.push(machine.disk.back_up());
         }

@@ -22,6 +22,8 @@ pub(super) struct Contents {
     lost: BTreeSet<DiskId>,
     deleted: Deleted,
     pub(super) founding: Option<FoundingId>,
+    /// The last life that has left a note.
+    noted: Option<VoterId>,
 }
 
 impl Contents {
@@ -38,6 +40,10 @@ impl Contents {
                 body: RecordBody::Founding(id),
                 ..
             }) => return self.founding = Some(id),
+            Item::Record(Record {
+                body: RecordBody::Note(life),
+                ..
+            }) => return self.noted = Some(life),
             Item::Record(Record {
                 body: RecordBody::Deleted(run),
                 ..
@@ -119,11 +125,17 @@ impl Contents {
         Item::Progress(world, self.worlds[&world].progress())
     }
 
+    /// The present life, if it has left a note.
+    pub(super) fn note(&self) -> Option<VoterId> {
+        self.noted.filter(|&it| it == self.life)
+    }
+
     /// The records that concern every world.
     pub(super) fn shared(&self) -> impl Iterator<Item = Item> {
         let losses = self.lost.iter().copied().map(RecordBody::Lost);
         let bodies = losses.chain(self.founding.map(RecordBody::Founding));
         let bodies = bodies.chain(self.deleted.runs().map(RecordBody::Deleted));
+        let bodies = bodies.chain(self.note().map(RecordBody::Note));
         let world = WorldId::DIRECTORY;
         bodies.map(move |body| Item::Record(Record { world, body }))
     }
@@ -177,6 +189,7 @@ impl Contents {
             recovery_reason,
             damage,
             life: self.life,
+            predecessor: None,
             lost: self.lost.clone(),
             founding: self.founding,
             deleted: self.deleted.clone(),

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{Entry, HardState, Owner, Record, RecordBody};
 
 /// The format that this build writes.
-pub(super) const VERSION: u64 = 5;
+pub(super) const VERSION: u64 = 6;
 /// The first that it reads. Later ones only add kinds of item, so their frames are read and sealed alike.
 pub(super) const OLDEST_VERSION: u64 = 4;
 /// The header proper, and then a word that is 0 or [`CONDEMNED`].

@@ -107,11 +107,16 @@ impl Log {
             }
             recovery_reason => recovery_reason,
         };
+        let is_whole = matches!(recovery_reason, None | Some(RecoveryReason::NoMark));
+        let predecessor = contents.note().filter(|_| is_whole);
+        let recovery_reason = predecessor
+            .map(|_| RecoveryReason::Noted)
+            .or(recovery_reason);
         let recovery_reason = recovery_reason
             .filter(|it| *it == RecoveryReason::Empty || !probe::planted("trust-any-disk"));
 
         if let Some(recovery_reason) = &recovery_reason {
-            if *recovery_reason != RecoveryReason::NoMark {
+            if !is_whole {
                 found.condemn(&*folder)?;
             }
             contents.life = next_life(contents.life, recovery_reason, owner, options.nonce);
@@ -122,11 +127,14 @@ impl Log {
             Some(_) => marks.end_life(contents.life.disk)?,
             None => marks.go_on(found.last())?,
         }
-        if recovery_reason == Some(RecoveryReason::NoMark) {
+        if is_whole && recovery_reason.is_some() {
             marks.take_back(&found, disk);
         }
 
-        let recovered = contents.recovered(recovery_reason, damage);
+        let recovered = Recovered {
+            predecessor,
+            ..contents.recovered(recovery_reason, damage)
+        };
         let mut log = Self {
             owner,
             options,
@@ -376,7 +384,7 @@ fn next_life(last: VoterId, recovery_reason: &RecoveryReason, owner: Owner, nonc
     VoterId {
         node: owner.node,
         disk: match recovery_reason {
-            RecoveryReason::NoMark => last.disk,
+            RecoveryReason::NoMark | RecoveryReason::Noted => last.disk,
             RecoveryReason::Empty | RecoveryReason::Old | RecoveryReason::Damaged { .. } => {
                 DiskId(nonce)
             }

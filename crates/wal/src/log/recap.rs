@@ -42,7 +42,10 @@ impl Recaps {
     /// Notes a record that frame `sequence` is about to apply to `contents`.
     pub(super) fn note(&mut self, record: &Record, sequence: u64, contents: &Contents) {
         let is_progress = match record.body {
-            RecordBody::Lost(_) | RecordBody::Founding(_) | RecordBody::Deleted(_) => {
+            RecordBody::Lost(_)
+            | RecordBody::Note(_)
+            | RecordBody::Founding(_)
+            | RecordBody::Deleted(_) => {
                 return self.shared = sequence;
             }
             RecordBody::Entries { .. } | RecordBody::Commit(_) => {

@@ -62,6 +62,7 @@ impl World {
             RecordBody::Archived(archived) => self.archived = Some(archived),
             RecordBody::Relist(incarnation) => summary.incarnation = incarnation,
             RecordBody::Lost(_)
+            | RecordBody::Note(_)
             | RecordBody::Founding(_)
             | RecordBody::Deleted(_)
             | RecordBody::Forget => {}

@@ -341,3 +341,25 @@ fn a_log_is_old_once_the_one_that_took_its_place_has_an_entry() {
         assert_eq!(open(&disk).1.recovery_reason, Some(RecoveryReason::Old));
     }
 }
+
+#[test]
+fn a_note_ends_its_life_and_only_a_log_that_has_it_names_a_predecessor() {
+    for has_rebooted in [false, true] {
+        let disk = disk_with(2);
+        let (mut log, Recovered { life, .. }) = open(&disk);
+        let before_note = disk.state().clone();
+        let (world, body) = (WorldId::DIRECTORY, RecordBody::Note(life));
+        log.append(vec![Record { world, body }]);
+        log.upkeep().unwrap();
+        disk.state().mark.take_if(|_| has_rebooted);
+
+        let heir = open(&disk).1;
+        assert!(heir.life != life && heir.life.disk == life.disk);
+        assert_eq!(heir.predecessor, Some(life));
+        assert_eq!(open(&disk).1.life, heir.life);
+
+        disk.restore(&before_note);
+        disk.state().mark = None;
+        assert_eq!(open(&disk).1.predecessor, None);
+    }
+}

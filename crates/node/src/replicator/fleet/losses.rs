@@ -23,6 +23,9 @@ impl Replicator {
             is_founded: self.is_founded(),
             stamp: directory.stamp(),
             nodes: directory.members(config).collect(),
+            zones: directory::nodes(directory.tables())
+                .map(|it| (it.id, it.sighting.machine.zone))
+                .collect(),
             worlds: directory::worlds(directory.tables())
                 .map(|it| (it.id, it.name))
                 .collect(),

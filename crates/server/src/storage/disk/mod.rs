@@ -8,8 +8,10 @@ mod mark;
 mod pinned;
 mod scrubber;
 mod shredder;
+mod shutdown;
 mod writer;
 
+pub(crate) use self::shutdown::is_mark_about_to_go;
 pub use crash_record::reach_path;
 pub(crate) use crash_record::{CrumbFiles, read_aborts};
 pub(crate) use folder::DataFolder;

@@ -70,6 +70,7 @@ impl Log {
             RecordBody::Relist(it) => (self.is_forgotten, self.incarnation) = (false, it),
             RecordBody::Trim { .. }
             | RecordBody::Lost(_)
+            | RecordBody::Note(_)
             | RecordBody::Founding(_)
             | RecordBody::Deleted(_)
             | RecordBody::Abandon

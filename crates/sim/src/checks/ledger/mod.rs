@@ -9,6 +9,7 @@ mod eras;
 mod group;
 mod log;
 mod moves;
+mod notes;
 mod progress;
 mod quorum;
 mod restarts;
@@ -38,8 +39,9 @@ pub(crate) struct Ledger {
     /// The worlds that the directory has ever stopped listing. A forfeit one is not among them.
     unlisted: BTreeSet<WorldId>,
     lost: WriteOffs,
-    /// Whether two voters may give up the seat of a third that has only been away for long.
-    pub(crate) may_drop_absent: bool,
+    notes: notes::Notes,
+    /// The nodes that have long been out of reach of the one whose write is being judged.
+    pub(crate) long_absent: Vec<NodeId>,
     /// The nodes whose disks have lost something, until they have caught up.
     harmed: BTreeSet<NodeId>,
     /// The directory's eras in which some input has been logged.
@@ -85,6 +87,7 @@ impl Ledger {
 
         let mut news = Vec::new();
         for &Record { world, ref body } in records {
+            self.has_not_ended(node, body)?;
             self.begins_era_first(node, world, body)?;
             self.forgets_safely(node, world, body)?;
             if self.is_forfeit(world) {
@@ -143,7 +146,10 @@ impl Ledger {
             let log = &mut self.copy_mut(node, world).synced;
             let unchanged = match *body {
                 RecordBody::Entries { first, .. } => LogIndex(first.0 - 1),
-                RecordBody::Lost(_) | RecordBody::Founding(_) | RecordBody::Deleted(_) => continue,
+                RecordBody::Lost(_)
+                | RecordBody::Note(_)
+                | RecordBody::Founding(_)
+                | RecordBody::Deleted(_) => continue,
                 RecordBody::Forget | RecordBody::Relist(_) => {
                     log.apply(body);
                     continue;

@@ -1,4 +1,5 @@
-//! Worlds, copies and seats coming and going. Only a lost machine may leave a world with fewer seats than it had.
+//! Worlds, copies and seats coming and going. Only a machine that is lost or long absent may leave a world with fewer
+//! seats than it had.
 
 use std::collections::BTreeSet;
 
@@ -214,8 +215,7 @@ impl Ledger {
             1 => before.voters.len() == 1,
             2 => {
                 before.voters.len() <= 2
-                    || self.may_drop_absent
-                    || leavers.all(|it| self.lost.covers(it))
+                    || leavers.all(|it| self.lost.covers(it) || self.long_absent.contains(&it.node))
             }
             names => names == 3,
         };

@@ -50,7 +50,14 @@ impl Ledger {
         gone: NodeId,
     ) -> bool {
         let disks = self.disks_of(gone).collect();
-        self.is_enough_given(world, machines, &WriteOffs { disks })
+        self.is_enough_given(
+            world,
+            machines,
+            &WriteOffs {
+                disks,
+                ..WriteOffs::default()
+            },
+        )
     }
 
     /// An operator says that a machine is gone for good.

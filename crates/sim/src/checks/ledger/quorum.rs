@@ -1,16 +1,18 @@
 //! Who is enough to elect a primary or commit an entry. This restates `docs/internals/replication.md`, and shares
 //! no code with the rule that it checks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::membership::{Configuration, Seats, VoterId};
 use reprise_types::{DiskId, Epoch, NodeId};
 
-/// What an operator has given up.
+/// What an operator has given up, and the lives that have given up their seats to heirs.
 #[derive(Clone, Default)]
 pub(super) struct WriteOffs {
     /// Every disk that a machine had, if it has been declared lost.
     pub(super) disks: BTreeSet<(NodeId, DiskId)>,
+    /// By the nonce of each life that has an heir, the nonce of that heir.
+    pub(super) heirs: BTreeMap<u64, u64>,
 }
 
 impl WriteOffs {
@@ -47,7 +49,11 @@ fn carries(seats: &Seats, lives: &[VoterId], lost: &WriteOffs) -> bool {
             (it.disk, it.incarnation) == (seat.disk, seat.incarnation)
                 || seat == VoterId::unknown(seat.node)
         };
-        seated += usize::from(lives.contains(&seat));
+        let heir = lost
+            .heirs
+            .get(&seat.nonce)
+            .map(|&nonce| VoterId { nonce, ..seat });
+        seated += usize::from(lives.iter().any(|&it| it == seat || Some(it) == heir));
         accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
         same_disk += usize::from(present.any(has_its_log));
     }

@@ -18,6 +18,7 @@ impl Ledger {
     pub(crate) fn recovered(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
         self.disk_keeps_what_it_synced(node, recovered)?;
         self.resume_life(node, recovered)?;
+        self.start_after(recovered.life, recovered.predecessor)?;
         (recovered.deleted.runs()).try_for_each(|it| self.names_only_deleted_worlds(node, it))?;
         for (&(_, world), copy) in self.copies.range_mut(on(node)) {
             let committed = self.groups.get(&world).map_or(&[][..], |it| &it.committed);

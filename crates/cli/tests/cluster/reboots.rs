@@ -1,0 +1,171 @@
+//! A reboot beside an absent voter needs no operator, and an old disk still costs no acknowledged write.
+
+use serde_json::json;
+
+use crate::forgetting::WORLDS;
+use crate::rig::{Crowd, Stage, assert_says, output, wait_until};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const NO_REPAIR_MS: u32 = 3_600_000;
+
+fn reboot(stage: &mut Stage, node: usize) {
+    stage.kill(node).unwrap();
+    stage.erase_mark(node).unwrap();
+    stage.restart(node).unwrap();
+}
+
+fn wait_for_two_seats(stage: &Stage) {
+    wait_until("the seats to be given up", || {
+        let voters = stage
+            .nodes()
+            .into_iter()
+            .filter(|it| it["directory"] == true);
+        voters.count() == 2
+            && stage
+                .listed_worlds()
+                .iter()
+                .all(|it| it["voters"][2].is_null())
+    });
+}
+
+fn probe(stage: &Stage, node: usize, path: &str) -> bool {
+    (stage.http(node, "GET", path, "", b"")).is_ok_and(|it| it.status == 200)
+}
+
+fn zone_of(stage: &Stage, node: usize) -> (String, Vec<usize>) {
+    let nodes = stage.nodes();
+    let name = |node: usize| char::from(b'a' + node as u8).to_string();
+    let zone = |node| &nodes.iter().find(|it| it["name"] == name(node)).unwrap()["zone"];
+    let members = (0..nodes.len()).filter(|&it| zone(it) == zone(node));
+    (zone(node).as_str().unwrap().to_owned(), members.collect())
+}
+
+#[test]
+fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    stage.kill(C).unwrap();
+    wait_for_two_seats(&stage);
+    for node in [A, B] {
+        let acknowledged = Crowd::gather(&stage).disperse();
+        reboot(&mut stage, node);
+        acknowledged.assert_kept_by(&stage, &[A, B]);
+    }
+
+    // A node is ready only once it has its seats back, so another may then go.
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.restart(C).unwrap();
+    wait_until("the third to be ready", || probe(&stage, C, "ready"));
+    stage.kill(A).unwrap();
+    acknowledged.assert_kept_by(&stage, &[B, C]);
+}
+
+#[test]
+fn a_fleet_that_has_lost_a_zone_bears_a_reboot() {
+    let mut stage = Stage::fleet(6, &WORLDS, &["--zones=3"], NO_REPAIR_MS);
+    let (_, zone) = zone_of(&stage, C);
+    stage.kill_together(&zone);
+    wait_for_two_seats(&stage);
+
+    let survivors: Vec<_> = stage.running().collect();
+    let crowd = Crowd::gather_at(&stage, &WORLDS, &survivors);
+    for &node in &survivors {
+        reboot(&mut stage, node);
+        wait_until("the node to be ready", || probe(&stage, node, "ready"));
+        crowd.make_progress();
+    }
+    crowd.disperse().assert_kept_where(&stage, |world| {
+        let voters = stage.listed(world)["voters"].take();
+        let names = voters.as_array().unwrap().iter();
+        names
+            .map(|it| usize::from(it.as_str().unwrap().as_bytes()[0] - b'a'))
+            .collect()
+    });
+}
+
+#[test]
+fn a_clean_reboot_needs_no_third_voter_unless_the_disk_is_not_as_it_was_left() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    // Without a mark every start is a reboot, as in a container. The peer that it met first keeps its note.
+    stage.kill_together(&[B, C]);
+    stage.restart_with(B, &["--no-mark"]).unwrap();
+    wait_until("the two to meet", || {
+        stage.log(B).unwrap().contains("reprise node lost c")
+    });
+    stage.restart(C).unwrap();
+    for node in [B, C] {
+        wait_until("the node to be ready", || probe(&stage, node, "ready"));
+    }
+
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.terminate(B).unwrap();
+    stage.kill(C).unwrap();
+    let with_note = stage.back_up(B).unwrap();
+    stage.restart_with(B, &["--no-mark"]).unwrap();
+    acknowledged.assert_kept_by(&stage, &[A, B]);
+
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.kill(B).unwrap();
+    stage.restore(B, &with_note).unwrap();
+    stage.restart_with(B, &["--no-mark"]).unwrap();
+    stage.restart(C).unwrap();
+    acknowledged.assert_kept(&stage);
+    assert_eq!(
+        stage
+            .log(B)
+            .unwrap()
+            .matches("vouches that this disk")
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn one_command_declares_a_zone_lost_and_local_reads_go_on_until_then() {
+    let mut stage = Stage::fleet(6, &WORLDS, &["--zones=3"], NO_REPAIR_MS);
+    let ((name, zone), (running, rebooted)) = (zone_of(&stage, C), zone_of(&stage, B));
+    let (world, (_, untouched)) = (WORLDS[0], zone_of(&stage, A));
+    let seated = stage
+        .voters(world)
+        .into_iter()
+        .find(|it| untouched.contains(it))
+        .unwrap();
+    wait_until("the node to be ready", || probe(&stage, seated, "ready"));
+    stage.kill_together(&[&zone[..], &rebooted].concat());
+    rebooted
+        .iter()
+        .for_each(|&node| stage.erase_mark(node).unwrap());
+    stage.restart_all(&rebooted);
+
+    let call = || {
+        stage
+            .call(seated, world, "count_calls", &json!({}), Some("k"))
+            .unwrap()
+            .status
+    };
+    let local = format!("worlds/{world}/sql?freshness=local");
+    wait_until("the world to wait", || {
+        stage.log(seated).unwrap().contains("reprise node lost")
+    });
+    wait_until("a local read", || {
+        let read = stage.http(seated, "POST", &local, &stage.token, b"SELECT * FROM tally");
+        read.unwrap().status == 200
+    });
+    assert_ne!(call(), 200);
+    assert_ne!(
+        stage
+            .sql(seated, world, "SELECT * FROM tally")
+            .unwrap()
+            .status,
+        200
+    );
+
+    let complaint =
+        |zone| output(stage.command().args(["node", "lost", "--zone", zone])).unwrap_err();
+    assert_says(complaint(&running), "is running");
+    assert_says(complaint("moon"), "no node is in a zone");
+    let answer = stage.order(&format!("node lost --zone {name}"));
+    assert_eq!(answer["lost"].as_array().unwrap().len(), zone.len());
+    wait_until("the world to go on", || call() == 200);
+}
