@@ -161,3 +161,20 @@ fn timers_fire_once_across_failovers() {
     assert_eq!(single.count() as u64, 3 * ALARMS);
     stage.settle();
 }
+
+#[test]
+fn a_primary_that_keeps_being_stopped_for_a_moment_hands_over() {
+    let stage = Stage::with("mischief");
+    let (primary, crowd) = (stage.leader(), Crowd::gather(&stage));
+    let sleep = |ms| std::thread::sleep(std::time::Duration::from_millis(ms));
+    crate::rig::wait_until("another primary", || {
+        for _ in 0..20 {
+            stage.pause(primary).unwrap();
+            sleep(60);
+            stage.resume(primary).unwrap();
+            sleep(10);
+        }
+        stage.leader() != primary
+    });
+    crowd.disperse().assert_kept(&stage);
+}

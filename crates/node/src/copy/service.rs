@@ -12,6 +12,7 @@ use reprise_actor::{
     ToGateway, WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
+use reprise_types::membership::LEAST_SEATS;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::lifecycle::Lifecycle;
@@ -130,8 +131,17 @@ impl Service {
             reads.doubt();
         }
 
+        let is_only_stalled = context.host.writes.is_stalled()
+            && group.primary().is_some()
+            && context
+                .other_voters()
+                .filter(|&it| context.host.peers.is_willing_to_lead(it))
+                .count()
+                >= LEAST_SEATS;
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let (refusal, notice) = match trouble {
+            // It still runs what the others commit, so its players need not all leave at once.
+            Some(_) if self.is_sound && is_only_stalled => (trouble, LEAVING_NOTICE),
             Some(_) => (trouble, Duration::ZERO),
             None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
             None if is_lagging && apply_lag.is_far_behind(delivery, context) => {

@@ -6,6 +6,7 @@ pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
 pub(crate) mod lost;
+pub(crate) mod stutter;
 pub(crate) mod writes;
 
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ pub(crate) struct Host {
     pub agreed_directory: DirectorySnapshot,
     pub peers: Peers,
     pub writes: Writes,
+    pub stutter: stutter::Stutter,
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
@@ -71,7 +73,7 @@ pub(crate) struct Fullness {
 
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
-        !self.is_leaving && !self.writes.is_stalled()
+        !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {

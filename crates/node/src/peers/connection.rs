@@ -24,6 +24,12 @@ impl Peers {
         }
     }
 
+    /// Whether some peer could lead, and does not stutter.
+    pub(crate) fn any_is_steady(&self) -> bool {
+        (self.links.iter())
+            .any(|(&peer, link)| link.health.is_steady && self.is_willing_to_lead(peer))
+    }
+
     /// Whether a message is taking long to come, so that an answer may be that one or be waiting behind it.
     pub(crate) fn is_congested(&self, peer: NodeId, now: Moment) -> bool {
         let tuning = &self.process.config.tuning;

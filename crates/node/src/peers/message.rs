@@ -110,6 +110,8 @@ pub(crate) struct Health {
     /// Its latest flush, or the present one if that has already taken longer.
     pub flush_time: Duration,
     pub willing_to_lead: bool,
+    /// Whether its process has long been getting the processor when it wants it.
+    pub is_steady: bool,
     pub is_disk_full: bool,
     pub memory: Option<Memory>,
     /// Whether its disk is that, or has stalled.

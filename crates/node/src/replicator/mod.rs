@@ -19,7 +19,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
-use reprise_types::probe::planted;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
@@ -125,6 +125,7 @@ impl Actor for Replicator {
         self.review_links(now, effects);
         self.review_founding(now.steady, effects);
         self.review_disk(now);
+        self.review_stutter(now.steady);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
             self.host.are_links_stale = true;
@@ -157,6 +158,7 @@ impl Actor for Replicator {
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
+            is_steady: self.host.stutter.is_steady(now.steady),
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,
             is_disk_failing: self.host.writes.is_full() || self.host.writes.is_stalled(),
@@ -232,6 +234,7 @@ impl Replicator {
                 process,
                 peers,
                 writes: Writes::default(),
+                stutter: Default::default(),
                 random,
                 is_leaving: false,
                 has_rival: false,
@@ -406,6 +409,18 @@ impl Replicator {
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
         writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
         if writes.is_stalled() != was_stalled {
+            self.wake_all();
+        }
+    }
+
+    fn review_stutter(&mut self, now: Moment) {
+        let Host { peers, stutter, .. } = &mut self.host;
+        let was_outpaced = stutter.is_outpaced();
+        if let Some(due) = peers.deadline().filter(|&it| it <= now) {
+            stutter.observe(due, now, || peers.any_is_steady());
+        }
+        if stutter.is_outpaced() != was_outpaced {
+            reached("node: a process that stutters gives way");
             self.wake_all();
         }
     }

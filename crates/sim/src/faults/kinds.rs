@@ -17,6 +17,8 @@ pub(crate) enum Fault {
     /// The same, after which the machine may well lose power.
     Shutdown,
     Pause,
+    /// Seconds of pauses, each too short for a time-out.
+    Stutter,
     BusyThread,
     Starvation,
     /// The same, for view actors.
@@ -129,6 +131,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::SocketSilence, 3),
     (Fault::StrandedCalls, 2),
     (Fault::Shutdown, 5),
+    (Fault::Stutter, 1),
 ];
 
 impl Fault {
@@ -144,7 +147,7 @@ impl Fault {
             Self::Stop(Ending::PowerCut) | Self::Blackout => ("process", "power"),
             Self::StopAmidDiskWork(_) => ("process", "dies"),
             Self::HandOver | Self::Shutdown => ("process", "exit"),
-            Self::Pause => ("process", "pause"),
+            Self::Pause | Self::Stutter => ("process", "pause"),
             Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
             Self::SlowViews | Self::HungViews(_) => ("process", "busy"),
             Self::ClockJump | Self::EveryClockLeaps | Self::EveryClockGlitches => {

@@ -76,6 +76,14 @@ impl Simulation {
         Blow::lasting([node], format!("node {node} is paused"))
     }
 
+    pub(super) fn stutter(&mut self, node: NodeId) -> Option<Blow> {
+        let period = self.dice.millis(80..=150);
+        for round in 0..60 {
+            self.plan(Fault::Pause, node, period * round, period * 4 / 5);
+        }
+        Blow::sudden([node], format!("node {node} begins to stutter"))
+    }
+
     pub(super) fn busy_thread(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
         let addresses = self.machine(node).process.as_ref()?.addresses();
         let address = *self.dice.pick(&addresses);

@@ -307,6 +307,7 @@ impl Simulation {
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
             Fault::Absence => self.take_down(node, Ending::Crash, until),
             Fault::Blackout => self.black_out(until),
+            Fault::Stutter => self.stutter(node),
             Fault::HandOver => self.hand_over(node, false, until),
             Fault::Shutdown => self.hand_over(node, true, until),
             Fault::Pause => self.pause(node, until),

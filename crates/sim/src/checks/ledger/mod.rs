@@ -146,10 +146,11 @@ impl Ledger {
             let log = &mut self.copy_mut(node, world).synced;
             let unchanged = match *body {
                 RecordBody::Entries { first, .. } => LogIndex(first.0 - 1),
-                RecordBody::Lost(_)
-                | RecordBody::Note(_)
-                | RecordBody::Founding(_)
-                | RecordBody::Deleted(_) => continue,
+                RecordBody::Note(life) => {
+                    self.notes.ended.insert(life);
+                    continue;
+                }
+                RecordBody::Lost(_) | RecordBody::Founding(_) | RecordBody::Deleted(_) => continue,
                 RecordBody::Forget | RecordBody::Relist(_) => {
                     log.apply(body);
                     continue;

@@ -1,0 +1,104 @@
+//! Whether this process keeps being held up, as under a container's quota or beside a noisy neighbour.
+//!
+//! Each hold-up is too short for a peer's time-out, but a primary's delays every player. Pings are due at known
+//! moments, so how late they leave shows what share of its time the process is losing.
+
+use std::time::Duration;
+
+use reprise_types::Moment;
+
+const WINDOW: Duration = Duration::from_secs(1);
+/// A node stutters once it has lost over one part in this many of each of several windows in a row.
+const BAD_SHARE: u32 = 4;
+const BAD_WINDOWS: u32 = 3;
+/// It stays unfit for this long, since giving up its worlds may be all that has cured it.
+const UNFIT_FOR: Duration = Duration::from_secs(10);
+/// No peer gives way to it for this long, so that load which follows the primary does not go round and round.
+const SUSPECT_FOR: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(crate) struct Stutter {
+    window_began: Option<Moment>,
+    lost: Duration,
+    bad_windows: u32,
+    stuttered_at: Option<Moment>,
+    is_outpaced: bool,
+}
+
+impl Stutter {
+    /// Pings that were `due` leave `now`. Hold-ups that every peer shares are no reason for an election.
+    pub(crate) fn observe(
+        &mut self,
+        due: Moment,
+        now: Moment,
+        has_steady_peer: impl FnOnce() -> bool,
+    ) {
+        self.lost += now.since(due);
+        let length = now.since(*self.window_began.get_or_insert(now));
+        if length >= WINDOW {
+            let is_bad = std::mem::take(&mut self.lost) > length / BAD_SHARE;
+            self.bad_windows = if is_bad {
+                self.bad_windows.saturating_add(1)
+            } else {
+                0
+            };
+            self.window_began = Some(now);
+            if self.bad_windows >= BAD_WINDOWS {
+                self.stuttered_at = Some(now);
+            }
+        }
+        self.is_outpaced = self.has_stuttered_within(UNFIT_FOR, now) && has_steady_peer();
+    }
+
+    /// Whether a peer would make a better primary.
+    pub(crate) fn is_outpaced(&self) -> bool {
+        self.is_outpaced
+    }
+
+    pub(crate) fn is_steady(&self, now: Moment) -> bool {
+        self.bad_windows == 0 && !self.has_stuttered_within(SUSPECT_FOR, now)
+    }
+
+    fn has_stuttered_within(&self, span: Duration, now: Moment) -> bool {
+        self.stuttered_at.is_some_and(|it| now < it + span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Default)]
+    struct Process(Stutter, Moment);
+
+    impl Process {
+        /// Sends so many rounds of pings, each so late, and returns whether the process then gives way.
+        fn run(&mut self, rounds: u32, late_ms: u64, has_steady_peer: bool) -> bool {
+            for _ in 0..rounds {
+                let due = self.1 + Duration::from_millis(20);
+                self.1 = due + Duration::from_millis(late_ms);
+                self.0.observe(due, self.1, || has_steady_peer);
+            }
+            self.0.is_outpaced()
+        }
+    }
+
+    #[test]
+    fn a_process_that_keeps_stopping_gives_way_and_is_slow_to_be_trusted_again() {
+        let mut process = Process::default();
+        assert!(process.run(70, 30, true));
+        assert!(process.run(100, 0, true));
+        assert!(!process.run(1000, 0, true));
+        assert!(!process.0.is_steady(process.1));
+        process.run(6000, 0, true);
+        assert!(process.0.is_steady(process.1));
+    }
+
+    #[test]
+    fn one_long_pause_a_busy_thread_and_a_stutter_that_all_share_cause_no_election() {
+        let mut process = Process::default();
+        assert!(!process.run(1000, 5, true));
+        assert!(!process.run(1, 60_000, true));
+        assert!(!process.run(1000, 30, false));
+    }
+}
