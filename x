@@ -150,6 +150,7 @@ END
 prepare_known_bugs() {
     have python3 || install_packages python3
     have psql || install_packages postgresql-client
+    [ -x /usr/sbin/nginx ] || install_packages nginx
     have wat2wasm || install_packages wabt
     have ip nft || install_packages iproute2 nftables
 }

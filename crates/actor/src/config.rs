@@ -30,6 +30,8 @@ pub struct Config {
     pub contacts: Vec<Member>,
     /// Whether it has a note, outside its data folder, that the cluster has been founded.
     pub remembers_founding: bool,
+    /// Where peers reach this node, if it has joined. The directory is corrected to match.
+    pub peer_address: Option<String>,
     /// What the fleet controller is told, and which revisions it runs.
     pub machine: Machine,
     /// Its secrets, and which players it lets in.

@@ -96,6 +96,11 @@ pub fn weigh(world: WorldId, weight: Weight) -> Invocation {
     Rule::Weigh.call(&(world, weight))
 }
 
+/// Notes where peers now reach a node.
+pub fn readdress(node: NodeId, peer: String) -> Invocation {
+    Rule::Readdress.call(&(node, peer))
+}
+
 /// Notes what a node's copies take beyond their worlds' weights.
 pub fn note_overhead(node: NodeId, bytes: u64) -> Invocation {
     Rule::NoteOverhead.call(&(node, bytes))

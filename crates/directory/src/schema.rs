@@ -64,10 +64,11 @@ pub(super) enum Rule {
     ForceWorld,
     CreateClosedWorld,
     SetAccess,
+    Readdress,
 }
 
 impl Rule {
-    const ALL: [Self; 27] = [
+    const ALL: [Self; 28] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -95,6 +96,7 @@ impl Rule {
         Self::ForceWorld,
         Self::CreateClosedWorld,
         Self::SetAccess,
+        Self::Readdress,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -158,6 +160,7 @@ impl Rule {
                 ("join_after", vec![newcomer, field::<u64>("retirements")])
             }
             Self::RetireAndCall => ("retire_and_call", vec![node]),
+            Self::Readdress => ("readdress", vec![node, field::<String>("peer")]),
             Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
             Self::CreateWorldFor => {
                 let mut parameters = Self::CreateWorld.describe().parameters;

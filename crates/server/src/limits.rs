@@ -90,6 +90,16 @@ pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 /// How long a stranger may take to say anything, over a TLS handshake or a password, or over a body
 /// that will be refused.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node that passes a request on waits to connect, before it tries the world's next voter.
+pub(crate) const FORWARD_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it goes on using a connection that has been idle. The other end waits far longer before it closes one.
+pub(crate) const FORWARD_IDLE: Duration = Duration::from_secs(5);
+/// How many such connections it keeps to each node.
+pub(crate) const MAX_IDLE_FORWARDS: usize = 16;
+/// How often it asks whether a node that has yet to answer is still up.
+pub(crate) const FORWARD_REVIEW: Duration = Duration::from_secs(1);
+/// How long refusals go on naming the version of a peer that was turned away.
+pub(crate) const OTHER_VERSION_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How far a request's body may fall behind the slowest pace, which is half of 500 kbit/s.

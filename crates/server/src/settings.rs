@@ -45,6 +45,8 @@ pub struct Defences {
     pub public_tls: Option<Arc<ServerConfig>>,
     /// If this is given, peers must, and must show a certificate.
     pub peer_tls: Option<PeerTls>,
+    /// Who vouches for the other nodes' public ports.
+    pub trust: reprise_tls::Trust,
     /// When the first of their certificates expires, since 1970.
     pub expiry: Option<Duration>,
     /// What one address may take of the public port.

@@ -175,6 +175,7 @@ impl Settings {
             name: node.to_string(),
             founders: founders.iter().copied().map(member).collect(),
             remembers_founding: false,
+            peer_address: None,
             machine: Machine {
                 zone: (node.0.checked_rem(self.zones)).map_or(String::new(), |it| it.to_string()),
                 memory_bytes: MEMORY_BYTES,

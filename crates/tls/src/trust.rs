@@ -90,6 +90,8 @@ pub fn is_distrust(error: &io::Error) -> bool {
 pub struct Address {
     /// What to connect to.
     pub host_and_port: String,
+    /// What a proxy has the API under, such as `/db`. It is empty for a node's own URL.
+    pub path: String,
     /// The name that its certificate must bear, or `None` if it does not speak TLS.
     pub tls_name: Option<ServerName<'static>>,
 }
@@ -98,6 +100,10 @@ impl Address {
     /// Takes `http`, `https`, `ws` and `wss`.
     pub fn parse(url: &str) -> Option<Self> {
         let (scheme, place) = url.trim_end_matches('/').split_once("://")?;
+        let (place, path) = place.split_at(place.find('/').unwrap_or(place.len()));
+        if path.contains(['?', '#', ' ']) || path == "/v1" {
+            return None;
+        }
         let (is_secure, usual_port) = match scheme {
             "http" | "ws" => (false, 80),
             "https" | "wss" => (true, 443),
@@ -110,6 +116,7 @@ impl Address {
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).ok()?;
         Some(Self {
             host_and_port: format!("{host}:{port}"),
+            path: path.to_owned(),
             tls_name: is_secure.then(|| name.to_owned()),
         })
     }
@@ -134,6 +141,7 @@ mod tests {
         assert_eq!(parse("https://a.test").unwrap(), "a.test:443 a.test");
         assert_eq!(parse("wss://[::1]:7").unwrap(), "[::1]:7 ::1");
         assert_eq!(parse("https://[::1]").unwrap(), "[::1]:443 ::1");
+        assert_eq!(Address::parse("http://a.test:8/b/c/").unwrap().path, "/b/c");
         for bad in ["a.test:7001", "ftp://a.test", "http://a.test/v1", "http://"] {
             assert_eq!(parse(bad), None);
         }

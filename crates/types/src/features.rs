@@ -139,6 +139,8 @@ features! {
     directory_notes_overhead: 5,
     /// A node may be drained only if a full set of voters remains, even while the cluster is still growing.
     drain_keeps_all_seats: 5,
+    /// The directory follows a node that has joined to another peer address.
+    nodes_change_addresses: 6,
     /// A world may be closed to players.
     closed_worlds: 6,
 

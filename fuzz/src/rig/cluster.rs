@@ -213,6 +213,7 @@ impl Process {
             name: member(node.0).name,
             founders: (1..=count).map(member).collect(),
             remembers_founding: false,
+            peer_address: None,
             machine: Machine {
                 zone: String::new(),
                 memory_bytes: 1 << 30,

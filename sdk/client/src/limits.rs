@@ -13,6 +13,8 @@ pub(crate) const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long other nodes are preferred to one that went silent: trying it costs a whole time-out.
 pub(crate) const SILENT_NODE_SHUNNED: Duration = Duration::from_secs(1);
+/// How often in a row a load balancer may fail before nodes that have never been reached are tried.
+pub(crate) const FRONT_DOOR_TRIES: u32 = 4;
 /// How long a world that has welcomed the client may be unknown, as while it is restored under its name.
 pub(crate) const WORLD_AWAITED: Duration = Duration::from_secs(600);
 /// How long a node's failure counts toward every node seeming slow.

@@ -31,6 +31,8 @@ namespace Reprise
         public const double MaxBackoff = 1000;
         /// <summary>How long other nodes are preferred to one that went silent.</summary>
         public const double SilentNodeShunned = 1000;
+        /// <summary>How often in a row a load balancer may fail before nodes that have never been reached are tried.</summary>
+        public const int FrontDoorTries = 4;
         /// <summary>How long a world that has welcomed the client may be unknown, as while it is restored.</summary>
         public const double WorldAwaited = 600000;
         /// <summary>How long a node's failure counts toward every node seeming slow.</summary>

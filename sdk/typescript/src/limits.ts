@@ -20,6 +20,8 @@ export const FIRST_BACKOFF_MS = 20;
 export const MAX_BACKOFF_MS = 1000;
 /** How long other nodes are preferred to one that went silent: trying it costs a whole time-out. */
 export const SILENT_NODE_SHUNNED_MS = 1000;
+/** How often in a row a load balancer may fail before nodes that have never been reached are tried. */
+export const FRONT_DOOR_TRIES = 4;
 /** How long a world that has welcomed the client may be unknown, as while it is restored. */
 export const WORLD_AWAITED_MS = 600_000;
 /** How long a node's failure counts toward every node seeming slow. */

@@ -4,6 +4,7 @@
 //! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.
 
 mod copy;
+mod whereabouts;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};

@@ -70,6 +70,10 @@ impl Joined {
             "{} belongs to the node that joined as `{name}` at {url}",
             data.display()
         );
+        if known.member.peer != own.peer {
+            known.member.peer.clone_from(&own.peer);
+            known.save(data)?;
+        }
         if let Some(former) = known.former.take() {
             set_log_aside(data, former)?;
             known.save(data)?;

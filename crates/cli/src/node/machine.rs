@@ -51,7 +51,12 @@ impl MachineFlags {
 
     pub(super) fn describe(&self) -> Machine {
         let given = self.memory_mb.map(|megabytes| u64::from(megabytes) << 20);
-        let found = || installed_bytes().into_iter().chain(container_bytes()).min();
+        let found = || {
+            installed_bytes()
+                .into_iter()
+                .chain(super::cgroups::memory_limit("/".as_ref()))
+                .min()
+        };
         Machine {
             zone: self.zone.clone().unwrap_or_default(),
             memory_bytes: given.or_else(found).unwrap_or(USUAL_MEMORY_BYTES),
@@ -65,9 +70,4 @@ fn installed_bytes() -> Option<u64> {
     let total = text.lines().find_map(|it| it.strip_prefix("MemTotal:"))?;
     let kilobytes: u64 = total.split_whitespace().next()?.parse().ok()?;
     Some(kilobytes << 10)
-}
-
-fn container_bytes() -> Option<u64> {
-    let text = fs::read_to_string("/sys/fs/cgroup/memory.max").ok()?;
-    text.trim().parse().ok()
 }

@@ -1,6 +1,7 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
 mod archive;
+mod cgroups;
 mod file;
 mod join;
 mod logging;
@@ -308,6 +309,7 @@ impl Node {
             founders,
             contacts: Vec::new(),
             remembers_founding: false,
+            peer_address: self.peer.clone(),
             machine: self.machine.describe(),
             auth: Authenticator {
                 secret: secrets.secret,

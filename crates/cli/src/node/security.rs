@@ -12,7 +12,7 @@ use reprise_auth::{Issuer, Keys, SignIn};
 use reprise_server::{
     AddressLimits, Defences, ExpectedClaims, JwtIssuer, KeySource, MetricsTokens, WorldsClaim,
 };
-use reprise_tls::{CertificateFolder, Certified};
+use reprise_tls::{CertificateFolder, Certified, Trust};
 
 const PRIVATE_NETWORKS: &str =
     "127.0.0.0/8,10.0.0.0/8,172.16.0.0/12,192.168.0.0/16,::1/128,fc00::/7";
@@ -65,6 +65,9 @@ pub(super) struct Security {
     /// Networks to which those two limits do not apply, such as a load balancer's
     #[arg(long, value_name = "CIDR", value_delimiter = ',', default_value = PRIVATE_NETWORKS)]
     trusted_networks: Vec<IpNet>,
+    /// Proxies that append their client to X-Forwarded-For, so that those limits can apply to it
+    #[arg(long, value_name = "CIDR", value_delimiter = ',')]
+    trusted_proxies: Vec<IpNet>,
     /// Listen beyond this machine without TLS, or without a choice of who may sign in. Anyone on
     /// the network can then read tokens and data
     #[arg(long)]
@@ -126,11 +129,13 @@ impl Security {
             metrics_tokens: metrics_tokens.transpose()?.unwrap_or_default(),
             expiry: own.iter().chain(&public).map(|it| it.expiry).min(),
             peer_tls: peers.transpose()?,
+            trust: Trust::new(self.public_authority().as_deref())?,
             public_tls: public.or(own).map(|it| it.for_clients()).transpose()?,
             addresses: AddressLimits {
                 connections: self.connections_per_address,
                 arrivals_per_s: self.arrivals_per_second,
                 trusted: self.trusted_networks.clone(),
+                proxies: self.trusted_proxies.clone(),
             },
         })
     }

@@ -17,6 +17,7 @@ mod commands;
 mod configuration;
 mod conformance;
 mod console;
+mod containers;
 mod damage;
 mod deleted;
 #[cfg(debug_assertions)]
@@ -48,6 +49,7 @@ mod poison;
 mod poisoned_past;
 mod presence;
 mod projects;
+mod proxies;
 mod psql;
 mod read_copies;
 mod reboots;

@@ -84,7 +84,7 @@ fn a_node_without_a_copy_sends_callers_and_players_to_one_that_has() {
     let node = Newcomer::reader(&stage);
 
     let response = stage.insist([0], |_| node.api.sql(0, WORLD, "SELECT * FROM tally"));
-    assert_eq!(response.status, 307);
+    assert_eq!(response.status, 200);
     let bumped = stage.order(&format!(
         "call bump name=own -w mischief --url {}",
         node.url()

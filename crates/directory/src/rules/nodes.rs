@@ -99,6 +99,15 @@ pub(super) fn sight(store: &mut Store, (node, sighting): (NodeId, Sighting)) -> 
     Ok(())
 }
 
+pub(super) fn readdress(store: &mut Store, (node, peer): (NodeId, String)) -> Ruled {
+    if let Some(row) = crate::node(store.tables(), node)
+        && peer.len() <= MAX_ADDRESS_BYTES
+    {
+        store.update(NODES, &NodeRow { peer, ..row }.to_packed())?;
+    }
+    Ok(())
+}
+
 pub(super) fn drain(
     store: &mut Store,
     (node, is_draining): (NodeId, bool),

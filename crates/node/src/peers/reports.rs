@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     pub machine: Machine,
+    pub peer_address: Option<String>,
     /// What its copies take beyond their worlds' listed weights.
     pub overhead_bytes: u64,
     /// The worlds that it leads, and serves or would with a new voter.
@@ -18,9 +19,10 @@ pub(crate) struct NodeReport {
 }
 
 impl NodeReport {
-    /// For one from a node that cannot be a primary.
+    /// For one from a node that cannot be a primary, and may not choose what the others dial.
     pub(crate) fn without_reigns(mut self) -> Self {
         self.reigns.clear();
+        self.peer_address = None;
         self
     }
 }

@@ -7,6 +7,7 @@
 mod alarms;
 mod calendar;
 mod confinement;
+mod disk_room;
 mod fleet;
 mod links;
 mod notes;
@@ -69,6 +70,7 @@ pub struct Replicator {
     fleet_revision: Option<FleetRevision>,
     calls: Calls,
     notes: Notes,
+    disk_room: disk_room::DiskRoom,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -145,6 +147,7 @@ impl Actor for Replicator {
         self.host.are_links_stale |= self.creations.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
+        (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady);
 
         let config = &self.host.process.config;
@@ -227,6 +230,7 @@ impl Replicator {
             fleet_revision: None,
             calls: Calls::default(),
             notes: Notes::new(recovered.predecessor),
+            disk_room: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
                 directory: process.empty_directory(),

@@ -19,6 +19,7 @@ pub(crate) fn process(tuning: Tuning, now: Now) -> Arc<Process> {
         name: "a".into(),
         founders: Vec::new(),
         remembers_founding: false,
+        peer_address: None,
         machine: Default::default(),
         auth: Authenticator {
             secret: [0; 32],

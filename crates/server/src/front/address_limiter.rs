@@ -3,11 +3,12 @@
 //! It may have so many connections, and so many *arrivals* a second: a new connection, a request
 //! with no token, or one with a bad token. Each of those costs the node far more than its sender.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use hyper::header::{HeaderMap, UPGRADE};
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use reprise_limits::{Meter, RateLimiter};
@@ -19,6 +20,8 @@ use crate::front::http::Unread;
 use crate::limits;
 use crate::runtime::clock;
 
+pub(crate) const FORWARDED_FOR: &str = "x-forwarded-for";
+
 /// The limits on each address.
 #[derive(Clone, Debug)]
 pub struct AddressLimits {
@@ -28,6 +31,8 @@ pub struct AddressLimits {
     pub arrivals_per_s: u32,
     /// Proxies and the studio's own machines, which speak for many and have no limit.
     pub trusted: Vec<IpNet>,
+    /// Proxies that add their client to `X-Forwarded-For`. The limits apply to that address in place of theirs.
+    pub proxies: Vec<IpNet>,
 }
 
 pub(crate) struct AddressLimiter {
@@ -52,8 +57,9 @@ struct Source {
 pub(crate) struct Visit {
     /// `None` if its address is trusted.
     source: Option<Source>,
-    _socket: OwnedSemaphorePermit,
-    pub(crate) unread: Unread,
+    is_proxy: bool,
+    _socket: Arc<OwnedSemaphorePermit>,
+    pub(crate) unread: Arc<Unread>,
 }
 
 impl AddressLimits {
@@ -100,13 +106,63 @@ impl AddressLimiter {
         (open, self.most_sockets, self.refused.load(Relaxed))
     }
 
-    fn admit(&self, address: IpAddr, now: Moment) -> Option<Visit> {
-        let (address, _socket) = (address.to_canonical(), self.sockets.clone());
-        let _socket = _socket.try_acquire_owned().ok()?;
-        if self.limits.trusted.iter().any(|it| it.contains(&address)) {
-            return Some(Visit::new(None, _socket));
-        }
+    /// Counts a connection that this node opens for a client.
+    pub(crate) fn take_socket(&self) -> Result<OwnedSemaphorePermit, Error> {
+        let socket = self.sockets.clone().try_acquire_owned();
+        socket.map_err(|_| ErrorCode::Unavailable.because("this node has too many connections"))
+    }
 
+    fn admit(&self, address: IpAddr, now: Moment) -> Option<Visit> {
+        let (address, socket) = (address.to_canonical(), self.take_socket().ok()?);
+        let visit = Visit {
+            is_proxy: self.is_proxy(address),
+            ..Visit::new(self.source(address, now).ok()?, socket)
+        };
+        visit.check(now).ok()?;
+        visit.charge(now);
+        Some(visit)
+    }
+
+    /// Whom to count a request against. Each proxy appends its client, so what comes before the last address that
+    /// is no proxy's may be made up.
+    pub(crate) fn behind_proxy(
+        &self,
+        connection: &Arc<Visit>,
+        headers: &HeaderMap,
+    ) -> Result<Arc<Visit>, Error> {
+        let lines = headers
+            .get_all(FORWARDED_FOR)
+            .iter()
+            .filter(|_| connection.is_proxy);
+        let hops = lines.flat_map(|it| it.as_bytes().split(|&byte| byte == b','));
+        let client = hops
+            .map(parse_hop)
+            .rfind(|it| !it.is_some_and(|it| self.is_proxy(it)));
+        let Some(client) = client.flatten() else {
+            return Ok(connection.clone());
+        };
+        let visit = Visit {
+            source: self.source(client, clock::steady())?,
+            is_proxy: false,
+            _socket: connection._socket.clone(),
+            unread: connection.unread.clone(),
+        };
+        // Other requests may have shared a connection to the proxy.
+        if headers.contains_key(UPGRADE) {
+            visit.arrive()?;
+        }
+        Ok(Arc::new(visit))
+    }
+
+    fn is_proxy(&self, address: IpAddr) -> bool {
+        self.limits.proxies.iter().any(|it| it.contains(&address))
+    }
+
+    /// Counts one more connection from an address, unless that is trusted.
+    fn source(&self, address: IpAddr, now: Moment) -> Result<Option<Source>, Error> {
+        if self.is_proxy(address) || self.limits.trusted.iter().any(|it| it.contains(&address)) {
+            return Ok(None);
+        }
         let address = subscriber(address);
         let source = Source {
             address,
@@ -114,21 +170,29 @@ impl AddressLimiter {
             arrival_cost: self.limits.arrival_cost(),
             meter: self.arrivals.lock().meter(address, now),
         };
-        (source.meter.others() < self.limits.connections).then_some(())?;
-        let visit = Visit::new(Some(source), _socket);
-        visit.check(now).ok()?;
-        visit.charge(now);
-        Some(visit)
+        match source.meter.others() < self.limits.connections {
+            true => Ok(Some(source)),
+            false => Err(ErrorCode::Throttled.because("this address has too many connections")),
+        }
     }
 }
 
+/// Some proxies add the client's port.
+fn parse_hop(bytes: &[u8]) -> Option<IpAddr> {
+    let text = str::from_utf8(bytes).ok()?.trim();
+    let address = text
+        .parse()
+        .or_else(|_| text.parse().map(|it: SocketAddr| it.ip()));
+    address.ok().map(|it| it.to_canonical())
+}
+
 impl Visit {
-    fn new(source: Option<Source>, _socket: OwnedSemaphorePermit) -> Self {
-        let unread = Unread::default();
+    fn new(source: Option<Source>, socket: OwnedSemaphorePermit) -> Self {
         Self {
             source,
-            _socket,
-            unread,
+            is_proxy: false,
+            _socket: Arc::new(socket),
+            unread: Arc::default(),
         }
     }
 
@@ -185,13 +249,40 @@ mod tests {
 
     const START: Moment = Moment(0);
 
-    fn address_limiter(sockets: usize) -> impl Fn(&str, Moment) -> Option<Visit> {
-        let limits = AddressLimits {
+    fn limits() -> AddressLimits {
+        AddressLimits {
             connections: 2,
             arrivals_per_s: 1,
             trusted: vec!["10.0.0.0/8".parse().unwrap()],
+            proxies: vec!["10.9.0.0/16".parse().unwrap()],
+        }
+    }
+
+    #[test]
+    fn only_a_proxy_is_believed_and_only_about_its_own_client() {
+        let limiter = AddressLimiter::new(limits(), 100);
+        let counted = |from: &str, header: &str| {
+            let connection = Arc::new(limiter.admit(from.parse().unwrap(), START).unwrap());
+            let mut headers = HeaderMap::new();
+            headers.insert(FORWARDED_FOR, header.parse().unwrap());
+            let address = limiter
+                .behind_proxy(&connection, &headers)
+                .unwrap()
+                .address();
+            address.map(|it| it.to_string()).unwrap_or_default()
         };
-        let address_limiter = AddressLimiter::new(limits, sockets);
+
+        assert_eq!(
+            counted("10.9.0.1", "192.0.2.9, 192.0.2.1:80, 10.9.0.2"),
+            "192.0.2.1"
+        );
+        assert_eq!(counted("10.9.0.1", "192.0.2.9, unknown"), "");
+        assert_eq!(counted("10.1.0.1", "192.0.2.9"), "");
+        assert_eq!(counted("192.0.2.2", "10.1.0.1"), "192.0.2.2");
+    }
+
+    fn address_limiter(sockets: usize) -> impl Fn(&str, Moment) -> Option<Visit> {
+        let address_limiter = AddressLimiter::new(limits(), sockets);
         move |address, now| address_limiter.admit(address.parse().unwrap(), now)
     }
 

@@ -13,9 +13,11 @@ pub(super) struct Contacts(BTreeMap<NodeId, Contact>);
 
 struct Contact {
     host: String,
-    address: Option<SocketAddr>,
+    addresses: Vec<SocketAddr>,
+    /// Each dial goes to the next of them.
+    dials: usize,
     /// A name may take seconds to look up, which the replicator's thread cannot spare.
-    lookup: Option<JoinHandle<Option<SocketAddr>>>,
+    lookup: Option<JoinHandle<Vec<SocketAddr>>>,
     look_up_at: Moment,
     /// When it last had a link, or was first wanted.
     linked_at: Moment,
@@ -27,7 +29,8 @@ impl Contacts {
         for (node, host) in peers {
             let known = old.remove(&node).filter(|contact| contact.host == host);
             let contact = known.unwrap_or_else(|| Contact {
-                address: host.parse().ok(),
+                addresses: Vec::from_iter(host.parse().ok()),
+                dials: 0,
                 host,
                 lookup: None,
                 look_up_at: now,
@@ -63,16 +66,40 @@ impl Contacts {
 impl Contact {
     /// A name is looked up again for as long as it leads nowhere, since its machine may have moved.
     fn find(&mut self, now: Moment) -> Option<SocketAddr> {
-        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
-            self.address = lookup.join().ok().flatten().or(self.address);
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished())
+            && let Ok(mut found) = lookup.join()
+            && !found.is_empty()
+        {
+            // A resolver may shuffle them, which could keep one from ever having its turn.
+            found.sort_unstable();
+            self.addresses = found;
         }
         let is_name = self.host.parse::<SocketAddr>().is_err();
         if is_name && self.lookup.is_none() && now >= self.look_up_at {
             self.look_up_at = now + limits::LOOKUP_INTERVAL;
             let host = self.host.clone();
-            let look_up = move || host.to_socket_addrs().ok()?.next();
+            let look_up = move || host.to_socket_addrs().into_iter().flatten().collect();
             self.lookup = thread::Builder::new().spawn(look_up).ok();
         }
-        self.address
+        let place = self.dials.checked_rem(self.addresses.len())?;
+        self.dials += 1;
+        Some(self.addresses[place])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_addresses_of_a_name_are_dialled_in_turn() {
+        let (mut contacts, peer) = (Contacts::default(), NodeId(1));
+        let [first, second] =
+            ["[::1]:1", "127.0.0.1:1"].map(|it| it.parse::<SocketAddr>().unwrap());
+        contacts.replace(vec![(peer, first.to_string())], Moment(0));
+        contacts.0.get_mut(&peer).unwrap().addresses.push(second);
+
+        let dialled = [(); 3].map(|()| contacts.due(NodeId(2), |_| false, Moment(0))[0].1);
+        assert_eq!(dialled, [first, second, first]);
     }
 }

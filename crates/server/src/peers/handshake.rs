@@ -95,6 +95,7 @@ impl Handshake {
         // The rest of a hello differs between versions.
         let version = wire::take::<u32>(&mut &*message).map_err(stranger)?;
         if version != VERSION {
+            super::versions::note_refusal(version, VERSION);
             return Err(format!(
                 "it speaks version {version} of the peer protocol, and this node speaks version {VERSION}"
             ));
@@ -156,5 +157,9 @@ mod tests {
             handshake.step(&wire::encode(&older)).err().unwrap(),
             "it speaks version 5 of the peer protocol, and this node speaks version 6"
         );
+        let refusal =
+            reprise_types::ErrorCode::Unavailable.because("this node cannot reach its peers");
+        let told = crate::peers::versions::explain(refusal).message;
+        assert!(told.contains("and this node version 6"), "{told}");
     }
 }

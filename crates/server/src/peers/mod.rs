@@ -7,6 +7,7 @@ mod link;
 mod network;
 #[cfg(test)]
 mod tests;
+pub(crate) mod versions;
 mod window;
 
 use std::sync::mpsc;

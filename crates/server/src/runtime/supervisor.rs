@@ -110,6 +110,8 @@ impl Reports {
     ) -> Result<Exit> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        // Hooks for logs and certificates send this, and it would otherwise kill the node.
+        let _hangup = signal(SignalKind::hangup())?;
         for signal in STOP_SIGNALS {
             signal_hook::flag::register(signal, IS_ASKED_TO_STOP.clone())?;
         }

@@ -78,7 +78,8 @@ impl Simulation {
 
     pub(super) fn stutter(&mut self, node: NodeId) -> Option<Blow> {
         let period = self.dice.millis(80..=150);
-        for round in 0..60 {
+        let left = self.storm.ends.since(self.now());
+        for round in (0..60).take_while(|&it| period * (it + 1) < left) {
             self.plan(Fault::Pause, node, period * round, period * 4 / 5);
         }
         Blow::sudden([node], format!("node {node} begins to stutter"))

@@ -124,8 +124,8 @@ impl Connection {
         let stream = Watched(stream, self.has_read.clone());
 
         let url = format!(
-            "ws://{}/v1/worlds/{}/connect?minor={MINOR}",
-            address.host_and_port, self.world
+            "ws://{}{}/v1/worlds/{}/connect?minor={MINOR}",
+            address.host_and_port, address.path, self.world
         );
         let Some(name) = address.tls_name else {
             return self.converse(url, stream, outgoing).await;

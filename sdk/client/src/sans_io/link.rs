@@ -235,7 +235,7 @@ impl Core {
         (self.identity, self.shut_out_since) = (Some(welcome.identity), None);
         self.last_round_began = None;
         self.config.token = welcome.token.or(self.config.token.take());
-        self.nodes.welcomed(&link.url);
+        self.nodes.welcomed(&link.url, &welcome.nodes);
         if self.config.discover {
             self.nodes.learn(&welcome.nodes, &mut self.random);
         }

@@ -7,8 +7,8 @@ use rand::seq::SliceRandom;
 use reprise_types::Moment;
 
 use crate::limits::{
-    FAILURE_REMEMBERED, FIRST_BACKOFF, FIRST_DECLINE, MAX_BACKOFF, MAX_DECLINE_DOUBLINGS,
-    SILENT_NODE_SHUNNED,
+    FAILURE_REMEMBERED, FIRST_BACKOFF, FIRST_DECLINE, FRONT_DOOR_TRIES, MAX_BACKOFF,
+    MAX_DECLINE_DOUBLINGS, SILENT_NODE_SHUNNED,
 };
 
 /// Every node that the client knows of, in an order of its own, so that clients spread out.
@@ -19,6 +19,8 @@ pub(super) struct Nodes {
     serving: Vec<String>,
     /// The first to turn the token down since the client was last welcomed.
     denier: Option<String>,
+    /// The given URL that last welcomed the client, if it is no node's own: a load balancer, most likely.
+    front_door: Option<String>,
 }
 
 #[derive(Debug)]
@@ -26,6 +28,7 @@ struct Node {
     url: String,
     /// Given by the user, and so never forgotten.
     is_given: bool,
+    has_welcomed: bool,
     /// Since it last welcomed the client.
     failures: u32,
     last_failure: Option<Setback>,
@@ -48,6 +51,7 @@ impl Node {
         Self {
             url: url.to_owned(),
             is_given,
+            has_welcomed: false,
             failures: 0,
             last_failure: None,
             turn: None,
@@ -65,6 +69,7 @@ impl Nodes {
             known: nodes,
             serving: Vec::new(),
             denier: None,
+            front_door: None,
         }
     }
 
@@ -84,6 +89,9 @@ impl Nodes {
     /// Whether to take up an invitation. One to a node that this client cannot reach would cost it
     /// a time-out each time.
     pub(super) fn accept_invitation(&mut self, url: &str, now: Moment) -> bool {
+        if !self.open().any(|node| node.url == url) {
+            return false;
+        }
         let Some(node) = self.find(url) else {
             return false;
         };
@@ -119,7 +127,7 @@ impl Nodes {
 
     /// The node to try next, and the time before which it should be left alone.
     pub(super) fn next(&self) -> Option<(&str, Option<Moment>)> {
-        let node = self.known.iter().min_by_key(|node| node.turn)?;
+        let node = self.open().min_by_key(|node| node.turn)?;
         Some((&node.url, node.last_failure.map(|it| it.rests_until)))
     }
 
@@ -132,10 +140,13 @@ impl Nodes {
         *self.denier.get_or_insert_with(|| url.to_owned()) != url || self.count() == 1
     }
 
-    pub(super) fn welcomed(&mut self, url: &str) {
-        self.denier = None;
+    pub(super) fn welcomed(&mut self, url: &str, serving: &[String]) {
+        (self.denier, self.front_door) = (None, None);
         if let Some(node) = self.find(url) {
+            node.has_welcomed = true;
             (node.failures, node.invitations, node.declined_until) = (0, 0, None);
+            self.front_door =
+                (node.is_given && !serving.contains(&node.url)).then(|| url.to_owned());
         }
     }
 
@@ -167,6 +178,15 @@ impl Nodes {
     pub(super) fn have_all_failed(&self, stretch: u32, now: Moment) -> bool {
         let is_recent = |setback: Setback| now.since(setback.at) < FAILURE_REMEMBERED * stretch;
         (self.known.iter()).all(|node| node.last_failure.is_some_and(is_recent))
+    }
+
+    /// Those that are worth trying. Behind a load balancer the nodes' own URLs are usually out of reach, and each
+    /// would cost a time-out.
+    fn open(&self) -> impl Iterator<Item = &Node> {
+        let is_door = |node: &&Node| self.front_door.as_ref() == Some(&node.url);
+        let door = self.known.iter().find(is_door);
+        let is_door_open = door.is_some_and(|it| it.failures < FRONT_DOOR_TRIES);
+        (self.known.iter()).filter(move |node| !is_door_open || node.is_given || node.has_welcomed)
     }
 
     fn find(&mut self, url: &str) -> Option<&mut Node> {

@@ -17,6 +17,7 @@ namespace Reprise
         public double FailedAt = double.NegativeInfinity;
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
+        public bool HasWelcomed;
         /// <summary>Its invitations that were taken up since then.</summary>
         private int invitations;
         private double declinedUntil;
@@ -51,6 +52,8 @@ namespace Reprise
         private IReadOnlyList<string> serving;
         /// <summary>The first to turn the token down since the client was last welcomed.</summary>
         private Node denier;
+        /// <summary>The given URL that last welcomed the client, if it is no node's own: a load balancer, most likely.</summary>
+        private Node frontDoor;
 
         public Nodes(IReadOnlyList<string> urls)
         {
@@ -60,11 +63,13 @@ namespace Reprise
             Learn(new string[0]);
         }
 
-        public Node Next => known.OrderBy(node => node.Turn).First();
+        public Node Next => known.Where(node => !IsHidden(node)).OrderBy(node => node.Turn).First();
         public int Count => known.Count;
 
-        public void Welcomed(Node node)
+        public void Welcomed(Node node, IReadOnlyList<string> urls)
         {
+            frontDoor = given.Contains(node.Url) && !urls.Contains(node.Url) ? node : null;
+            node.HasWelcomed = true;
             denier = null;
             node.Welcomed();
         }
@@ -82,7 +87,7 @@ namespace Reprise
 
         /// <summary>The node that a list invites the client to: its first, if that is named again.</summary>
         public Node InvitedBy(IReadOnlyList<string> urls) =>
-            urls.Skip(1).Contains(urls.FirstOrDefault()) ? Find(urls[0]) : null;
+            urls.Skip(1).Contains(urls.FirstOrDefault()) ? known.Find(node => node.Url == urls[0] && !IsHidden(node)) : null;
 
         /// <summary>
         /// Begins a search for another node. Old failures are forgotten, or all the clients that share a
@@ -110,6 +115,10 @@ namespace Reprise
         /// <summary>Whether every node has failed of late, when time-outs are stretched this much.</summary>
         public bool HaveAllFailed(int stretch, double now) =>
             known.All(node => now - node.FailedAt < Limits.FailureRemembered * stretch);
+
+        /// <summary>Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out.</summary>
+        private bool IsHidden(Node node) =>
+            frontDoor?.Failures < Limits.FrontDoorTries && !node.HasWelcomed && !given.Contains(node.Url);
 
         private Node Find(string url) => known.Find(node => node.Url == url);
     }

@@ -178,7 +178,7 @@ namespace Reprise
             if (link.Phase != Phase.Greeted) throw RepriseException.Malformed("a welcome came out of turn");
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
-            nodes.Welcomed(link.Node);
+            nodes.Welcomed(link.Node, welcome.Nodes);
             number = welcome.Session;
             schema = welcome.Schema;
             Identity = welcome.Identity;

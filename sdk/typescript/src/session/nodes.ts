@@ -4,6 +4,7 @@ import {
   FAILURE_REMEMBERED_MS,
   FIRST_BACKOFF_MS,
   FIRST_DECLINE_MS,
+  FRONT_DOOR_TRIES,
   MAX_BACKOFF_MS,
   MAX_DECLINE_MS,
   SILENT_NODE_SHUNNED_MS,
@@ -18,6 +19,7 @@ export class Node {
   failedAt = -Infinity;
   /** Since it last welcomed the client. */
   failures = 0;
+  hasWelcomed = false;
   /** Its invitations that were taken up since then. */
   #invitations = 0;
   #declinedUntil = -Infinity;
@@ -27,6 +29,7 @@ export class Node {
   }
 
   welcomed(): void {
+    this.hasWelcomed = true;
     this.failures = this.#invitations = 0;
     this.#declinedUntil = -Infinity;
   }
@@ -56,6 +59,8 @@ export class Nodes {
   #serving: string[] = [];
   /** The first to turn the token down since the client was last welcomed. */
   #denier: Node | undefined;
+  /** The given URL that last welcomed the client, if it is no node's own: a load balancer, most likely. */
+  #frontDoor: Node | undefined;
 
   constructor(urls: string[]) {
     this.#given = urls;
@@ -71,7 +76,8 @@ export class Nodes {
 
   /** The node that a list invites the client to: its first, if that is named again. */
   invitedBy([first, ...rest]: string[]): Node | undefined {
-    return first !== undefined && rest.includes(first) ? this.#find(first) : undefined;
+    const node = first !== undefined && rest.includes(first) ? this.#find(first) : undefined;
+    return node && !this.#isHidden(node) ? node : undefined;
   }
 
   /**
@@ -91,7 +97,9 @@ export class Nodes {
     return this.#known.length;
   }
 
-  welcomed(node: Node): void {
+  welcomed(node: Node, serving: string[]): void {
+    const isFrontDoor = this.#given.includes(node.url) && !serving.includes(node.url);
+    this.#frontDoor = isFrontDoor ? node : undefined;
     this.#denier = undefined;
     node.welcomed();
   }
@@ -102,12 +110,19 @@ export class Nodes {
   }
 
   get next(): Node {
-    return this.#known.reduce((best, node) => (node.turn < best.turn ? node : best));
+    const open = this.#known.filter((node) => !this.#isHidden(node));
+    return open.reduce((best, node) => (node.turn < best.turn ? node : best));
   }
 
   /** Whether every node has failed of late, when time-outs are `stretch` times as long as usual. */
   haveAllFailed(stretch: number, now: number): boolean {
     return this.#known.every((node) => now - node.failedAt < FAILURE_REMEMBERED_MS * stretch);
+  }
+
+  /** Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out. */
+  #isHidden(node: Node): boolean {
+    const isDoorOpen = this.#frontDoor !== undefined && this.#frontDoor.failures < FRONT_DOOR_TRIES;
+    return isDoorOpen && !node.hasWelcomed && !this.#given.includes(node.url);
   }
 
   #find(url: string): Node | undefined {

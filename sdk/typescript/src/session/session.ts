@@ -259,7 +259,7 @@ export class Session {
     if (link.phase !== "greeted") throw malformed("a welcome came out of turn");
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
-    this.#nodes.welcomed(link.node);
+    this.#nodes.welcomed(link.node, welcome.nodes);
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
     this.#shutOutSince = this.#lastRoundBegan = undefined;

@@ -43,6 +43,8 @@ impl Replicator {
             let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
             let crowding = crowding(staged.copied(), config.machine.memory_bytes);
             self.host.peers.set_crowding(crowding);
+            let largest = self.copies.values().map(|copy| copy.used_bytes()).max();
+            let free_bytes = free_bytes.min(self.disk_room.for_growth(largest.unwrap_or(0)));
             self.host.fullness = Fullness {
                 memory: Some(Memory {
                     free_bytes,

@@ -7,6 +7,7 @@ mod bodies;
 mod console;
 mod export;
 mod failed_timers;
+mod forwarding;
 mod options;
 mod probes;
 mod restoration;
@@ -20,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use http_body_util::Full;
+use http_body_util::{Either as EitherBody, Full};
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
@@ -87,6 +88,7 @@ pub(crate) struct Front {
     bodies: Arc<Bodies>,
     pub(crate) answers: Answers,
     historian: Historian,
+    forwarder: forwarding::Forwarder,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
 }
@@ -112,6 +114,7 @@ impl Front {
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
             historian: Historian::default(),
+            forwarder: forwarding::Forwarder::new(settings.defences.trust.clone()),
         })
     }
 
@@ -158,9 +161,7 @@ impl Front {
         };
 
         let service = service_fn(|request: HttpRequest| async {
-            let method = request.method().clone();
-            let response = self.answer(request, &visit).await.unwrap_or_else(refusal);
-            Ok::<_, Infallible>(console::share(&method, response))
+            Ok::<_, Infallible>(self.answer_or_forward(request, &visit).await)
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());
@@ -170,6 +171,28 @@ impl Front {
         builder.max_header_size(limits::MAX_HEADER_BYTES);
         let connection = builder.serve_connection(TokioIo::new(stream), service);
         connection.with_upgrades().await.map_err(io::Error::other)
+    }
+
+    async fn answer_or_forward(
+        self: &Arc<Self>,
+        request: HttpRequest,
+        connection: &Arc<Visit>,
+    ) -> hyper::Response<EitherBody<Full<Bytes>, Incoming>> {
+        let method = request.method().clone();
+        let visit = self
+            .address_limiter
+            .behind_proxy(connection, request.headers());
+        let answer = match (visit, self.destination(&request)) {
+            (Err(error), _) => Err(error),
+            (Ok(visit), None) => self.answer(request, &visit).await,
+            (Ok(visit), Some(destination)) => {
+                match self.forward(request, destination, &visit).await {
+                    Ok(response) => return response.map(EitherBody::Right),
+                    Err(error) => Err(error),
+                }
+            }
+        };
+        console::share(&method, answer.unwrap_or_else(refusal)).map(EitherBody::Left)
     }
 
     async fn answer(
@@ -379,7 +402,11 @@ impl Front {
 
     fn next_gateway(&self) -> &Mailbox<Mail> {
         let gateways = &self.threads.gateways;
-        &gateways[self.requests.fetch_add(1, Ordering::Relaxed) % gateways.len()]
+        &gateways[self.next_turn() % gateways.len()]
+    }
+
+    fn next_turn(&self) -> usize {
+        self.requests.fetch_add(1, Ordering::Relaxed)
     }
 }
 
@@ -416,6 +443,7 @@ fn redirect(node: &str, uri: &hyper::Uri) -> HttpResponse {
 }
 
 fn refusal(error: Error) -> HttpResponse {
+    let error = crate::peers::versions::explain(error);
     let mut body = json!({"error": {"code": error.code.name(), "message": error.message}});
     if let Some(wait_ms) = error.retry_after_ms {
         body["error"]["retry_after_ms"] = wait_ms.into();

@@ -103,6 +103,13 @@ fn create_durably(path: &Path) -> io::Result<()> {
 }
 
 impl Folder for DataFolder {
+    #[cfg(target_os = "linux")]
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.handle).ok()?;
+        // A file system that has no size, such as one in memory, says that it has no blocks.
+        (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.open_with(name, true)
     }

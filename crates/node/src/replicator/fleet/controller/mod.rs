@@ -39,6 +39,7 @@ struct ControllerState {
     since: Moment,
     machines: BTreeMap<NodeId, Machine>,
     overheads: BTreeMap<NodeId, u64>,
+    peer_addresses: BTreeMap<NodeId, String>,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
     /// When to compare the nodes with their rows.
@@ -94,6 +95,7 @@ impl FleetController {
             state.look_at = now;
         }
         state.overheads.insert(from, node_report.overhead_bytes);
+        (state.peer_addresses).extend(node_report.peer_address.map(|it| (from, it)));
         for (world, weight) in node_report.reigns {
             let last = state.worlds.get(&world);
             let last = last.filter(|it| it.is_current(&host.process.config.tuning, now));
@@ -189,6 +191,12 @@ impl ControllerState {
         for row in directory::nodes(directory.tables()) {
             let sighting = self.sight(&row, host, now);
             news.extend((sighting != row.sighting).then(|| calls::sight(row.id, sighting)));
+            if let Some(peer) = self.peer_addresses.remove(&row.id)
+                && peer != row.peer
+                && Features::at(directory.revision()).nodes_change_addresses
+            {
+                news.push(calls::readdress(row.id, peer));
+            }
             // Each is taken once, so a node whose overhead wavers is logged once a round at most.
             if let Some(bytes) = self.overheads.remove(&row.id)
                 && Features::at(directory.revision()).directory_notes_overhead

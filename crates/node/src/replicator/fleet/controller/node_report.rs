@@ -39,6 +39,7 @@ impl Replicator {
             stalls,
             overhead_bytes,
             machine: config.machine.clone(),
+            peer_address: config.peer_address.clone(),
         };
         match controller == config.node {
             true => self

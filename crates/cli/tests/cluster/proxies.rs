@@ -1,0 +1,113 @@
+//! A cluster behind nginx, under a path of one public name.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::{Child, Command};
+
+use reprise_client::Config;
+use serde_json::json;
+
+use crate::rig::{Newcomer, Player, Stage, wait_until};
+
+const WORLD: &str = "mischief";
+
+/// A process that ends with its test.
+pub(crate) struct Running(pub Child);
+
+struct Nginx {
+    _process: Running,
+    url: String,
+    folder: tempfile::TempDir,
+}
+
+impl Nginx {
+    /// It has the settings that the manual gives.
+    fn before(node: &str) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let address = std::net::TcpListener::bind("127.0.0.1:0")
+            .unwrap()
+            .local_addr()
+            .unwrap();
+        let settings = format!(
+            "daemon off; master_process off; pid pid; events {{}}
+            http {{
+                access_log access.log;
+                client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;
+                uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+                server {{
+                    listen {address};
+                    location /db/ {{
+                        proxy_pass {node}/;
+                        proxy_http_version 1.1;
+                        proxy_set_header Upgrade $http_upgrade;
+                        proxy_set_header Connection $http_connection;
+                        proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
+                        client_max_body_size 0;
+                    }}
+                }}
+            }}"
+        );
+        fs::write(folder.path().join("nginx.conf"), settings).unwrap();
+        let mut command = Command::new("/usr/sbin/nginx");
+        command
+            .args(["-e", "stderr", "-c", "nginx.conf", "-p"])
+            .arg(folder.path());
+        let nginx = Self {
+            _process: Running(command.spawn().unwrap()),
+            url: format!("http://{address}/db"),
+            folder,
+        };
+        wait_until("nginx to listen", || TcpStream::connect(address).is_ok());
+        nginx
+    }
+
+    /// It logs a WebSocket when that closes.
+    fn closed_sockets(&self) -> usize {
+        let log = fs::read_to_string(self.folder.path().join("access.log"));
+        log.unwrap().matches("\" 101 ").count()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn callers_and_players_are_served_through_a_proxy_whose_only_node_lacks_their_world() {
+    let mut stage = Stage::with(WORLD);
+    let node = Newcomer::reader(&stage);
+    let nginx = Nginx::before(node.url());
+    let public = stage.at(vec![nginx.url.clone()]);
+
+    let bump = |_| public.call(0, WORLD, "bump", &json!({"name": "own"}), Some("first"));
+    assert_eq!(stage.insist([0], bump).success().unwrap()["value"], 1);
+    let stranger = public.http(
+        0,
+        "POST",
+        "worlds/mischief/sql",
+        "wrong",
+        b"SELECT * FROM tally",
+    );
+    assert_eq!(stranger.unwrap().status, 401);
+    let order = format!("call bump name=own -w mischief --url {}", nginx.url);
+    assert_eq!(stage.order(&order)["value"], 2);
+
+    // One of the three has the player, who comes back by the public name and by no node's own.
+    let player = Player::connect(&Config::new([&nginx.url]), WORLD);
+    for voter in 0..3 {
+        stage.kill(voter).unwrap();
+        assert_eq!(
+            player.run::<u64>("bump", &("own".to_owned(),)),
+            3 + voter as u64
+        );
+        stage.restart(voter).unwrap();
+        stage.wait_to_serve(voter);
+    }
+    crate::rig::finish(player.client.close());
+    wait_until("two sockets to have gone through nginx", || {
+        nginx.closed_sockets() >= 2
+    });
+}
