@@ -22,6 +22,7 @@ pub(super) const EPISODES: &[(&str, Episode)] = &[
     ("reboot all", reboot_all),
     ("pause one", pause_one),
     ("pause two", pause_two),
+    ("make a primary stutter", stutter),
     ("stall a primary's disk", stall_primary),
     ("stall both replicas' disks", stall_replicas),
     ("stall every disk, then kill all", stall_and_kill),
@@ -106,6 +107,17 @@ pub(super) fn pause_one(it: &mut Nemesis<'_>) -> Result<()> {
 fn pause_two(it: &mut Nemesis<'_>) -> Result<()> {
     (others(it.victim()).into_iter()).try_for_each(|node| it.nodes.pause(node))?;
     it.hold(300..2000);
+    Ok(())
+}
+
+fn stutter(it: &mut Nemesis<'_>) -> Result<()> {
+    let node = it.primary();
+    for _ in 0..60 {
+        it.nodes.pause(node)?;
+        it.hold(40..90);
+        it.nodes.revive(node)?;
+        it.hold(10..11);
+    }
     Ok(())
 }
 

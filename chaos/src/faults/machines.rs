@@ -24,6 +24,14 @@ pub(super) const MACHINES: &[(&str, Episode)] = &[
         run_twins(it, true)
     }),
     ("machines: one is lost, and another reboots", lose_for_good),
+    (
+        "machines: one stays away, and the others reboot",
+        reboot_beside_absentee,
+    ),
+    (
+        "machines: one dies, and another at once reboots cleanly",
+        reboot_cleanly,
+    ),
     ("machines: damage every log in a power cut", damage_logs),
 ];
 
@@ -132,6 +140,39 @@ fn lose_for_good(it: &mut Nemesis<'_>) -> Result<()> {
     }
     it.reboot(&[lost])?;
     it.replace_data(lost, None)
+}
+
+/// No operator helps. The absent machine then returns with a log in which it still has its seats.
+fn reboot_beside_absentee(it: &mut Nemesis<'_>) -> Result<()> {
+    let absent = it.victim();
+    let (partners, directory) = (it.partners(absent)?, it.directory());
+    it.kill_or_reboot(absent)?;
+    let is_unseated = |_: &_| directory.has_unseated(absent).then_some(());
+    if !it.await_each("a seat to be given up in", RECOVERY, is_unseated) {
+        return Ok(());
+    }
+    for node in partners {
+        it.reboot(&[node])?;
+        it.nodes.revive(node)?;
+        if !(it.await_ready(node) && it.await_commits(absent)) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// The dead machine still has its seats, so only the note of the one that reboots lets the worlds go on.
+fn reboot_cleanly(it: &mut Nemesis<'_>) -> Result<()> {
+    let dead = it.victim();
+    let [node, _] = it.partners(dead)?;
+    it.kill_or_reboot(dead)?;
+    it.await_commits(dead);
+    it.hold(300..400);
+    it.nodes.terminate(node)?;
+    it.reboot(&[node])?;
+    it.nodes.revive(node)?;
+    _ = it.await_ready(node) && it.await_commits(dead);
+    Ok(())
 }
 
 /// Each log loses a frame of recent entries, which are committed, and are not the others' frames'.

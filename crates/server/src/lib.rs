@@ -27,12 +27,13 @@ pub use front::http::{HISTORIAN_ARGUMENT, make_page_for_parent};
 pub use front::issuer::{ExpectedClaims, JwtIssuer, KeySource, WorldsClaim};
 pub use front::scrapers::MetricsTokens;
 pub use keys::{NodeSecrets, ReaderSecrets};
+pub use limits::STACK_BYTES;
 pub use runtime::compiler::{COMPILER_ARGUMENT, compile_for_parent};
 pub use runtime::last_words::name_input_on_abort;
 pub use runtime::supervisor::{Exit, may_start_again};
 pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
-pub use storage::bucket::{open_bucket, open_bucket_with};
+pub use storage::bucket::{open_bucket, open_bucket_patiently, open_bucket_with};
 pub use storage::disk::{
     FoundingNotes, RestoreSigns, default_mark_folder, holder, mark_path, note_path, reach_path,
 };

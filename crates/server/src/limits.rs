@@ -175,7 +175,7 @@ pub(crate) const MAX_KEY_SET_BYTES: u64 = 1 << 20;
 pub(crate) const TOKEN_LEEWAY: Duration = Duration::from_secs(60);
 
 /// Every thread's stack, which is more than a module may use.
-pub(crate) const STACK_BYTES: usize = reprise_sandbox::NODE_THREAD_STACK_BYTES + (4 << 20);
+pub const STACK_BYTES: usize = reprise_sandbox::NODE_THREAD_STACK_BYTES + (4 << 20);
 /// Executors get a thread for each core, within these bounds, and the directory's one more.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for view actors.
@@ -235,6 +235,8 @@ pub(crate) const ARCHIVE_THREADS: (usize, usize) = (8, 16);
 /// How often, and for how long, a request to an object store is repeated before it counts as failed.
 pub(crate) const ARCHIVE_RETRIES: usize = 3;
 pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a restore. A request's signature lasts five minutes.
+pub(crate) const PATIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(240);
 /// What a node reads of the archive for one page of history, and the transactions on that page.
 pub(crate) const MAX_HISTORY_PAGE_BYTES: u64 = 128 << 20;
 pub(crate) const HISTORY_PAGE_TRANSACTIONS: usize = 40;

@@ -3,6 +3,7 @@
 mod list;
 mod restore;
 mod rewind;
+mod site;
 
 pub(crate) use self::list::Backups;
 pub(crate) use self::restore::{Fork, Restore};

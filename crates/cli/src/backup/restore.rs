@@ -6,29 +6,34 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use reprise_archive::ArchiveError;
-use reprise_past::{Past, Point, State, Unrecorded};
+use reprise_archive::{Archive, ArchiveError};
+use reprise_past::{Past, Point, State, Unrecorded, has_ended};
 use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
+use super::site::{Outcome, restore_each};
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, plain};
-use crate::past::live::{latest_position, state_at};
-use crate::past::{Namesakes, Source, point, show};
+use crate::past::live::{guarded, latest_position, state_at};
+use crate::past::{Namesakes, Source, lives, point, show};
 
 /// Small enough that the worlds which share a log with the new one hardly notice each.
 pub(super) const STEP_BYTES: usize = 256 << 10;
 const STEPS_IN_FLIGHT: usize = 8;
+/// Stands for the name of a world under `--all`.
+const EVERY_WORLD: &str = "-";
 /// How long a fork waits for the archive to have what the live world had, and how often it looks.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("dry_run")))]
-#[command(after_help = "Example:
-  reprise restore --world meadow --at '15m ago' --as mended --archive backups")]
+#[command(mut_arg("world", |it| it.required(false).required_unless_present("all").default_value_if("all", "true", EVERY_WORLD)))]
+#[command(after_help = "Examples:
+  reprise restore --world meadow --at '15m ago' --as mended --archive backups
+  reprise restore --all --archive s3://studio/reprise")]
 pub(crate) struct Restore {
     /// The last moment to keep: a position, a time in UTC (2027-01-04T13:00:00Z), or an age (`15m ago`)
     #[arg(long, value_name = "POINT", value_parser = point, default_value = "latest")]
@@ -36,6 +41,12 @@ pub(crate) struct Restore {
     /// The new world's name, which no live world may have [default: the old one's]
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: Option<String>,
+    /// Restore every world of the archive that was not deleted and is not live. Run it again to resume
+    #[arg(long, conflicts_with_all = ["name", "life", "data"])]
+    all: bool,
+    /// How many worlds to restore at once. Each is held in this machine's memory
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..), requires = "all")]
+    jobs: u8,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
@@ -56,24 +67,62 @@ pub(crate) struct Restore {
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let Target { world, cluster, .. } = self.target.clone();
+        if self.all {
+            ensure!(
+                world == EVERY_WORLD,
+                "--all takes no --world, and no REPRISE_WORLD"
+            );
+            let worlds = Archive::worlds(&*self.source.bucket()?)?;
+            return restore_each(&worlds, self.jobs, output, |world| {
+                self.restore_one_of_all(world)
+            });
+        }
         let name = self.name.clone().unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
-        let new = new.map(|it| self.access(&it, &past).map(|access| (it, access)));
+        let new = new.map(|it| self.access(&world, &it, &past).map(|access| (it, access)));
         let new = new.transpose()?;
         let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
         deliver(&world, &state, new, output)
     }
 
+    /// A world opens only with its last step, so one that is live needs nothing more, and any other starts again.
+    fn restore_one_of_all(&self, world: &str) -> Result<Outcome> {
+        let new = Target::named(world.to_owned(), self.target.cluster.clone());
+        if !self.dry_run && is_live(&new)? {
+            return Ok(Outcome::Live);
+        }
+        let life = lives::choose(&self.source.bucket()?, world, Namesakes::TakeLatest)?;
+        if has_ended(&life)? {
+            return Ok(Outcome::Deleted);
+        } else if lives::is_unopened(&life)? {
+            return Ok(Outcome::Unopened);
+        }
+
+        let past = self.source.open(world, Namesakes::TakeLatest)?;
+        let state = guarded("--at", || past.state_at(self.at))?;
+        if self.dry_run {
+            return Ok(Outcome::Checked);
+        }
+        // The bar counts worlds, so no one of them draws its own.
+        create_and_send(
+            &state,
+            &new,
+            &self.access(world, &new, &past)?,
+            Output { json: true },
+        )?;
+        Ok(Outcome::Restored)
+    }
+
     /// A restore takes the old world's place, so it is for the players whom that one is for.
-    fn access(&self, new: &Target, past: &Past) -> Result<Access> {
+    fn access(&self, old: &str, new: &Target, past: &Past) -> Result<Access> {
         if self.open {
             return Ok(Access::Open);
         }
         if self.closed || !self.testers.is_empty() {
             return Ok(self.testers.access());
         }
-        let old = Target::named(self.target.world.clone(), self.target.cluster.clone());
+        let old = Target::named(old.to_owned(), self.target.cluster.clone());
         for world in [new, &old] {
             match Access::of(world) {
                 Ok(Access::Open) => {}
@@ -195,30 +244,35 @@ fn may_pass(error: &anyhow::Error) -> bool {
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
 fn vacant(world: String, cluster: Cluster) -> Result<Target> {
     let target = Target::named(world, cluster);
-    let answer = target.send(Request::get("schema"));
     let name = &target.world;
     ensure!(
-        answer.is_err(),
+        !is_live(&target)?,
         "`{name}` is live, and is never overwritten; choose a new name with --as"
     );
-    match answer {
-        Err(refusal) if !refusal.is_not_found() => Err(refusal.into()),
-        _ => Ok(target),
+    Ok(target)
+}
+
+fn is_live(world: &Target) -> Result<bool, Refusal> {
+    match world.send(Request::get("schema")) {
+        Err(refusal) if refusal.is_not_found() => Ok(false),
+        answer => answer.map(|_| true),
     }
 }
 
+/// Returns the position that the new world opens at.
+fn create_and_send(state: &State, new: &Target, access: &Access, output: Output) -> Result<Json> {
+    let steps = state.world.restoration(STEP_BYTES);
+    let steps = steps.context("the world had no module")?;
+    let count = state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2;
+    // The name may have been taken during the replay, by a world whose access must not change.
+    let new = vacant(new.world.clone(), new.cluster.clone())?;
+    let new = access.create(&new, count * STEP_BYTES as u64, false)?;
+    send(steps, count, &new, output)
+}
+
 fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Output) -> Result<()> {
-    let opened = new
-        .as_ref()
-        .map(|(new, access)| {
-            let steps = state.world.restoration(STEP_BYTES);
-            let steps = steps.context("the world had no module")?;
-            let count = state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2;
-            // The name may have been taken during the replay, by a world whose access must not change.
-            let new = vacant(new.world.clone(), new.cluster.clone())?;
-            let new = access.create(&new, count * STEP_BYTES as u64, false)?;
-            send(steps, count, &new, output)
-        })
+    let opened = (new.as_ref())
+        .map(|(new, access)| create_and_send(state, new, access, output))
         .transpose()?;
     let (world, tables) = (&state.world, state.world.tables());
     let ids = (0..tables.schema().tables.len() as u16).map(TableId);

@@ -11,7 +11,7 @@ use super::{Namesakes, past_of};
 
 const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
 
-pub(super) fn choose(
+pub(crate) fn choose(
     bucket: &Arc<dyn Bucket>,
     name: &str,
     namesakes: Namesakes,

@@ -49,6 +49,8 @@ pub(crate) struct Source {
     /// The live world's, if no other of its name will do.
     #[arg(skip)]
     pub(crate) nonce: Option<WorldNonce>,
+    #[arg(skip)]
+    bucket: std::sync::OnceLock<std::sync::Arc<dyn reprise_archive::Bucket>>,
 }
 
 /// For a command that asks the live world unless it has `--at`, and must not when the past was meant.
@@ -91,11 +93,24 @@ impl Passage {
 }
 
 impl Source {
+    /// A store that has answered once is waited for if it throttles. A wrong address or key fails at once.
+    pub(crate) fn bucket(&self) -> Result<std::sync::Arc<dyn reprise_archive::Bucket>> {
+        if let Some(bucket) = self.bucket.get() {
+            return Ok(bucket.clone());
+        }
+        let Some(place) = &self.archive else {
+            bail!("say where the archive is, with --archive");
+        };
+        Archive::lives(&reprise_server::open_bucket(place)?, "probe")?;
+        let bucket = reprise_server::open_bucket_patiently(place)?;
+        Ok(self.bucket.get_or_init(|| bucket).clone())
+    }
+
     pub(crate) fn open(&self, world: &str, namesakes: Namesakes) -> Result<Past> {
         let recording: Box<dyn Recording> = match (&self.data, &self.archive) {
             (Some(data), _) => Box::new(self.read_folder(data, world)?),
-            (None, Some(place)) => {
-                let bucket = reprise_server::open_bucket(place)?;
+            (None, Some(_)) => {
+                let bucket = self.bucket()?;
                 let is_meant = |life: &Timeline| self.nonce.is_none_or(|it| it.0 == life.nonce);
                 Box::new(match (self.life.filter(is_meant), self.nonce) {
                     (Some(life), _) => Archive::new(bucket, world, life),

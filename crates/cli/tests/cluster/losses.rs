@@ -32,11 +32,19 @@ fn complaint(stage: &Stage, words: &str) -> String {
 #[test]
 fn one_command_revives_a_cluster_that_lost_a_machine_and_rebooted_another() {
     let mut stage = start();
-    stage.kill(C).unwrap();
     let acknowledged = Crowd::gather(&stage).disperse();
-    reboot(&mut stage, A);
+    // A few seconds between the two would be enough for the seat to be given up unasked.
+    stage.kill_together(&[A, C]);
+    stage.erase_mark(A).unwrap();
+    stage.restart(A).unwrap();
     wait_for_advice(&stage, A, "reprise node lost c");
-    assert_no_service(&stage, &[A, B]);
+    assert_no_service(&stage, &[A]);
+    for world in WORLDS {
+        let call = stage.call(B, world, "count_calls", &serde_json::json!({}), None);
+        for answer in [call, stage.sql(B, world, "SELECT * FROM tally")] {
+            assert!([503, 504].contains(&answer.unwrap().status));
+        }
+    }
     assert_says(complaint(&stage, "node lost b"), "is running");
 
     stage.order("node lost c");

@@ -67,6 +67,7 @@ mod scrubbing;
 mod seats;
 mod security;
 mod signatures;
+mod sites;
 mod slow_peers;
 mod snapshots;
 mod spreading;

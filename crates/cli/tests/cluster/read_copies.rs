@@ -12,7 +12,7 @@ const FREQUENT_SNAPSHOTS: [&str; 2] = ["--snapshot-replay-ms=1", "--snapshot-log
 const WORLD: &str = "mischief";
 
 impl Newcomer {
-    fn reader(stage: &Stage) -> Self {
+    pub(crate) fn reader(stage: &Stage) -> Self {
         Self::join(stage, "d", &["--reader"])
     }
 

@@ -92,7 +92,7 @@ impl Simulation {
         history.claimed.contains(&history.position_after(index))
             && (history.is_attested(index)
                 || ledger.has_lost_a_voter(world)
-                || ledger.was_lone_at(world, index))
+                || ledger.has_been_lone_since(world, index))
     }
 
     /// Whatever a disk calls proven has the right hashes, and a majority's word for them.

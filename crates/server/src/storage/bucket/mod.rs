@@ -15,7 +15,9 @@ use reprise_types::{Bytes, Timestamp};
 use tokio::runtime::{Builder, Runtime};
 
 use self::folder::FolderBucket;
-use crate::limits::{ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT, MAX_ARCHIVE_FILE_BYTES};
+use crate::limits::{
+    ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT, MAX_ARCHIVE_FILE_BYTES, PATIENT_RETRY_TIMEOUT,
+};
 
 struct ObjectBucket {
     location: String,
@@ -28,12 +30,33 @@ struct ObjectBucket {
 /// Opens `s3://BUCKET/PREFIX`, or a folder, without touching it. The store's address and credentials
 /// come from the `AWS_*` variables.
 pub fn open_bucket(location: &str) -> Result<Arc<dyn Bucket>> {
-    open_with(location, AmazonS3Builder::from_env())
+    // A node tries again by itself, and should raise its alarm meanwhile.
+    open_with(
+        location,
+        AmazonS3Builder::from_env().with_retry(retries(ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT)),
+    )
 }
 
-/// The same, with these variables in place of the process's.
+/// The same, for a long job that must ride out a store's throttling.
+pub fn open_bucket_patiently(location: &str) -> Result<Arc<dyn Bucket>> {
+    open_with(
+        location,
+        AmazonS3Builder::from_env().with_retry(retries(usize::MAX, PATIENT_RETRY_TIMEOUT)),
+    )
+}
+
+fn retries(max_retries: usize, retry_timeout: std::time::Duration) -> RetryConfig {
+    RetryConfig {
+        max_retries,
+        retry_timeout,
+        ..RetryConfig::default()
+    }
+}
+
+/// Like [`open_bucket`], with these variables in place of the process's.
 pub fn open_bucket_with(location: &str, variables: &[(&str, String)]) -> Result<Arc<dyn Bucket>> {
-    let mut builder = AmazonS3Builder::new();
+    let mut builder =
+        AmazonS3Builder::new().with_retry(retries(ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT));
     for (name, value) in variables.iter().filter(|it| it.0.starts_with("AWS_")) {
         builder = builder.with_config(name.to_ascii_lowercase().parse()?, value);
     }
@@ -62,17 +85,8 @@ fn locate(location: &str, s3: AmazonS3Builder) -> Result<(Box<dyn ObjectStore>, 
     match location.split_once("://") {
         Some(("s3", rest)) => {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            // The node tries again by itself, and should raise its alarm meanwhile.
-            let retry = RetryConfig {
-                max_retries: ARCHIVE_RETRIES,
-                retry_timeout: ARCHIVE_RETRY_TIMEOUT,
-                ..RetryConfig::default()
-            };
             let builder = s3.with_bucket_name(bucket);
-            Ok((
-                Box::new(builder.with_retry(retry).build()?),
-                Path::parse(prefix)?,
-            ))
+            Ok((Box::new(builder.build()?), Path::parse(prefix)?))
         }
         _ => bail!("give a folder, or `s3://BUCKET/PREFIX`"),
     }

@@ -17,6 +17,12 @@ impl Ledger {
         before: HardState,
     ) -> Checked {
         let HardState { epoch, vote } = self.copies[&(node, world)].synced.hard_state;
+        if epoch == Epoch(0)
+            && before.epoch > epoch
+            && std::mem::take(&mut self.copy_mut(node, world).may_forget_epoch)
+        {
+            return Ok(());
+        }
         require!(
             OnePrimary,
             (epoch, vote.is_some()) >= (before.epoch, before.vote.is_some()),

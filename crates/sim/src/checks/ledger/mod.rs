@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
-use reprise_wal::{Record, RecordBody};
+use reprise_wal::{HardState, Record, RecordBody};
 
 use self::group::Group;
 use self::log::Log;
@@ -57,6 +57,8 @@ struct Copy {
     /// It once held the committed entries up to here, whatever has happened to the disk since.
     owes: LogIndex,
     has_had_entries: bool,
+    /// It has been outgrown, and may go back to epoch 0 once.
+    may_forget_epoch: bool,
 }
 
 impl Copy {
@@ -126,6 +128,14 @@ impl Ledger {
             RecordBody::Create { floor } => {
                 self.relies_on(node, world, floor)?;
                 self.begin_life(node, world)
+            }
+            RecordBody::Drop
+            | RecordBody::HardState(HardState {
+                epoch: Epoch(0),
+                vote: None,
+            }) if self.is_harmed(node) && self.is_outgrown(node, world) => {
+                self.copy_mut(node, world).may_forget_epoch = true;
+                Ok(())
             }
             RecordBody::Drop => self.may_drop(node, world),
             RecordBody::Lost(disk) => {

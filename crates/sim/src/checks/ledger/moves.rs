@@ -84,12 +84,31 @@ impl Ledger {
         self.voters(world) == [node]
     }
 
-    /// Whether a world had only one voter when it committed an entry.
-    pub(crate) fn was_lone_at(&self, world: WorldId, index: LogIndex) -> bool {
-        let mut latest_first = self.groups[&world].configurations.iter().rev();
-        latest_first
-            .find(|it| it.at.index <= index)
-            .is_some_and(is_lone)
+    /// Whether a world had only one voter when it committed an entry, or has had since. Only an accepted loss
+    /// leads back to one.
+    pub(crate) fn has_been_lone_since(&self, world: WorldId, index: LogIndex) -> bool {
+        let all = &self.groups[&world].configurations;
+        let in_force = all.iter().rposition(|it| it.at.index <= index);
+        all[in_force.unwrap_or(0)..].iter().any(is_lone)
+    }
+
+    /// Whether a copy without a seat knows only of its world's time alone, though the world has grown. It may
+    /// have another history, and so may give up its log and its epoch.
+    pub(super) fn is_outgrown(&self, node: NodeId, world: WorldId) -> bool {
+        let (log, life) = (&self.copies[&(node, world)].written, self.life(node, world));
+        self.groups.get(&world).is_some_and(|group| {
+            let known = group.known_to(log);
+            log.is_held
+                && is_lone(known)
+                && group
+                    .configurations
+                    .iter()
+                    .any(|it| it.at > known.at && !is_lone(it))
+                && group
+                    .open()
+                    .flat_map(Configuration::lives)
+                    .all(|it| it != life)
+        })
     }
 
     /// The voters that are not on their way out.

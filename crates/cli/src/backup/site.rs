@@ -1,0 +1,80 @@
+//! `reprise restore --all`: many worlds side by side, none of which holds up the others if it fails.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use reprise_types::Escaped;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::output::{Output, plain};
+
+/// What has come of one world.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Outcome {
+    Restored,
+    /// It was replayed in a dry run.
+    Checked,
+    /// The cluster already has a world of its name.
+    Live,
+    Deleted,
+    /// It never had a module.
+    Unopened,
+}
+
+pub(super) fn restore_each(
+    worlds: &[String],
+    jobs: u8,
+    output: Output,
+    restore: impl Fn(&str) -> Result<Outcome> + Sync,
+) -> Result<()> {
+    ensure!(!worlds.is_empty(), "the archive has no worlds");
+    let (bar, next) = (
+        output.bar("restoring worlds", worlds.len() as u64),
+        AtomicUsize::new(0),
+    );
+    let (mut done, mut failed) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    let (sender, results) = mpsc::channel();
+    let work = || {
+        while let Some(world) = worlds.get(next.fetch_add(1, Ordering::Relaxed)) {
+            _ = sender.send((world, restore(world)));
+            bar.inc(1);
+        }
+    };
+    thread::scope(|scope| {
+        let builder = || thread::Builder::new().stack_size(reprise_server::STACK_BYTES);
+        (0..jobs).try_for_each(|_| builder().spawn_scoped(scope, work).map(drop))
+    })?;
+    bar.finish_and_clear();
+
+    for (world, result) in BTreeMap::from_iter(results.try_iter()) {
+        match result {
+            Ok(outcome) => done.entry(outcome).or_default().push(world.as_str()),
+            Err(error) => _ = failed.insert(world, format!("{error:#}")),
+        }
+    }
+    output.show(&json!({"worlds": done, "failed": failed}), || {
+        let done = done.iter().map(|(outcome, worlds)| {
+            format!(
+                "{} ({}): {}",
+                plain(&json!(outcome)),
+                worlds.len(),
+                worlds.join(", ")
+            )
+        });
+        let failed = failed
+            .iter()
+            .map(|(world, error)| format!("failed: {world}: {error}"));
+        Vec::from_iter(done.chain(failed).map(|it| Escaped(&it).to_string())).join("\n")
+    })?;
+    ensure!(
+        failed.is_empty(),
+        "{} of the worlds have failed; run this again to try only those",
+        failed.len()
+    );
+    Ok(())
+}
