@@ -48,6 +48,9 @@ impl Replicator {
         for world in self.host.abandonments.worlds() {
             wanted.extend(self.host.possible_voters(world));
         }
+        // A voter that was without its seat for a while may have it back, and lead.
+        let placement = directory::placement(directory.tables(), WorldId::DIRECTORY);
+        wanted.extend(placement.into_iter().flat_map(|it| it.goal));
         let voters = *self.directory_copy().configuration();
         if voters.names(config.node) {
             wanted.extend(directory::nodes(directory.tables()).map(|node| node.id));
