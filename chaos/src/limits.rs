@@ -8,3 +8,5 @@ use std::time::Duration;
 pub(crate) const PROGRESS: Duration = Duration::from_secs(10);
 /// For every copy to serve and catch up once all is mended, and for the last calls to settle.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(30);
+/// An absent voter keeps its seats for at least this long.
+pub(crate) const SEATS_KEPT: Duration = Duration::from_secs(2);

@@ -112,14 +112,18 @@ fn run_twins(it: &mut Nemesis<'_>, was_frozen: bool) -> Result<()> {
 fn lose_for_good(it: &mut Nemesis<'_>) -> Result<()> {
     let lost = it.victim();
     let [rebooted, other] = it.partners(lost)?;
+    let died_at = std::time::Instant::now();
     it.kill_or_reboot(lost)?;
     it.await_commits(lost);
     it.reboot(&[rebooted])?;
+    let has_its_seats = died_at.elapsed() < crate::limits::SEATS_KEPT;
     let since = now();
     it.nodes.revive(rebooted)?;
     it.await_probe(rebooted, "alive");
     it.hold(1000..3000);
-    it.note_standstill(since);
+    if has_its_seats {
+        it.note_standstill(since);
+    }
 
     it.nodes.declare_lost(lost)?;
     let directory = it.directory();

@@ -29,7 +29,7 @@ pub use self::bisect::{Bisection, Condition, Finding};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;
 pub use self::moment::{State, Unrecorded};
-pub use self::reach::{Reach, has_ended, last_time, may_be_unopened};
+pub use self::reach::{Reach, last_time, may_be_unopened};
 pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use self::replay_cursor::ReplayCursor;

@@ -59,29 +59,6 @@ pub fn last_time(archive: &Archive) -> Result<Option<Timestamp>> {
     Ok(last_stamp(archive, segments.iter())?.max(snapshot.map(|it| it.time)))
 }
 
-/// Whether the world was deleted in the ordinary way, which logs its end. One that was deleted by force has no such entry.
-pub fn has_ended(archive: &Archive) -> Result<bool> {
-    for &name in archive
-        .segments(LogIndex(0))?
-        .iter()
-        .rev()
-        .take(RECENT_SEGMENTS)
-    {
-        let batches = entries(archive, name)?
-            .iter()
-            .map(batch_of)
-            .collect::<Result<Vec<_>, _>>()?;
-        let batches = || batches.iter().flatten();
-        if batches()
-            .flat_map(|it| &it.checks)
-            .any(|it| matches!(it, reprise_types::input::Check::End))
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 /// Whether the world was never asked to take a module, or was last asked to take a step from the middle of a
 /// restore. Only a replay can tell whether it took that step or refused it.
 pub fn may_be_unopened(archive: &Archive) -> Result<bool> {

@@ -7,7 +7,7 @@ bank(nodes)
 d = Node("d", ["--reader"])
 d.start()
 assert until(d.is_ready, 60), d.log()
-assert d.ask("GET", "/v1/worlds/bank/status")[1]["node"] != "d"
+assert d.ask("GET", "/v1/worlds/bank/status")[0] == 307
 
 words = d.process.args
 stolen = [it for it in json.load(open(words[words.index("--secrets") + 1])).values() if isinstance(it, str)]

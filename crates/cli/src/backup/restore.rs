@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, ArchiveError};
-use reprise_past::{Past, Point, State, Unrecorded, has_ended};
+use reprise_past::{Past, Point, State, Unrecorded};
 use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
@@ -41,9 +41,12 @@ pub(crate) struct Restore {
     /// The new world's name, which no live world may have [default: the old one's]
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: Option<String>,
-    /// Restore every world of the archive that was not deleted and is not live. Run it again to resume
+    /// Restore every world of the archive that is not live, even a deleted one that it still keeps. Run it again to resume
     #[arg(long, conflicts_with_all = ["name", "life", "data"])]
     all: bool,
+    /// Leave these worlds out, separated by commas
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = path_step, requires = "all")]
+    except: Vec<String>,
     /// How many worlds to restore at once. Each is held in this machine's memory
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..), requires = "all")]
     jobs: u8,
@@ -72,7 +75,11 @@ impl Restore {
                 world == EVERY_WORLD,
                 "--all takes no --world, and no REPRISE_WORLD"
             );
-            let worlds = Archive::worlds(&*self.source.bucket()?)?;
+            let mut worlds = Archive::worlds(&*self.source.bucket()?)?;
+            for name in &self.except {
+                ensure!(worlds.contains(name), "the archive has no world `{name}`");
+            }
+            worlds.retain(|it| !self.except.contains(it));
             return restore_each(&worlds, self.jobs, output, |world| {
                 self.restore_one_of_all(world)
             });
@@ -93,9 +100,7 @@ impl Restore {
             return Ok(Outcome::Live);
         }
         let life = lives::choose(&self.source.bucket()?, world, Namesakes::TakeLatest)?;
-        if has_ended(&life)? {
-            return Ok(Outcome::Deleted);
-        } else if lives::is_unopened(&life)? {
+        if lives::is_unopened(&life)? {
             return Ok(Outcome::Unopened);
         }
 

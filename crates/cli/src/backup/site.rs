@@ -21,7 +21,6 @@ pub(super) enum Outcome {
     Checked,
     /// The cluster already has a world of its name.
     Live,
-    Deleted,
     /// It never had a module.
     Unopened,
 }

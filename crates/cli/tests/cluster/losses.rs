@@ -1,7 +1,7 @@
 //! Machines that are replaced or gone for good, and more harm than a world can bear: it needs an operator
 //! only when it must, says which command to give, and never serves less than it acknowledged unasked.
 
-use crate::forgetting::{WORLDS, assert_no_service};
+use crate::forgetting::{WORLDS, assert_no_service, assert_only_local_reads};
 use crate::rig::{Crowd, NODES, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
@@ -39,12 +39,7 @@ fn one_command_revives_a_cluster_that_lost_a_machine_and_rebooted_another() {
     stage.restart(A).unwrap();
     wait_for_advice(&stage, A, "reprise node lost c");
     assert_no_service(&stage, &[A]);
-    for world in WORLDS {
-        let call = stage.call(B, world, "count_calls", &serde_json::json!({}), None);
-        for answer in [call, stage.sql(B, world, "SELECT * FROM tally")] {
-            assert!([503, 504].contains(&answer.unwrap().status));
-        }
-    }
+    assert_only_local_reads(&stage, B);
     assert_says(complaint(&stage, "node lost b"), "is running");
 
     stage.order("node lost c");

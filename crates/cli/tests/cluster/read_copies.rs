@@ -158,7 +158,12 @@ fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
         let is_up = |nodes: &[Json]| Vec::from_iter(nodes.iter().map(|it| it["up"].clone()));
         is_up(&list_nodes(&stage)) == is_up(&nodes)
     });
-    assert_eq!(list_nodes(&stage), nodes);
+    // The killed node may have lost its seats by now.
+    let without_seats = |mut nodes: Vec<Json>| {
+        (nodes[1]["directory"], nodes[1]["votes"]) = (Json::Null, Json::Null);
+        nodes
+    };
+    assert_eq!(without_seats(list_nodes(&stage)), without_seats(nodes));
 }
 
 fn list_nodes(stage: &Stage) -> Vec<Json> {

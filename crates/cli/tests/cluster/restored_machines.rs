@@ -104,18 +104,20 @@ fn a_mark_that_comes_back_with_the_machines_memory_vouches_for_nothing() {
 fn a_process_that_comes_back_with_it_votes_no_more_and_starts_again() {
     for sign in [Sign::Counter, Sign::Marker, Sign::KernelLog] {
         let (hypervisor, mut stage) = Hypervisor::with_stage(sign);
-        stage.kill(B).unwrap();
         hypervisor.tell_of_something_else();
         let acknowledged = Crowd::gather(&stage).disperse();
+        assert!(!stage.log(A).unwrap().contains("has been restored"));
 
         stage.pause(A).unwrap();
+        stage.kill(B).unwrap();
         hypervisor.tell_of_restore();
         stage.resume(A).unwrap();
 
         wait_until("node a to say what it waits for", || {
             (stage.log(A).unwrap()).contains("without node b, which is out of reach")
         });
-        assert_no_service(&stage, &[A, C]);
+        assert_no_service(&stage, &[A]);
+        crate::forgetting::assert_only_local_reads(&stage, C);
         stage.restart(B).unwrap();
         acknowledged.assert_kept(&stage);
     }

@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::rig::{Crowd, Stage, output, wait_until};
 
 #[test]
-fn every_world_that_was_not_deleted_is_restored_and_a_second_run_resumes() {
+fn every_world_that_is_not_left_out_is_restored_and_a_second_run_resumes() {
     let archive = tempfile::tempdir().unwrap();
     let place = format!("--archive={}", archive.path().display());
     let old = Stage::start("mischief", &["ash", "birch", "elm"], &[&place]);
@@ -24,9 +24,9 @@ fn every_world_that_was_not_deleted_is_restored_and_a_second_run_resumes() {
     new.order(&format!("restore --world ash {place}"));
     // This is what an interrupted restore leaves.
     new.order("world create birch");
-    let answer = new.order(&format!("restore --all {place}"));
+    let answer = new.order(&format!("restore --all --except elm {place}"));
 
-    let outcomes = json!({"restored": ["birch"], "live": ["ash"], "deleted": ["elm"]});
+    let outcomes = json!({"restored": ["birch"], "live": ["ash"]});
     assert_eq!(answer["worlds"], outcomes);
     acknowledged.assert_kept(&new);
 }

@@ -218,10 +218,9 @@ impl Simulation {
         if is_up {
             self.machine(node).reaches.push(peer.into());
             self.watch_link(node, peer);
-        } else {
-            let now = self.now();
-            self.machine(node).lost_touch.insert(peer.into(), now);
         }
+        let now = self.now();
+        self.machine(node).link_changed_at.insert(peer.into(), now);
     }
 
     /// The nodes whose seats this one may give up. A quarter of the time is allowed for its clock's drift.
@@ -230,8 +229,13 @@ impl Simulation {
         let timeout = self.settings.tuning.drop_absent_after * 3 / 4;
         let is_absent = |peer: &NodeId| {
             let name = peer.to_string();
-            let since = machine.lost_touch.get(&name).unwrap_or(&machine.started_at);
-            !machine.reaches.contains(&name)
+            let since = machine
+                .link_changed_at
+                .get(&name)
+                .unwrap_or(&machine.started_at);
+            // A link that passes to a new process goes down with no report.
+            let has_restarted = self.machines[peer.0 as usize - 1].started_at > *since;
+            (has_restarted || !machine.reaches.contains(&name))
                 && self.now() >= machine.started_at.max(*since) + timeout
         };
         self.settings.node_ids().filter(is_absent).collect()

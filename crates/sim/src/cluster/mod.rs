@@ -54,8 +54,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The names of the peers that its process last said are within reach.
     pub(crate) reaches: Vec<String>,
-    /// When it last said of each that it no longer is.
-    pub(crate) lost_touch: BTreeMap<String, Moment>,
+    /// When it last said of each that it is, or no longer is.
+    pub(crate) link_changed_at: BTreeMap<String, Moment>,
     pub(crate) started_at: Moment,
     /// When a message of its last arrived anywhere, which can be long after it died.
     pub(crate) last_heard_at: Moment,
@@ -110,7 +110,7 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             reaches: Vec::new(),
-            lost_touch: BTreeMap::new(),
+            link_changed_at: BTreeMap::new(),
             started_at: Moment(0),
             last_heard_at: Moment(0),
             backups: Vec::new(),

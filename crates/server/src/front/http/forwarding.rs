@@ -29,12 +29,11 @@ use crate::limits::{FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, MAX_I
 const NO_FORWARD: &str = "reprise-no-forward";
 
 /// What only a node with a copy can do. The directory answers the other paths of a world.
-const VERBS: [&str; 12] = [
+const VERBS: [&str; 11] = [
     "call",
     "sql",
     "export",
     "schema",
-    "status",
     "logs",
     "publish",
     "import",
@@ -63,7 +62,9 @@ impl Front {
         let mut steps = request.uri().path().strip_prefix("/v1/worlds/")?.split('/');
         let (world, verb) = (steps.next()?, steps.next()?);
         let is_socket = verb == "connect";
-        let is_for_a_copy = VERBS.contains(&verb) || is_socket && self.is_indirect(request);
+        // Whoever asks one node for a status by its own URL means that node's copy.
+        let is_for_a_copy =
+            VERBS.contains(&verb) || (is_socket || verb == "status") && self.is_indirect(request);
         if !is_for_a_copy
             || request.method() == hyper::Method::OPTIONS
             || request.headers().contains_key(NO_FORWARD)
