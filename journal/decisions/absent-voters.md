@@ -1,0 +1,50 @@
+# A reboot beside an absent voter
+
+One machine died, another rebooted 45 s later, and the world waited for `reprise node lost`. After the loss of a zone, one reboot stopped 9 of 30 worlds.
+etcd, TigerBeetle and CockroachDB go on, because they trust a disk not to be an old image. We do not.
+
+## What cannot be had
+
+Suppose that a and a rebooted b may go on without c, and also that b and c may go on without a. Then a cannot tell an honest reboot from this: b and c
+commit, c dies, and b is rolled back. So every design gives up the second to get the first. The choice is only when, and for how long.
+
+## The options
+
+| Option | Gains by itself | Costs | |
+|---|---|---|---|
+| Count the absent seat as agreeing | Every case | A committed entry, found in 29,470 states (`absent-seat-agrees`) | Rejected |
+| Give the seat up after 2 to 3 s | Any reboot after that | Three entries and a call to the directory for each world, each way. The third cannot stand in until it is seated again | Built |
+| One pledge for each node, to shun the absent one | The same, with no entry for each world | A new safety argument, and the same loss of the third | Not built |
+| A note for each node | A clean reboot at once | One record and two messages, however many worlds. A restart becomes a reboot if the keeper dies | Built |
+
+[An earlier trial](lives.md#should-the-survivors-drop-a-long-absent-voter) rejected giving up seats, since at 3 s it saved no calls on an operator. That is still so in the simulator:
+16 of 300 seeds needed one before, and 16 of 300 after, though 47 gave up a seat and 62 spent a note. Its storms end in a power cut with a machine lost at once, which neither rule helps.
+The scenes that operators meet are in `crates/cli/tests/cluster/reboots.rs`, and need no command now.
+
+A seat goes only if the directory also lists its node as down, or one cut link would cost a seat each time that the primary moved. Worlds are spread over 64 moments
+in one second by their ids. That has not been measured with thousands of worlds.
+
+## The note
+
+The design had the note be the log's last frame, erase the mark, and revive the old life. None of the three was needed.
+
+- The life is silent from the note on, so any log that has the note has everything. Upkeep may add frames after it.
+- A log with a note ends its life as it is opened, so the mark can stay.
+- Reviving the old life would have made a node wait for its keeper before it could start. It starts as an ordinary new life, and is counted in its predecessor's place once the keeper agrees.
+
+Giving the note to both peers would let two lives from one image each spend it. So if the keeper is the machine that dies during the reboot, the world still waits.
+Leaving a note at every stop would make two nodes of a stopped cluster wait for the third, which they do not today. So it is left only when the mark is likely to go, or a voter is absent.
+
+| Search | States | |
+|---|---|---|
+| `absent-and-reboot`, `absent-and-old-disk`, `absent-and-back` | 20,365; 365,285; 3,584,911 | Hold |
+| `clean-reboot`, `note-and-old-disk`, `note-and-twin`, `note-and-absence` | 23,301; 835,462; 5,883,006; 2,519,378 | Hold |
+| The six walks, now with notes | 50 million steps | Hold |
+| Two notes and two rollbacks | Stopped after 100 s on 8 threads | Left to the walks. `two-notes` has one rollback |
+| `note-not-logged`, `note-spent-twice`, `life-outlives-note` | 113,589; 278,542; 46,150 | Each loses a committed entry |
+| `heir-ignored` | 2,234 | Makes no progress |
+
+## What still waits
+
+R17 does, unless the reboot is clean: its change is already joint, and only undoing that would free it. A zone that is declared lost has its disks barred, as one node has.
+Letting them back as learners, and a switch that trusts disks, are not built.
