@@ -220,23 +220,19 @@ impl Simulation {
             self.watch_link(node, peer);
         }
         let now = self.now();
-        self.machine(node).link_changed_at.insert(peer.into(), now);
+        let machine = self.machine(node);
+        (machine.link_changed_at).insert(peer.into(), machine.clock.steady(now));
     }
 
-    /// The nodes whose seats this one may give up. A quarter of the time is allowed for its clock's drift.
+    /// The nodes whose seats this one may give up. It goes by its steady clock, which starts with its process.
     pub(super) fn long_out_of_reach(&self, node: NodeId) -> Vec<NodeId> {
         let machine = &self.machines[node.0 as usize - 1];
-        let timeout = self.settings.tuning.drop_absent_after * 3 / 4;
+        let now = machine.clock.steady(self.now());
         let is_absent = |peer: &NodeId| {
             let name = peer.to_string();
-            let since = machine
-                .link_changed_at
-                .get(&name)
-                .unwrap_or(&machine.started_at);
-            // A link that passes to a new process goes down with no report.
-            let has_restarted = self.machines[peer.0 as usize - 1].started_at > *since;
-            (has_restarted || !machine.reaches.contains(&name))
-                && self.now() >= machine.started_at.max(*since) + timeout
+            let since = machine.link_changed_at.get(&name).copied();
+            !machine.reaches.contains(&name)
+                && now >= since.unwrap_or_default() + self.settings.tuning.drop_absent_after
         };
         self.settings.node_ids().filter(is_absent).collect()
     }

@@ -68,7 +68,7 @@ impl Simulation {
         machine.life += 1;
         machine.serving.clear();
         machine.reaches.clear();
-        machine.started_at = time;
+        machine.link_changed_at.clear();
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));

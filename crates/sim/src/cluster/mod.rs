@@ -56,7 +56,6 @@ pub(crate) struct Machine {
     pub(crate) reaches: Vec<String>,
     /// When it last said of each that it is, or no longer is.
     pub(crate) link_changed_at: BTreeMap<String, Moment>,
-    pub(crate) started_at: Moment,
     /// When a message of its last arrived anywhere, which can be long after it died.
     pub(crate) last_heard_at: Moment,
     /// The old ones are kept, since a world may have had other voters altogether then.
@@ -111,7 +110,6 @@ impl Machine {
             serving: Vec::new(),
             reaches: Vec::new(),
             link_changed_at: BTreeMap::new(),
-            started_at: Moment(0),
             last_heard_at: Moment(0),
             backups: Vec::new(),
             hung: Vec::new(),
