@@ -24,6 +24,8 @@ The scenes that operators meet are in `crates/cli/tests/cluster/reboots.rs`, and
 A seat goes only if the directory also lists its node as down, or one cut link would cost a seat each time that the primary moved. Worlds are spread over 64 moments
 in one second by their ids. That has not been measured with thousands of worlds.
 
+The simulator then found a world that had stopped at a poison input, and never got its third seat back, since only a copy that served asked for one. One that has stopped at an input now asks too.
+
 ## The note
 
 The design had the note be the log's last frame, erase the mark, and revive the old life. None of the three was needed.

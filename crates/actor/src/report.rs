@@ -343,19 +343,26 @@ impl fmt::Display for Report {
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
             Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
-            Self::Drained => write!(out, "every world has been handed over"),
-            Self::Exiting { keeper: None } => write!(out, "stopping"),
-            Self::Exiting {
-                keeper: Some(keeper),
-            } => write!(
-                out,
-                "stopping; node {keeper} can vouch for this disk after a reboot"
-            ),
-            Self::Succeeded { keeper } => write!(
-                out,
-                "node {keeper} vouches that this disk is as it was left"
-            ),
+            Self::Drained | Self::Exiting { .. } | Self::Succeeded { .. } => write_stop(self, out),
         }
+    }
+}
+
+/// The reports of a clean stop, and of the start after it.
+fn write_stop(report: &Report, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+    match report {
+        Report::Exiting { keeper: None } => write!(out, "stopping"),
+        Report::Exiting {
+            keeper: Some(keeper),
+        } => write!(
+            out,
+            "stopping; node {keeper} can vouch for this disk after a reboot"
+        ),
+        Report::Succeeded { keeper } => write!(
+            out,
+            "node {keeper} vouches that this disk is as it was left"
+        ),
+        _ => write!(out, "every world has been handed over"),
     }
 }
 

@@ -161,6 +161,11 @@ impl WorldCopy {
         if !self.is_serving() {
             if self.lacks_only_a_voter(&context.host.peers) {
                 self.moves.volunteer(primary, false, context);
+            } else if self.state_manager.stopped_at().is_some()
+                && self.configuration().voters.len() == LEAST_SEATS
+            {
+                // It has come as far as any copy can. It still logs and votes, and a rewind needs its seat back.
+                self.moves.volunteer(primary, true, context);
             }
             return;
         }
