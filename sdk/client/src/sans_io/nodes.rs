@@ -142,11 +142,12 @@ impl Nodes {
 
     pub(super) fn welcomed(&mut self, url: &str, serving: &[String]) {
         (self.denier, self.front_door) = (None, None);
+        let has_one_name = self.known.iter().filter(|it| it.is_given).count() == 1;
         if let Some(node) = self.find(url) {
             node.has_welcomed = true;
             (node.failures, node.invitations, node.declined_until) = (0, 0, None);
-            self.front_door =
-                (node.is_given && !serving.contains(&node.url)).then(|| url.to_owned());
+            self.front_door = (has_one_name && node.is_given && !serving.contains(&node.url))
+                .then(|| url.to_owned());
         }
     }
 

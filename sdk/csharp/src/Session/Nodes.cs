@@ -68,7 +68,7 @@ namespace Reprise
 
         public void Welcomed(Node node, IReadOnlyList<string> urls)
         {
-            frontDoor = given.Contains(node.Url) && !urls.Contains(node.Url) ? node : null;
+            frontDoor = given.All(url => url == node.Url) && !urls.Contains(node.Url) ? node : null;
             node.HasWelcomed = true;
             denier = null;
             node.Welcomed();

@@ -98,7 +98,7 @@ export class Nodes {
   }
 
   welcomed(node: Node, serving: string[]): void {
-    const isFrontDoor = this.#given.includes(node.url) && !serving.includes(node.url);
+    const isFrontDoor = this.#given.every((url) => url === node.url) && !serving.includes(node.url);
     this.#frontDoor = isFrontDoor ? node : undefined;
     this.#denier = undefined;
     node.welcomed();
