@@ -118,6 +118,8 @@ pub const MAX_SESSION_OFFSET: u64 = 1 << 34;
 pub const MAX_COUNTED_POSITION: u64 = 1 << 40;
 /// The rows that an import may look through for those that it leaves out.
 pub const MAX_REPLACED_ROWS: u64 = 100_000;
+/// A large import may look through this many for each of its own.
+pub const REPLACED_ROWS_PER_ROW: u64 = 4;
 /// What the rows that an import replaces or deletes may weigh.
 pub const MAX_REPLACED_BYTES: u64 = 256 << 20;
 /// What the parts of an import may weigh together. Its transaction holds each row several times over.
@@ -148,3 +150,10 @@ pub(crate) const TIMERS_WARMED: usize = 16;
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The rows that an administrator's SQL may look through. Large rows and long conditions count for more.
+pub const MAX_WRITE_SEARCH: usize = 1_000_000;
+/// The rows that it may change.
+pub const MAX_WRITTEN_ROWS: usize = 100_000;
+/// What those may weigh, before and after together.
+pub const MAX_WRITTEN_BYTES: usize = 64 << 20;

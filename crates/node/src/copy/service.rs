@@ -131,17 +131,12 @@ impl Service {
             reads.doubt();
         }
 
-        let is_only_stalled = context.host.writes.is_stalled()
-            && group.primary().is_some()
-            && context
-                .other_voters()
-                .filter(|&it| context.host.peers.is_willing_to_lead(it))
-                .count()
-                >= LEAST_SEATS;
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
         let (refusal, notice) = match trouble {
             // It still runs what the others commit, so its players need not all leave at once.
-            Some(_) if self.is_sound && is_only_stalled => (trouble, LEAVING_NOTICE),
+            Some(_) if self.is_sound && is_only_stalled(group, context) => {
+                (trouble, LEAVING_NOTICE)
+            }
             Some(_) => (trouble, Duration::ZERO),
             None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
             None if is_lagging && apply_lag.is_far_behind(delivery, context) => {
@@ -325,4 +320,12 @@ fn headway(delivery: &Delivery) -> Headway {
         agreed: progress.checks.agreed,
         is_disputed: progress.checks.is_disputed,
     }
+}
+
+/// Whether this node's disk has stalled, while the world goes on without it.
+fn is_only_stalled(group: &Group, context: &Context<'_>) -> bool {
+    let is_willing = |&node: &_| context.host.peers.is_willing_to_lead(node);
+    context.host.writes.is_stalled()
+        && group.primary().is_some()
+        && context.other_voters().filter(is_willing).count() >= LEAST_SEATS
 }

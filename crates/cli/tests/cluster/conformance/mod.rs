@@ -4,6 +4,8 @@
 
 mod builds;
 mod failover;
+mod files;
+mod growth;
 mod lost_refusal;
 mod meaning;
 mod player;
@@ -15,6 +17,7 @@ mod scripted_node;
 mod slow_links;
 mod spoilt;
 mod storm;
+mod tokens;
 mod untyped;
 mod upgrades;
 mod values;

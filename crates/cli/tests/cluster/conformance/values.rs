@@ -29,7 +29,7 @@ pub(super) fn extremes() -> Json {
 }
 
 /// A sample as the world holds it, without its id.
-fn stored(stage: &Stage, id: u32) -> Json {
+pub(super) fn stored(stage: &Stage, id: u32) -> Json {
     let mut sample = stage.rows(&format!("SELECT * FROM sample WHERE id = {id}"))[0].take();
     sample.as_object_mut().unwrap().remove("id");
     sample
@@ -185,4 +185,13 @@ fn typescript_takes_a_key_named_proto_for_a_column_like_any_other() {
     let row = r#"ok {"__proto__":1,"slot_columns":{"tag":"Payload","value":7}}"#;
     wait_until("the row", || player.attempt("slot 1") == row);
     player.expect("slot 2", "ok null");
+}
+
+#[test]
+fn a_declared_refusal_reaches_each_client_as_its_enum() {
+    let stage = Stage::with("gamut");
+    for mut player in Player::all_at(&stage, 0, "tally") {
+        player.expect("haggle 0", "ok TooPoor");
+        player.expect("haggle 1", "ok SoldOut");
+    }
 }

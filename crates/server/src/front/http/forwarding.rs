@@ -46,9 +46,12 @@ const VERBS: [&str; 11] = [
 /// The connections to other nodes' public ports.
 pub(super) struct Forwarder {
     trust: Trust,
-    /// By URL, those that have carried a request, and when it was answered.
-    kept: Mutex<BTreeMap<String, Vec<(Instant, SendRequest<Incoming>)>>>,
+    /// The idle ones, by URL.
+    kept: Mutex<BTreeMap<String, Vec<Kept>>>,
 }
+
+/// A connection that has carried a request, and when that was answered.
+type Kept = (Instant, SendRequest<Incoming>);
 
 /// Where a request is to go.
 pub(super) struct Destination {

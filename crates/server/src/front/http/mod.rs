@@ -178,7 +178,7 @@ impl Front {
         request: HttpRequest,
         connection: &Arc<Visit>,
     ) -> hyper::Response<EitherBody<Full<Bytes>, Incoming>> {
-        let method = request.method().clone();
+        let is_shared = console::is_shared(&request);
         let visit = self
             .address_limiter
             .behind_proxy(connection, request.headers());
@@ -192,7 +192,7 @@ impl Front {
                 }
             }
         };
-        console::share(&method, answer.unwrap_or_else(refusal)).map(EitherBody::Left)
+        console::share(is_shared, answer.unwrap_or_else(refusal)).map(EitherBody::Left)
     }
 
     async fn answer(
