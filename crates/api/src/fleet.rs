@@ -294,7 +294,13 @@ impl Api<'_> {
         let describe = |copy: CopyRow| {
             let member = self.directory.member(copy.node, &self.process.config)?;
             let (votes, ready) = (voters.contains(&copy.node), copy.is_ready);
-            Some(json!({"node": member.name, "url": member.url, "votes": votes, "ready": ready}))
+            Some(json!({
+                "node": member.name,
+                "url": member.url,
+                "votes": votes,
+                "ready": ready,
+                "read_copy": copy.is_read_copy,
+            }))
         };
         let copies = directory::copies_of(self.directory.tables(), world).into_iter();
         let departure = directory::departure(self.directory.tables(), world);

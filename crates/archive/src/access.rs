@@ -1,4 +1,4 @@
-//! The mark of a world that is closed to players. It is an empty file, which is there or is not.
+//! The marks of a world that is closed to players, or has been deleted. Each is an empty file, which is there or is not.
 
 use std::{fmt, iter};
 
@@ -7,32 +7,50 @@ use crate::{Archive, Result};
 
 const ACCESS: &str = "access";
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct ClosedMark;
+/// Why a world is not to be played.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AccessMark {
+    /// It is closed to players.
+    Closed,
+    /// It has been deleted.
+    Deleted,
+}
 
-impl Name for ClosedMark {
-    fn from_fields(_: &str, _: &[&str]) -> Option<Self> {
-        Some(Self)
+impl Name for AccessMark {
+    fn from_fields(_: &str, fields: &[&str]) -> Option<Self> {
+        match fields {
+            ["closed"] => Some(Self::Closed),
+            ["deleted"] => Some(Self::Deleted),
+            _ => None,
+        }
     }
 }
 
-impl fmt::Display for ClosedMark {
+impl fmt::Display for AccessMark {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{ACCESS}/closed")
+        match self {
+            Self::Closed => write!(out, "{ACCESS}/closed"),
+            Self::Deleted => write!(out, "{ACCESS}/deleted"),
+        }
     }
 }
 
 impl Archive {
     /// Whether the world was closed to players when its copies last said.
     pub fn is_closed(&self) -> Result<bool> {
-        Ok(!self.list::<ClosedMark>(ACCESS, "")?.is_empty())
+        Ok(self.list(ACCESS, "")?.contains(&AccessMark::Closed))
     }
 
-    /// Records whether the world is closed to players.
-    pub fn set_closed(&self, is_closed: bool) -> Result<()> {
-        match is_closed {
-            true => self.put(&ClosedMark, &[]),
-            false => self.remove(iter::once(ClosedMark)),
+    /// Whether the world's copies have said that it has been deleted.
+    pub fn is_deleted(&self) -> Result<bool> {
+        Ok(self.list(ACCESS, "")?.contains(&AccessMark::Deleted))
+    }
+
+    /// Writes a mark, or removes it.
+    pub fn set_mark(&self, mark: AccessMark, is_set: bool) -> Result<()> {
+        match is_set {
+            true => self.put(&mark, &[]),
+            false => self.remove(iter::once(mark)),
         }
     }
 }

@@ -23,6 +23,7 @@ mod upload;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use access::AccessMark;
 pub use bucket::{Bucket, MemoryBucket};
 pub use error::ArchiveError;
 pub use lending::Origin;

@@ -41,7 +41,7 @@ pub(crate) struct Restore {
     /// The new world's name, which no live world may have [default: the old one's]
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: Option<String>,
-    /// Restore every world of the archive that is not live, even a deleted one that it still keeps. Run it again to resume
+    /// Restore every world of the archive that is neither live nor deleted. Run it again to resume
     #[arg(long, conflicts_with_all = ["name", "life", "data"])]
     all: bool,
     /// Leave these worlds out, separated by commas
@@ -100,6 +100,9 @@ impl Restore {
             return Ok(Outcome::Live);
         }
         let life = lives::choose(&self.source.bucket()?, world, Namesakes::TakeLatest)?;
+        if life.is_deleted()? {
+            return Ok(Outcome::Deleted);
+        }
         if lives::is_unopened(&life)? {
             return Ok(Outcome::Unopened);
         }

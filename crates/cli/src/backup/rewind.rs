@@ -147,9 +147,7 @@ impl Rewind {
         };
         let departed = (copies["departed"].as_str()).map(|it| (it.to_owned(), Word::Departed));
         let copies = list(&copies["copies"]);
-        let words = copies
-            .iter()
-            .map(|it| (plain(&it["node"]), self.ask(&plain(&it["url"]))));
+        let words = copies.iter().map(|it| (plain(&it["node"]), self.ask(it)));
         let rewind = reprise_past::Rewind::plan(&Vec::from_iter(words.chain(departed)));
 
         if let Some(rewind) = &rewind {
@@ -161,7 +159,8 @@ impl Rewind {
                 rewind.risks.join(", and ")
             );
         }
-        let read_copies = copies.iter().filter(|it| it["votes"] == false);
+        // A voter that is away has no vote either.
+        let read_copies = copies.iter().filter(|it| it["read_copy"] == true);
         let read_copies = read_copies.map(|it| plain(&it["node"])).collect();
         Ok(Survey {
             rewind,
@@ -169,8 +168,10 @@ impl Rewind {
         })
     }
 
-    fn ask(&self, url: &str) -> Word {
-        let status = self.target.send_to(url, Request::get("status"));
+    /// A proxy, or a node that has just dropped its copy, may pass the question on. One copy must not count twice.
+    fn ask(&self, copy: &Json) -> Word {
+        let status = (self.target).send_to(&plain(&copy["url"]), Request::get("status"));
+        let status = status.ok().filter(|it| it["node"] == copy["node"]);
         status.map_or(Word::Silent, |it| Word::in_status(&it))
     }
 

@@ -21,6 +21,8 @@ pub(super) enum Outcome {
     Checked,
     /// The cluster already has a world of its name.
     Live,
+    /// It was deleted, and so is restored only by name.
+    Deleted,
     /// It never had a module.
     Unopened,
 }

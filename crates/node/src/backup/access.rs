@@ -1,9 +1,10 @@
-//! Marking in the archive that a world is closed to players, so that a restore keeps it closed even
+//! Marking in the archive that a world is closed to players or has been deleted, so that a restore keeps it so even
 //! where no directory lists it.
 //!
 //! Each voter writes the mark when it finds the world closed, and removes it when it finds it opened.
-//! A world that has never been closed asks nothing of the archive.
+//! It marks a deletion once the world's end is committed. Any other world asks nothing of the archive.
 
+use reprise_archive::AccessMark;
 use reprise_types::Moment;
 
 use super::Brief;
@@ -26,14 +27,15 @@ impl AccessMarker {
     }
 
     /// Whether the archive is known to say so.
-    pub(super) fn has_recorded(&self, is_closed: bool) -> bool {
-        !self.is_in_doubt && self.is_marked == is_closed
+    pub(super) fn has_recorded(&self, is_set: bool) -> bool {
+        !self.is_in_doubt && self.is_marked == is_set
     }
 
     pub(super) fn advance(
         &mut self,
         brief: &Brief<'_>,
-        is_closed: bool,
+        mark: AccessMark,
+        is_set: bool,
         context: &mut Context<'_>,
     ) {
         match self.task.take(context) {
@@ -49,7 +51,7 @@ impl AccessMarker {
                 self.rest_until = Some(context.now() + brief.settings.interval);
             }
         }
-        if self.has_recorded(is_closed)
+        if self.has_recorded(is_set)
             || self.task.is_out()
             || self.rest_until.is_some_and(|it| !context.has_come(it))
         {
@@ -58,7 +60,7 @@ impl AccessMarker {
 
         self.is_in_doubt = true;
         let archive = brief.archive.clone();
-        let job = move || archive.set_closed(is_closed).map(|()| is_closed);
+        let job = move || archive.set_mark(mark, is_set).map(|()| is_set);
         self.task.send("archive the world's access", context, job);
     }
 }

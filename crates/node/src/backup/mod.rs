@@ -21,7 +21,7 @@ mod snapshots;
 mod task;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
-use reprise_archive::{Archive, Timeline};
+use reprise_archive::{AccessMark, Archive, Timeline};
 use reprise_replication::Log;
 use reprise_replication::rules::era;
 use reprise_snapshot::{Snapshot, SnapshotError};
@@ -53,6 +53,7 @@ pub(crate) struct Archiver {
     /// Whether the world was closed to players when the directory last listed it.
     is_closed: bool,
     marker: AccessMarker,
+    deletion_marker: AccessMarker,
     snapshots: SnapshotSender,
     share: Share,
     alarm: Alarm,
@@ -131,7 +132,9 @@ impl Archiver {
                 settings,
                 copy,
             };
-            self.marker.advance(&brief, self.is_closed, context);
+            (self.marker).advance(&brief, AccessMark::Closed, self.is_closed, context);
+            let has_ended = copy.last.is_some();
+            (self.deletion_marker).advance(&brief, AccessMark::Deleted, has_ended, context);
             let mut known = self.known_of(archive.life());
             (self.log).advance(&brief, &mut known, pressure || copy.is_urgent, context);
             if known != self.known_of(archive.life()) {
@@ -220,7 +223,7 @@ impl Archiver {
     fn move_to(&mut self, life: Timeline, log: LogSender) {
         self.archive = self.archive.as_ref().map(|it| it.in_life(life));
         (self.log, self.snapshots) = (log, SnapshotSender::default());
-        (self.salvage, self.marker) = Default::default();
+        (self.salvage, self.marker, self.deletion_marker) = Default::default();
     }
 
     /// Once a later era has begun, it may be what has committed this one's last entries.
@@ -297,6 +300,7 @@ impl Archiver {
             .or(self.snapshots.problem())
             .or(self.log.problem());
         let problem = problem.or(self.salvage.problem()).or(self.marker.problem());
+        let problem = problem.or(self.deletion_marker.problem());
         self.alarm.set(problem.or(lateness), context);
     }
 
@@ -316,13 +320,18 @@ impl Archiver {
     }
 
     /// Fails, and says why, unless the archive could do without this copy up to `last`.
-    pub(crate) fn holds(&self, last: LogIndex, context: &Context<'_>) -> Result<(), String> {
+    pub(crate) fn holds(
+        &self,
+        last: LogIndex,
+        has_ended: bool,
+        context: &Context<'_>,
+    ) -> Result<(), String> {
+        let is_marked = self.marker.has_recorded(self.is_closed)
+            && self.deletion_marker.has_recorded(has_ended);
         match &self.alarm.reason {
             _ if context.config().archiving.is_none() => Ok(()),
             Some(alarm) => Err(format!("its archive is failing: {alarm}")),
-            None if self.log.has_just_found(last) && self.marker.has_recorded(self.is_closed) => {
-                Ok(())
-            }
+            None if self.log.has_just_found(last) && is_marked => Ok(()),
             None => Err("its archive has yet to catch up".to_owned()),
         }
     }

@@ -6,7 +6,8 @@
 //!    date. So a deletion that is bound to fail changes nothing.
 //! 2. It is then ordered to log the end, which no copy runs or gets past. Once that is committed, no
 //!    voters that have missed the deletion can answer a call or a fresh query.
-//! 3. It archives all that came before, and says so. If no one is listening by then, it tells the
+//! 3. It archives all that came before, marks the deletion there, and says so.
+//!    If no one is listening by then, it tells the
 //!    directory itself, so a deletion that is cut short is still finished. It may be unable to reach
 //!    the directory, so in time the other voters do so too.
 //!
@@ -42,12 +43,17 @@ pub(crate) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> 
 }
 
 /// While an archive is being given to one node after another, only a primary that has it can answer for it.
-fn is_archived(last: LogIndex, archiver: &Archiver, context: &Context<'_>) -> Result<(), String> {
+fn is_archived(
+    last: LogIndex,
+    has_ended: bool,
+    archiver: &Archiver,
+    context: &Context<'_>,
+) -> Result<(), String> {
     let has_archive = |voter| context.host.peers.archives(voter);
     if context.config().archiving.is_none() && context.other_voters().any(has_archive) {
         return Err("its primary's node has no `--archive`, though another voter's has".to_owned());
     }
-    archiver.holds(last, context)
+    archiver.holds(last, has_ended, context)
 }
 
 fn tell(node: NodeId, ending: Ending, reach: Position, context: &mut Context<'_>) {
@@ -137,7 +143,8 @@ impl Finisher {
         (self.askers).retain(|_, until| group.is_primary() && !context.has_come(*until));
         if !self.is_asked() {
             self.owed = None;
-            let is_complete = last.is_some_and(|it| is_archived(it, archiver, context).is_ok());
+            let is_complete =
+                last.is_some_and(|it| is_archived(it, true, archiver, context).is_ok());
             if is_complete
                 && self.is_in_charge(group, context)
                 && self
@@ -153,7 +160,8 @@ impl Finisher {
         }
 
         let owed = *self.owed.get_or_insert(archiver.cleared());
-        let ending = match (last, is_archived(last.unwrap_or(owed), archiver, context)) {
+        let archived = is_archived(last.unwrap_or(owed), last.is_some(), archiver, context);
+        let ending = match (last, archived) {
             (Some(_), Ok(())) => Ending::Complete,
             (Some(_), Err(reason)) => Ending::Unarchived(reason),
             _ if !context.reaches_majority() || context.is_out_of_room() => {
