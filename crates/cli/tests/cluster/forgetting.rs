@@ -116,10 +116,13 @@ pub(crate) fn assert_no_service(stage: &Stage, nodes: &[usize]) {
 
 /// A copy that has kept its seat answers local reads while its world waits, and nothing else.
 pub(crate) fn assert_only_local_reads(stage: &Stage, node: usize) {
-    for world in WORLDS {
-        let call = stage.call(node, world, "count_calls", &json!({}), None);
-        for answer in [call, stage.sql(node, world, "SELECT * FROM tally")] {
-            assert!([503, 504].contains(&answer.unwrap().status));
+    let started = Instant::now();
+    while started.elapsed() < TEMPTATION {
+        for world in WORLDS {
+            let call = stage.call(node, world, "count_calls", &json!({}), None);
+            for answer in [call, stage.sql(node, world, "SELECT * FROM tally")] {
+                assert!([503, 504].contains(&answer.unwrap().status));
+            }
         }
     }
 }

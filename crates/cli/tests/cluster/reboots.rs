@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::forgetting::WORLDS;
+use crate::forgetting::{WORLDS, assert_no_service};
 use crate::rig::{Crowd, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
@@ -16,7 +16,7 @@ fn reboot(stage: &mut Stage, node: usize) {
     stage.restart(node).unwrap();
 }
 
-fn wait_for_two_seats(stage: &Stage) {
+pub(crate) fn wait_for_two_seats(stage: &Stage) {
     wait_until("the seats to be given up", || {
         let voters = stage
             .nodes()
@@ -59,6 +59,31 @@ fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
     wait_until("the third to be ready", || probe(&stage, C, "ready"));
     stage.kill(A).unwrap();
     acknowledged.assert_kept_by(&stage, &[B, C]);
+}
+
+/// Both logs say that there are three seats, and neither has what the two survivors acknowledged.
+#[test]
+fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {
+    let mut stage = Stage::start("mischief", &WORLDS, &["--no-mark"]);
+    stage.terminate(B).unwrap();
+    let with_note = stage.back_up(B).unwrap();
+    stage.restart(B).unwrap();
+    wait_until("the node to be ready", || probe(&stage, B, "ready"));
+    // It may be the note's keeper, and a pause does not make it forget.
+    stage.pause(C).unwrap();
+    wait_for_two_seats(&stage);
+    let acknowledged = Crowd::gather_at(&stage, &WORLDS, &[A, B]).disperse();
+
+    stage.pause(A).unwrap();
+    stage.kill(B).unwrap();
+    stage.restore(B, &with_note).unwrap();
+    stage.restart(B).unwrap();
+    stage.resume(C).unwrap();
+    assert_no_service(&stage, &[B]);
+    crate::forgetting::assert_only_local_reads(&stage, C);
+
+    stage.resume(A).unwrap();
+    acknowledged.assert_kept(&stage);
 }
 
 #[test]

@@ -66,6 +66,19 @@ fn a_copy_that_was_removed_while_the_world_served_is_no_risk_to_a_rewind() {
 }
 
 #[test]
+fn a_voter_that_has_lost_its_seat_is_a_risk_to_a_rewind_and_gets_no_read_copy() {
+    let mut poisoning = Poisoning::by("panic");
+    poisoning.stage.kill(2).unwrap();
+    crate::reboots::wait_for_two_seats(&poisoning.stage);
+
+    let refusal = poisoning.rewind(0, &[]).unwrap_err();
+    assert_says(refusal, "node c cannot be asked");
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+
+    assert_eq!(poisoning.stage.listed(WORLD)["read_copies"], json!([]));
+}
+
+#[test]
 fn a_rewind_whose_spare_fills_the_nodes_waits_for_the_room_that_the_old_world_leaves() {
     let (worlds, flags) = ([WORLD, "bystander"], ["--memory-mb=34"]);
     let stage = Stage::sabotaged_with(&worlds, &flags, |_| "panic".to_owned());
