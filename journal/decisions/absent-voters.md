@@ -46,6 +46,14 @@ Leaving a note at every stop would make two nodes of a stopped cluster wait for 
 | `note-not-logged`, `note-spent-twice`, `life-outlives-note` | 113,589; 278,542; 46,150 | Each loses a committed entry |
 | `heir-ignored` | 2,234 | Makes no progress |
 
+## What a second reader found
+
+- **Two seats could not settle a dispute.** If the two survivors differed, the third came back, saw the dispute, did not serve, and so never asked for its seat. Its attestation was
+  in the log, but counted for nothing. It now asks, and a change of voters has the disputed round judged again.
+- **A rewind took an unseated voter for a read copy,** and could take a forwarded status for that of the node that it had asked.
+- **`restore --all` revived deleted worlds.** A world's end is not archived, since a restore must be able to run every entry. Each voter now writes an empty file once the end is committed,
+  as it does for a closed world, and the deletion waits for that. A forced deletion still leaves none.
+
 ## What still waits
 
 R17 does, unless the reboot is clean: its change is already joint, and only undoing that would free it. A zone that is declared lost has its disks barred, as one node has.

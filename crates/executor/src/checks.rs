@@ -122,7 +122,16 @@ impl Checks {
         match check {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
-            Check::Configuration(configuration) => self.hash_quorum.configuration = *configuration,
+            Check::Configuration(configuration) => {
+                self.hash_quorum.configuration = *configuration;
+                // A new voter may have attested before it had its seat, and so may settle a dispute.
+                let is_disputed = |it: &Round| {
+                    Some(it.position) > self.agreed && it.has_dissent(&self.hash_quorum)
+                };
+                if let Some(place) = self.rounds.iter().rposition(is_disputed) {
+                    self.judge(place, world)?;
+                }
+            }
             Check::Fence | Check::Unfence | Check::End => {}
         }
         Ok(())
@@ -132,15 +141,19 @@ impl Checks {
         let attested = self.attested.entry(attestation.node).or_default();
         *attested = attestation.round.max(*attested);
 
-        let Some(round) = self
-            .rounds
-            .iter_mut()
-            .find(|it| it.own.round == attestation.round)
-        else {
+        let is_meant = |it: &Round| it.own.round == attestation.round;
+        let Some(place) = self.rounds.iter().position(is_meant) else {
             return Ok(());
         };
+        let round = &mut self.rounds[place];
         self.is_invalidation_owed |= !agree(&attestation, &round.own) && !world.is_directory();
         round.testimony.insert(attestation.node, attestation);
+        self.judge(place, world)
+    }
+
+    /// Fails if most voters differ from this copy in the open round at `place`.
+    fn judge(&mut self, place: usize, world: &World) -> Result<(), Divergence> {
+        let round = &mut self.rounds[place];
         // A wrong step may be overwritten, so an unproven snapshot can be wrong on the way to a round that
         // agrees. Its borrower and its lender must not outvote a copy that was right all along.
         if Some(round.position) < self.agreed {

@@ -432,7 +432,8 @@ impl WorldCopy {
         }
         self.reads.ask(group, context);
         group.advance(context);
-        if self.moves.lead(group, context) {
+        let is_disputed = self.delivery.progress().checks.is_disputed;
+        if self.moves.lead(group, is_disputed, context) {
             group.advance(context);
         }
         context.configuration = *group.configuration();

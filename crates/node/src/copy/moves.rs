@@ -100,7 +100,12 @@ impl Moves {
     }
 
     /// Takes the primary's next step, if there is one. Returns whether it has begun a change.
-    pub(crate) fn lead(&mut self, group: &mut Group, context: &mut Context<'_>) -> bool {
+    pub(crate) fn lead(
+        &mut self,
+        group: &mut Group,
+        is_disputed: bool,
+        context: &mut Context<'_>,
+    ) -> bool {
         self.offers
             .retain(|_, (_, until)| !context.has_come(*until));
         let Some(&present) = group.settled_configuration() else {
@@ -114,7 +119,7 @@ impl Moves {
             && let Some(gone) = present
                 .voters
                 .lives()
-                .find(|&seat| is_gone(seat, group, context))
+                .find(|&seat| is_gone(seat, group, is_disputed, context))
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);

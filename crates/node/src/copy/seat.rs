@@ -161,10 +161,10 @@ impl WorldCopy {
         if !self.is_serving() {
             if self.lacks_only_a_voter(&context.host.peers) {
                 self.moves.volunteer(primary, false, context);
-            } else if self.state_manager.stopped_at().is_some()
+            } else if (self.state_manager.stopped_at().is_some() || self.service.is_disputed())
                 && self.configuration().voters.len() == LEAST_SEATS
             {
-                // It has come as far as any copy can. It still logs and votes, and a rewind needs its seat back.
+                // It has come as far as any copy can. A rewind needs its seat back, and so do two voters that differ.
                 self.moves.volunteer(primary, true, context);
             }
             return;
@@ -196,8 +196,13 @@ impl WorldCopy {
 }
 
 /// Whether the primary should give up a seat. Without one that no one fills, either of the other two voters can
-/// reboot and need no operator. But the world then needs both, so they must be sound.
-pub(super) fn is_gone(seat: VoterId, group: &Group, context: &mut Context<'_>) -> bool {
+/// reboot and need no operator. But the world then needs both, so they must be sound, and agree.
+pub(super) fn is_gone(
+    seat: VoterId,
+    group: &Group,
+    is_disputed: bool,
+    context: &mut Context<'_>,
+) -> bool {
     let Some(since) = context.host.peers.down_since(seat.node) else {
         return false;
     };
@@ -218,7 +223,7 @@ pub(super) fn is_gone(seat: VoterId, group: &Group, context: &mut Context<'_>) -
     };
     let mut others = group.configuration().nodes().filter(|&it| it != seat.node);
     // The directory's word shows that it is more than this node's link to it that has failed.
-    let is_gone = others.all(is_sound) && !host.directory.is_up(seat.node);
+    let is_gone = others.all(is_sound) && !is_disputed && !host.directory.is_up(seat.node);
     if !is_gone {
         // Nothing wakes a world when either changes, so it looks again, ever more seldom.
         let overdue = context.now().since(due);

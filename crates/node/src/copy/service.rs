@@ -176,6 +176,11 @@ impl Service {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 
+    /// Whether it has stopped because no majority agrees on a hash.
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.is_stopped
+    }
+
     pub(crate) fn refusal(&self) -> Option<String> {
         Some(self.status.as_ref()?.refusal.as_ref()?.message.clone())
     }
