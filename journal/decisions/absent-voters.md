@@ -50,6 +50,8 @@ Leaving a note at every stop would make two nodes of a stopped cluster wait for 
 
 - **Two seats could not settle a dispute.** If the two survivors differed, the third came back, saw the dispute, did not serve, and so never asked for its seat. Its attestation was
   in the log, but counted for nothing. It now asks, and a change of voters has the disputed round judged again.
+- **A seat was given up beside a stand-in.** That change could not commit, and once the absent voter was back it kept the two seated lives from going on alone. Both survivors must now hold their seats.
+  It was one of five failures in 1,300 seeds. The others were the simulator's: its operator gave up on a poisoned world with two seats (twice), it wanted three seats of a forced election, and it missed a link that a peer's restart had taken down.
 - **A rewind took an unseated voter for a read copy,** and could take a forwarded status for that of the node that it had asked.
 - **`restore --all` revived deleted worlds.** A world's end is not archived, since a restore must be able to run every entry. Each voter now writes an empty file once the end is committed,
   as it does for a closed world, and the deletion waits for that. A forced deletion still leaves none.

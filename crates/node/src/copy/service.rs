@@ -109,18 +109,9 @@ impl Service {
             None if group.is_primary() => Role::Primary,
             None => Role::Replica,
         };
-        let trouble = match (stopped, state_manager.explain()) {
-            _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
-            _ if fence.is_up() => Some(FENCED.to_owned()),
-            (Some(reason), _) => {
-                let advice = poison::advice(stop, context);
-                Some(format!("this copy has stopped: {reason}{advice}"))
-            }
-            (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
-            _ if cut_off.is_some() => cut_off.clone(),
-            _ => (role == Role::Recovering)
-                .then(|| "this copy is catching up with its peers".to_owned()),
-        };
+        let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
+        let hindrance = state_manager.explain();
+        let trouble = trouble(role, fence, stopped, hindrance, cut_off.as_ref());
         let trouble = absence(lifecycle, context).or(trouble);
         self.is_sound = (self.is_sound || self.is_serving())
             && trouble == cut_off
@@ -324,6 +315,26 @@ fn headway(delivery: &Delivery) -> Headway {
         behind_since: delivery.behind_since(),
         agreed: progress.checks.agreed,
         is_disputed: progress.checks.is_disputed,
+    }
+}
+
+/// The gravest reason why a copy cannot serve.
+fn trouble(
+    role: Role,
+    fence: &Fence,
+    stopped: Option<String>,
+    hindrance: Option<&str>,
+    cut_off: Option<&String>,
+) -> Option<String> {
+    match (stopped, hindrance) {
+        _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
+        _ if fence.is_up() => Some(FENCED.to_owned()),
+        (Some(reason), _) => Some(format!("this copy has stopped: {reason}")),
+        (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
+        _ if cut_off.is_some() => cut_off.cloned(),
+        _ => {
+            (role == Role::Recovering).then(|| "this copy is catching up with its peers".to_owned())
+        }
     }
 }
 

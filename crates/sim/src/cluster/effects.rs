@@ -221,7 +221,18 @@ impl Simulation {
         }
         let now = self.now();
         let machine = self.machine(node);
-        (machine.link_changed_at).insert(peer.into(), machine.clock.steady(now));
+        let since = (!is_up).then(|| machine.clock.steady(now));
+        machine.link_down_since.insert(peer.into(), since);
+    }
+
+    /// A new process takes down the links to the last one, and its peers do not report that.
+    pub(super) fn break_links_to(&mut self, peer: NodeId) {
+        let now = self.now();
+        for machine in self.machines.iter_mut().filter(|it| it.process.is_some()) {
+            if let Some(since) = machine.link_down_since.get_mut(&peer.to_string()) {
+                since.get_or_insert(machine.clock.steady(now));
+            }
+        }
     }
 
     /// The nodes whose seats this one may give up. It goes by its steady clock, which starts with its process.
@@ -229,12 +240,26 @@ impl Simulation {
         let machine = &self.machines[node.0 as usize - 1];
         let now = machine.clock.steady(self.now());
         let is_absent = |peer: &NodeId| {
-            let name = peer.to_string();
-            let since = machine.link_changed_at.get(&name).copied();
-            !machine.reaches.contains(&name)
-                && now >= since.unwrap_or_default() + self.settings.tuning.drop_absent_after
+            let since = machine.link_down_since.get(&peer.to_string()).copied();
+            (since.unwrap_or(Some(Default::default())))
+                .is_some_and(|it| now >= it + self.settings.tuning.drop_absent_after)
         };
         self.settings.node_ids().filter(is_absent).collect()
+    }
+
+    fn tell_to_stop(&mut self, node: NodeId) {
+        let expects_reboot = self.process(node).expects_reboot;
+        let stop = Mail::Replicator(ReplicatorEvent::Stop { expects_reboot });
+        let at = self.now() + self.settings.weather.delay;
+        self.schedule(node, at, Internal::Mail(stop));
+    }
+
+    fn hear_of_archive(&mut self, node: NodeId, world: WorldId, news: &ArchiveNews) {
+        match news {
+            ArchiveNews::Forsaken(_) => self.may_have_lost_entries(node, world),
+            ArchiveNews::OnlyInMemory(_) => self.keeps_entries_in_memory(node, world),
+            _ => {}
+        }
     }
 
     fn hear_of_clock(&mut self, node: NodeId, report: &Report) {
@@ -293,19 +318,8 @@ impl Simulation {
                 self.cue(Cue::Ordered, node);
                 return Ok(());
             }
-            Report::Archive {
-                world,
-                news: ArchiveNews::Forsaken(_),
-            } => self.may_have_lost_entries(node, world),
-            Report::Archive {
-                world,
-                news: ArchiveNews::OnlyInMemory(_),
-            } => self.keeps_entries_in_memory(node, world),
-            Report::Drained => {
-                let expects_reboot = self.process(node).expects_reboot;
-                let stop = Mail::Replicator(ReplicatorEvent::Stop { expects_reboot });
-                self.schedule(node, at + self.settings.weather.delay, Internal::Mail(stop));
-            }
+            Report::Archive { world, ref news } => self.hear_of_archive(node, world, news),
+            Report::Drained => self.tell_to_stop(node),
             Report::Succeeded { .. } => self.checker.ledger.succeed(node)?,
             Report::Exiting { .. } => self.exit_at(node, at + self.settings.weather.delay),
             Report::ClockLeap(_) | Report::ClockTrusted => self.hear_of_clock(node, report),

@@ -62,13 +62,14 @@ impl Simulation {
         let (mut config, seed) = (self.settings.config(name), self.dice.bytes());
         config.archiving = self.backups.as_ref().map(Backups::settings);
         let runtime = self.runtime.clone();
+        self.break_links_to(name);
         let machine = self.machine(node);
         config.machine.revision = machine.binary.start();
         config.machine.memory_bytes = machine.memory_bytes;
         machine.life += 1;
         machine.serving.clear();
         machine.reaches.clear();
-        machine.link_changed_at.clear();
+        machine.link_down_since.clear();
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));

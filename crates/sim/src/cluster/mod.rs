@@ -54,8 +54,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The names of the peers that its process last said are within reach.
     pub(crate) reaches: Vec<String>,
-    /// When it last said of each that it is, or no longer is.
-    pub(crate) link_changed_at: BTreeMap<String, Moment>,
+    /// Since when each peer that it has met has been out of reach, if it is.
+    pub(crate) link_down_since: BTreeMap<String, Option<Moment>>,
     /// When a message of its last arrived anywhere, which can be long after it died.
     pub(crate) last_heard_at: Moment,
     /// The old ones are kept, since a world may have had other voters altogether then.
@@ -109,7 +109,7 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             reaches: Vec::new(),
-            link_changed_at: BTreeMap::new(),
+            link_down_since: BTreeMap::new(),
             last_heard_at: Moment(0),
             backups: Vec::new(),
             hung: Vec::new(),

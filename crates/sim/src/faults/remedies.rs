@@ -65,7 +65,9 @@ impl Simulation {
                 }
                 self.rewind(world)?;
             }
-            _ if voters.len() < 3 || self.checker.ledger.is_deleted(world) => return Ok(()),
+            _ if voters.len() < 2 || self.checker.ledger.is_deleted(world) => return Ok(()),
+            // The third must get its seat back.
+            _ if voters.len() == 2 => {}
             (true, true, _) if is_cured && rewinder.has_fenced => self.set_fence(world, false)?,
             (true, true, _) if is_cured => return Ok(()),
             (true, true, _) => self.swap_binary(node),

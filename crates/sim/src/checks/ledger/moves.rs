@@ -217,7 +217,7 @@ impl Ledger {
 
         let set = |seats: Seats| BTreeSet::from_iter(seats.lives());
         if is_forced(next.at.epoch) && before.at.epoch < next.at.epoch {
-            return self.may_force(node, world, next);
+            return self.may_force(node, world, &before, next);
         }
         let is_one_step = match next.is_joint() {
             true => !before.is_joint() && set(next.outgoing) == set(before.voters),
@@ -254,8 +254,15 @@ impl Ledger {
         })
     }
 
-    /// Every seat of a forced configuration has voted for it. It has two only if a machine has been lost.
-    fn may_force(&self, node: NodeId, world: WorldId, forced: &Configuration) -> Checked {
+    /// Every seat of a forced configuration has voted for it. It has two only if a machine has been lost, or
+    /// the world had two already.
+    fn may_force(
+        &self,
+        node: NodeId,
+        world: WorldId,
+        before: &Configuration,
+        forced: &Configuration,
+    ) -> Checked {
         let backers = (self.group(world)?).backers(forced.at.epoch, self.life(node, world));
         require!(
             OnePrimary,
@@ -266,7 +273,9 @@ impl Ledger {
         );
         require!(
             ThreeCopies,
-            forced.voters.len() == 3 || forced.voters.len() == 2 && self.has_lost_a_voter(world),
+            forced.voters.len() == 3
+                || forced.voters.len() == 2
+                    && (before.voters.len() == 2 || self.has_lost_a_voter(world)),
             "in world {world}, {} is forced",
             describe_seats(forced)
         );
