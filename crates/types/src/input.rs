@@ -193,6 +193,8 @@ pub enum Input {
     AttachAs(Box<Attach>, Bytes),
     /// The same for a [`Keyed`](Self::Keyed) request, which may be [`Dated`](Self::Dated). From revision 6.
     KeyedAs(Box<Keyed>, Option<Timestamp>, Bytes),
+    /// News from beyond the world, or a step in delivering its outbox. From revision 6.
+    Outside(Box<crate::outside::OutsideInput>),
 }
 
 impl Input {
@@ -364,6 +366,8 @@ pub enum Action {
     },
     /// Puts failed timers back, or drops them.
     FailedTimers(TimerOrder),
+    /// Changes how the world deals with the outside, or hands it a webhook. From revision 6.
+    Outside(crate::outside::Order),
 }
 
 /// What a schema makes of a request in JSON.
@@ -516,6 +520,8 @@ pub enum Restoration {
         /// How many the old world had to discard.
         discarded: u64,
     },
+    /// Carries over some of the old world's outbox, inboxes and settings. From revision 6.
+    Outside(Vec<Bytes>),
 }
 
 /// Rows from outside the game, such as its static data.

@@ -34,6 +34,8 @@ pub(crate) const ARRIVAL_GAP: Duration = Duration::from_millis(1);
 const LEAST_ARRIVAL_GAP: Duration = Duration::from_micros(400);
 
 pub(super) struct Generator {
+    /// When the first player was due to arrive.
+    pub(super) opening: Moment,
     own: Share,
     others: Vec<Mutex<Remote>>,
 }
@@ -72,6 +74,8 @@ pub(super) enum Order {
 pub(super) struct Progress {
     /// Those who have entered and have their view.
     pub(super) present: u32,
+    /// The seats that have ever had such a player.
+    pub(super) entered: u32,
     pub(super) answers: u64,
     pub(super) usage: GeneratorUsage,
 }
@@ -123,6 +127,7 @@ impl Generator {
             })))?;
         }
         Ok(Self {
+            opening: assignment.opening,
             own: Share::start(&assignment)?,
             others: others.into_iter().map(Mutex::new).collect(),
         })
@@ -138,6 +143,14 @@ impl Generator {
         let mut all = self.ask_others(&Request::Progress)?;
         all.push(self.own.progress()?);
         Ok(all)
+    }
+
+    pub(super) fn present(&self) -> Result<u32> {
+        Ok(self.progress()?.iter().map(|it| it.present).sum())
+    }
+
+    pub(super) fn entered(&self) -> Result<u32> {
+        Ok(self.progress()?.iter().map(|it| it.entered).sum())
     }
 
     /// What has been written since this was last called.

@@ -1,7 +1,7 @@
 //! `reprise restore` and `reprise fork`: a world is replayed to some point here, and then sent to the
 //! cluster as the first few inputs of a new one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
+use super::outbox;
 use super::site::{Outcome, restore_each};
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
@@ -50,6 +51,9 @@ pub(crate) struct Restore {
     /// How many worlds to restore at once. Each is held in this machine's memory
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..), requires = "all")]
     jobs: u8,
+    /// Restore these worlds too, under their own names, so that no message between them is lost or doubled
+    #[arg(long, value_name = "WORLDS", value_delimiter = ',', value_parser = path_step, conflicts_with_all = ["name", "dry_run", "life", "all"])]
+    with: Vec<String>,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
     dry_run: bool,
@@ -80,9 +84,13 @@ impl Restore {
                 ensure!(worlds.contains(name), "the archive has no world `{name}`");
             }
             worlds.retain(|it| !self.except.contains(it));
-            return restore_each(&worlds, self.jobs, output, |world| {
-                self.restore_one_of_all(world)
-            });
+            let alone = |world: &str| self.restore_one_of_all(world);
+            let together = |names: &[&str]| self.together(names, output).map(drop);
+            return restore_each(&worlds, self.jobs, output, alone, together);
+        }
+        if !self.with.is_empty() {
+            let names = BTreeSet::from_iter(self.with.iter().chain([&world]).map(String::as_str));
+            return outbox::show_together(&self.together(&Vec::from_iter(names), output)?, output);
         }
         let name = self.name.clone().unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
@@ -90,7 +98,35 @@ impl Restore {
         let new = new.map(|it| self.access(&world, &it, &past).map(|access| (it, access)));
         let new = new.transpose()?;
         let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
-        deliver(&world, &state, new, output)
+        let outbox = output.during("replaying", || {
+            outbox::crossed_since(&past, &state, self.at)
+        });
+        deliver(&world, (state, outbox), new, output)
+    }
+
+    fn together(&self, names: &[&str], output: Output) -> Result<Vec<Json>> {
+        ensure!(
+            !matches!(self.at, Point::Position(_)),
+            "a position is one world's; give --at a time"
+        );
+        let (mut worlds, mut new) = (Vec::new(), Vec::new());
+        for &name in names {
+            let target = vacant(name.to_owned(), self.target.cluster.clone())?;
+            let past = self.source.open(name, Namesakes::TakeLatest)?;
+            // A world may have been idle since before that time. If not, the others go back to meet it.
+            let state = output.during("replaying", || match state_at(&past, self.at, &target) {
+                Err(it) if matches!(it.downcast_ref(), Some(Unrecorded::LaterTime(_))) => {
+                    past.state_at(Point::End)
+                }
+                state => state,
+            });
+            new.push((target.clone(), self.access(name, &target, &past)?));
+            worlds.push((
+                past,
+                state.with_context(|| format!("cannot replay `{name}`"))?,
+            ));
+        }
+        outbox::restore_together(worlds, &new, output)
     }
 
     /// A world opens only with its last step, so one that is live needs nothing more, and any other starts again.
@@ -112,13 +148,13 @@ impl Restore {
         if self.dry_run {
             return Ok(Outcome::Checked);
         }
+        let outside = state.world.outside();
+        if outside.outbox.waiting() > 0 || outside.correspondents().next().is_some() {
+            return Ok(Outcome::RestoredTogether);
+        }
+        let new = create(&state, &new, &self.access(world, &new, &past)?)?;
         // The bar counts worlds, so no one of them draws its own.
-        create_and_send(
-            &state,
-            &new,
-            &self.access(world, &new, &past)?,
-            Output { json: true },
-        )?;
+        fill(&state, &new, Output { json: true })?;
         Ok(Outcome::Restored)
     }
 
@@ -195,7 +231,12 @@ impl Fork {
             true => Access::Open,
             false => self.testers.access(),
         };
-        deliver(&self.target.world, &state, Some((new, access)), output)
+        deliver(
+            &self.target.world,
+            (state, Json::Null),
+            Some((new, access)),
+            output,
+        )
     }
 
     /// The `goal` is a status of the live world's. It is kept for as long as the recording may yet reach it.
@@ -267,20 +308,41 @@ fn is_live(world: &Target) -> Result<bool, Refusal> {
     }
 }
 
-/// Returns the position that the new world opens at.
-fn create_and_send(state: &State, new: &Target, access: &Access, output: Output) -> Result<Json> {
-    let steps = state.world.restoration(STEP_BYTES);
-    let steps = steps.context("the world had no module")?;
-    let count = state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2;
-    // The name may have been taken during the replay, by a world whose access must not change.
-    let new = vacant(new.world.clone(), new.cluster.clone())?;
-    let new = access.create(&new, count * STEP_BYTES as u64, false)?;
-    send(steps, count, &new, output)
+fn step_count(state: &State) -> u64 {
+    state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2
 }
 
-fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Output) -> Result<()> {
-    let opened = (new.as_ref())
-        .map(|(new, access)| create_and_send(state, new, access, output))
+/// Makes an empty world with room for the state.
+pub(super) fn create(state: &State, new: &Target, access: &Access) -> Result<Target> {
+    // The name may have been taken during the replay, by a world whose access must not change.
+    let new = vacant(new.world.clone(), new.cluster.clone())?;
+    Ok(access.create(&new, step_count(state) * STEP_BYTES as u64, false)?)
+}
+
+/// Gives it the state, and returns the position that it opens at.
+pub(super) fn fill(state: &State, new: &Target, output: Output) -> Result<Json> {
+    let steps = state.world.restoration(STEP_BYTES);
+    send(
+        steps.context("the world had no module")?,
+        step_count(state),
+        new,
+        output,
+    )
+}
+
+fn deliver(
+    old: &str,
+    (mut state, outbox): (State, Json),
+    new: Option<(Target, Access)>,
+    output: Output,
+) -> Result<()> {
+    let opened = new
+        .as_ref()
+        .map(|(new, access)| {
+            let new = create(&state, new, access)?;
+            outbox::rebind(&mut [&mut state], std::slice::from_ref(&new))?;
+            fill(&state, &new, output)
+        })
         .transpose()?;
     let (world, tables) = (&state.world, state.world.tables());
     let ids = (0..tables.schema().tables.len() as u16).map(TableId);
@@ -297,6 +359,7 @@ fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Outp
         "rows": rows,
         "replayed_from": state.from,
         "borne_out_at": state.confirmed_at,
+        "outbox": outbox,
     });
     output.show(&json, || {
         let (time, rows) = (show::time(world.time()), show::count(rows, "row"));
@@ -312,8 +375,9 @@ fn deliver(old: &str, state: &State, new: Option<(Target, Access)>, output: Outp
             )
         });
         format!(
-            "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{ending}",
-            state.from
+            "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{ending}{}",
+            state.from,
+            outbox::describe(&outbox)
         )
     })
 }

@@ -1,4 +1,4 @@
-//! `reprise restore --all`: many worlds side by side, none of which holds up the others if it fails.
+//! `reprise restore --all`: many worlds side by side. One that fails holds up only those that exchange messages.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,11 +12,16 @@ use serde_json::json;
 
 use crate::output::{Output, plain};
 
+const HELD_BACK: &str = "it may have exchanged messages with a world that has failed; mend that one, or name it in --except";
+const OUTBOXES: &str = "a restored world holds its outbox until `reprise outbox release`";
+
 /// What has come of one world.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Outcome {
     Restored,
+    /// It has exchanged messages, so it is left until all such worlds can go back to where they agree.
+    RestoredTogether,
     /// It was replayed in a dry run.
     Checked,
     /// The cluster already has a world of its name.
@@ -32,6 +37,7 @@ pub(super) fn restore_each(
     jobs: u8,
     output: Output,
     restore: impl Fn(&str) -> Result<Outcome> + Sync,
+    restore_together: impl FnOnce(&[&str]) -> Result<()>,
 ) -> Result<()> {
     ensure!(!worlds.is_empty(), "the archive has no worlds");
     let (bar, next) = (
@@ -55,7 +61,17 @@ pub(super) fn restore_each(
     for (world, result) in BTreeMap::from_iter(results.try_iter()) {
         match result {
             Ok(outcome) => done.entry(outcome).or_default().push(world.as_str()),
-            Err(error) => _ = failed.insert(world, format!("{error:#}")),
+            Err(error) => _ = failed.insert(world.as_str(), format!("{error:#}")),
+        }
+    }
+    if let Some(group) = done.remove(&Outcome::RestoredTogether) {
+        let result = match failed.is_empty() {
+            true => restore_together(&group).map_err(|error| format!("{error:#}")),
+            false => Err(HELD_BACK.to_owned()),
+        };
+        match result {
+            Ok(()) => _ = done.insert(Outcome::RestoredTogether, group),
+            Err(error) => failed.extend(group.into_iter().map(|it| (it, error.clone()))),
         }
     }
     output.show(&json!({"worlds": done, "failed": failed}), || {
@@ -70,7 +86,8 @@ pub(super) fn restore_each(
         let failed = failed
             .iter()
             .map(|(world, error)| format!("failed: {world}: {error}"));
-        Vec::from_iter(done.chain(failed).map(|it| Escaped(&it).to_string())).join("\n")
+        let lines = done.chain(failed).map(|it| format!("{}\n", Escaped(&it)));
+        String::from_iter(lines) + OUTBOXES
     })?;
     ensure!(
         failed.is_empty(),

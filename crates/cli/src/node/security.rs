@@ -135,6 +135,7 @@ impl Security {
             peer_tls: peers.transpose()?,
             trust: Trust::new(self.public_authority().as_deref())?,
             public_tls: public.or(own).map(|it| it.for_clients()).transpose()?,
+            public_trust: reprise_tls::Trust::new(self.public_authority().as_deref())?,
             addresses: AddressLimits {
                 connections: self.connections_per_address,
                 arrivals_per_s: self.arrivals_per_second,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use reprise_actor::{Report, ToGateway};
+use reprise_actor::{Mail, Report, ToGateway};
 use reprise_replication::Need;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
@@ -50,6 +50,7 @@ impl WorldCopy {
                 (self.finisher).on_asked_if_idle(from, position, progress, &mut self.group, context)
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
+            Message::Outside(mail) => self.on_mail(from, mail, context),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
             Message::StandingWait(wait) => {
@@ -81,6 +82,16 @@ impl WorldCopy {
                 }
             }
         }
+    }
+
+    pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        self.courier.on_mail(
+            from,
+            mail,
+            (&self.group, &self.delivery),
+            &mut self.intake,
+            context,
+        );
     }
 
     fn on_fetch_entries(&mut self, from: NodeId, base: EntryId, context: &mut Context<'_>) {

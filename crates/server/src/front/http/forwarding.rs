@@ -29,7 +29,7 @@ use crate::limits::{FORWARD_CONNECT_TIMEOUT, FORWARD_IDLE, FORWARD_REVIEW, MAX_I
 const NO_FORWARD: &str = "reprise-no-forward";
 
 /// What only a node with a copy can do. The directory answers the other paths of a world.
-const VERBS: [&str; 11] = [
+const VERBS: [&str; 17] = [
     "call",
     "sql",
     "export",
@@ -41,6 +41,12 @@ const VERBS: [&str; 11] = [
     "quota",
     "failed-timers",
     "failover",
+    "outside",
+    "outbox",
+    "senders",
+    "settings",
+    "secrets",
+    "webhooks",
 ];
 
 /// The connections to other nodes' public ports.
@@ -57,7 +63,8 @@ type Kept = (Instant, SendRequest<Incoming>);
 pub(super) struct Destination {
     world: String,
     urls: Vec<String>,
-    is_socket: bool,
+    /// A socket signs in later, and a provider's webhook has a signature instead.
+    needs_token: bool,
 }
 
 impl Front {
@@ -81,7 +88,8 @@ impl Front {
         Some(Destination {
             world: world.to_owned(),
             urls,
-            is_socket,
+            needs_token: !is_socket
+                && (verb, request.method()) != ("webhooks", &hyper::Method::POST),
         })
     }
 
@@ -97,8 +105,10 @@ impl Front {
         destination: Destination,
         visit: &Arc<Visit>,
     ) -> Result<Response<Incoming>, Error> {
-        if !destination.is_socket {
+        if destination.needs_token {
             self.authenticate(&mut request, visit).await?;
+        } else if request.method() == hyper::Method::POST {
+            visit.arrive()?;
         }
         let held = (
             self.pass()?,
