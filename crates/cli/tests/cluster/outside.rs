@@ -120,6 +120,7 @@ fn worlds_that_are_restored_together_agree_and_one_that_is_restored_alone_is_tol
     stage.wait_for_archive();
     let copy = |world: &str| {
         let files = walkdir::WalkDir::new(folder.path()).into_iter().flatten();
+        let files = files.filter(|it| it.file_name() != "deleted");
         for file in
             files.filter(|it| it.file_type().is_file() && it.path().iter().any(|it| it == world))
         {
@@ -152,17 +153,20 @@ fn worlds_that_are_restored_together_agree_and_one_that_is_restored_alone_is_tol
         true
     );
 
-    stage.order(&format!(
-        "restore --world west --with east --archive={}",
-        cut_short.path().display()
-    ));
-    assert_eq!(crates(&stage, "east"), [1]);
-    stage.order("outbox release --world west");
-    wait_for_outbox(&stage);
-    assert_eq!(
-        (crates(&stage, "west"), crates(&stage, "east")),
-        (vec![3, 4, 5, 6], vec![1, 2])
-    );
+    let elsewhere = Stage::start("caravan", &[], &[]);
+    for (stage, worlds) in [(stage, "--world west --with east"), (elsewhere, "--all")] {
+        stage.order(&format!(
+            "restore {worlds} --archive={}",
+            cut_short.path().display()
+        ));
+        assert_eq!(crates(&stage, "east"), [1]);
+        stage.order("outbox release --world west");
+        wait_for_outbox(&stage);
+        assert_eq!(
+            (crates(&stage, "west"), crates(&stage, "east")),
+            (vec![3, 4, 5, 6], vec![1, 2])
+        );
+    }
 }
 
 #[test]

@@ -92,6 +92,11 @@ fn callers_and_players_are_served_through_a_proxy_whose_only_node_lacks_their_wo
         b"SELECT * FROM tally",
     );
     assert_eq!(stranger.unwrap().status, 401);
+    // A webhook has no token, and it is the world that turns this one away.
+    let webhook = public.http(0, "POST", "worlds/mischief/webhooks/bump", "", b"{}");
+    let direct = stage.http(0, "POST", "worlds/mischief/webhooks/bump", "", b"{}");
+    assert_eq!(webhook.unwrap().body, direct.unwrap().body);
+    stage.order(&format!("outbox show -w mischief --url {}", nginx.url));
     let order = format!("call bump name=own -w mischief --url {}", nginx.url);
     assert_eq!(stage.order(&order)["value"], 2);
 
