@@ -30,6 +30,8 @@ pub struct Config {
     pub contacts: Vec<Member>,
     /// Whether it has a note, outside its data folder, that the cluster has been founded.
     pub remembers_founding: bool,
+    /// Where peers reach this node, if it has joined. The directory is corrected to match.
+    pub peer_address: Option<String>,
     /// What the fleet controller is told, and which revisions it runs.
     pub machine: Machine,
     /// Its secrets, and which players it lets in.
@@ -161,8 +163,9 @@ pub struct Tuning {
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
     pub repair_grace: Duration,
-    /// How long a voter may be out of reach before the other two give up its seat, if they ever do.
-    pub drop_absent_after: Option<Duration>,
+    /// How long a voter may be out of reach before the other two give up its seat. Worlds take turns over half as
+    /// long again.
+    pub drop_absent_after: Duration,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
     /// How long a world is left where it is after it was made or moved, unless it needs repair or its node is drained.
@@ -221,7 +224,7 @@ impl Default for Tuning {
             load_jobs: 8,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
-            drop_absent_after: None,
+            drop_absent_after: Duration::from_secs(2),
             moves_per_node: 4,
             sleep_after: Some(Duration::from_secs(300)),
             settling_time: Duration::from_secs(120),

@@ -124,6 +124,10 @@ pub enum Report {
     RivalCopy { world: WorldId, peer: String },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
+    /// After [`Stop`](crate::ReplicatorEvent::Stop): the process has nothing more to do. It may have left a note.
+    Exiting { keeper: Option<String> },
+    /// The peer that kept the last life's note has spent it on this one.
+    Succeeded { keeper: String },
 }
 
 /// What there is to tell of an archive.
@@ -346,8 +350,26 @@ impl fmt::Display for Report {
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
             Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
-            Self::Drained => write!(out, "every world has been handed over"),
+            Self::Drained | Self::Exiting { .. } | Self::Succeeded { .. } => write_stop(self, out),
         }
+    }
+}
+
+/// The reports of a clean stop, and of the start after it.
+fn write_stop(report: &Report, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+    match report {
+        Report::Exiting { keeper: None } => write!(out, "stopping"),
+        Report::Exiting {
+            keeper: Some(keeper),
+        } => write!(
+            out,
+            "stopping; node {keeper} can vouch for this disk after a reboot"
+        ),
+        Report::Succeeded { keeper } => write!(
+            out,
+            "node {keeper} vouches that this disk is as it was left"
+        ),
+        _ => write!(out, "every world has been handed over"),
     }
 }
 

@@ -69,12 +69,13 @@ pub(super) enum Rule {
     ForceWorld,
     CreateClosedWorld,
     SetAccess,
+    Readdress,
     SetTemplate,
     CreateMatch,
 }
 
 impl Rule {
-    const ALL: [Self; 29] = [
+    const ALL: [Self; 30] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -102,6 +103,7 @@ impl Rule {
         Self::ForceWorld,
         Self::CreateClosedWorld,
         Self::SetAccess,
+        Self::Readdress,
         Self::SetTemplate,
         Self::CreateMatch,
     ];
@@ -181,6 +183,7 @@ impl Rule {
                 ("join_after", vec![newcomer, field::<u64>("retirements")])
             }
             Self::RetireAndCall => ("retire_and_call", vec![node]),
+            Self::Readdress => ("readdress", vec![node, field::<String>("peer")]),
             Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
             Self::CreateWorldFor => {
                 let mut parameters = Self::CreateWorld.describe().parameters;

@@ -16,7 +16,7 @@ pub(super) fn restore_together(
     mut worlds: Vec<(Past, State)>,
     new: &[(Target, Access)],
     output: Output,
-) -> Result<()> {
+) -> Result<Vec<Json>> {
     output.during("finding where they agree", || make_consistent(&mut worlds))?;
     let created = worlds
         .iter()
@@ -40,8 +40,12 @@ pub(super) fn restore_together(
             "opened_at": fill(state, new, output).context(advice)?,
         }));
     }
+    Ok(restored)
+}
+
+pub(super) fn show_together(restored: &[Json], output: Output) -> Result<()> {
     output.show(&json!({"worlds": restored}), || {
-        let listed = table(&["world", "position", "time", "waiting", "opened_at"], &restored);
+        let listed = table(&["world", "position", "time", "waiting", "opened_at"], restored);
         format!("{listed}\nthey agree on every message between them; `reprise outbox release` lets each send again")
     })
 }

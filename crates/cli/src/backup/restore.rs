@@ -6,30 +6,35 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use reprise_archive::ArchiveError;
+use reprise_archive::{Archive, ArchiveError};
 use reprise_past::{Past, Point, State, Unrecorded};
 use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
 use serde_json::{Value as Json, json};
 
 use super::outbox;
+use super::site::{Outcome, restore_each};
 use crate::access::{Access, Testers};
 use crate::api::{Cluster, Refusal, Request, Target, path_step};
 use crate::output::{Output, plain};
-use crate::past::live::{latest_position, state_at};
-use crate::past::{Namesakes, Source, point, show};
+use crate::past::live::{guarded, latest_position, state_at};
+use crate::past::{Namesakes, Source, lives, point, show};
 
 /// Small enough that the worlds which share a log with the new one hardly notice each.
 pub(super) const STEP_BYTES: usize = 256 << 10;
 const STEPS_IN_FLIGHT: usize = 8;
+/// Stands for the name of a world under `--all`.
+const EVERY_WORLD: &str = "-";
 /// How long a fork waits for the archive to have what the live world had, and how often it looks.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("dry_run")))]
-#[command(after_help = "Example:
-  reprise restore --world meadow --at '15m ago' --as mended --archive backups")]
+#[command(mut_arg("world", |it| it.required(false).required_unless_present("all").default_value_if("all", "true", EVERY_WORLD)))]
+#[command(after_help = "Examples:
+  reprise restore --world meadow --at '15m ago' --as mended --archive backups
+  reprise restore --all --archive s3://studio/reprise")]
 pub(crate) struct Restore {
     /// The last moment to keep: a position, a time in UTC (2027-01-04T13:00:00Z), or an age (`15m ago`)
     #[arg(long, value_name = "POINT", value_parser = point, default_value = "latest")]
@@ -37,8 +42,17 @@ pub(crate) struct Restore {
     /// The new world's name, which no live world may have [default: the old one's]
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]
     name: Option<String>,
+    /// Restore every world of the archive that is neither live nor deleted. Run it again to resume
+    #[arg(long, conflicts_with_all = ["name", "life", "data"])]
+    all: bool,
+    /// Leave these worlds out, separated by commas
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = path_step, requires = "all")]
+    except: Vec<String>,
+    /// How many worlds to restore at once. Each is held in this machine's memory
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..), requires = "all")]
+    jobs: u8,
     /// Restore these worlds too, under their own names, so that no message between them is lost or doubled
-    #[arg(long, value_name = "WORLDS", value_delimiter = ',', value_parser = path_step, conflicts_with_all = ["name", "dry_run", "life"])]
+    #[arg(long, value_name = "WORLDS", value_delimiter = ',', value_parser = path_step, conflicts_with_all = ["name", "dry_run", "life", "all"])]
     with: Vec<String>,
     /// Load, replay and check it, but send it nowhere
     #[arg(long)]
@@ -60,13 +74,28 @@ pub(crate) struct Restore {
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let Target { world, cluster, .. } = self.target.clone();
+        if self.all {
+            ensure!(
+                world == EVERY_WORLD,
+                "--all takes no --world, and no REPRISE_WORLD"
+            );
+            let mut worlds = Archive::worlds(&*self.source.bucket()?)?;
+            for name in &self.except {
+                ensure!(worlds.contains(name), "the archive has no world `{name}`");
+            }
+            worlds.retain(|it| !self.except.contains(it));
+            let alone = |world: &str| self.restore_one_of_all(world);
+            let together = |names: &[&str]| self.together(names, output).map(drop);
+            return restore_each(&worlds, self.jobs, output, alone, together);
+        }
         if !self.with.is_empty() {
-            return self.together(output);
+            let names = BTreeSet::from_iter(self.with.iter().chain([&world]).map(String::as_str));
+            return outbox::show_together(&self.together(&Vec::from_iter(names), output)?, output);
         }
         let name = self.name.clone().unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
-        let new = new.map(|it| self.access(&it, &past).map(|access| (it, access)));
+        let new = new.map(|it| self.access(&world, &it, &past).map(|access| (it, access)));
         let new = new.transpose()?;
         let state = output.during("replaying", || state_at(&past, self.at, &self.target))?;
         let outbox = output.during("replaying", || {
@@ -75,14 +104,14 @@ impl Restore {
         deliver(&world, (state, outbox), new, output)
     }
 
-    fn together(&self, output: Output) -> Result<()> {
+    fn together(&self, names: &[&str], output: Output) -> Result<Vec<Json>> {
         ensure!(
             !matches!(self.at, Point::Position(_)),
             "a position is one world's; give --at a time"
         );
         let (mut worlds, mut new) = (Vec::new(), Vec::new());
-        for name in BTreeSet::from_iter(self.with.iter().chain([&self.target.world])) {
-            let target = vacant(name.clone(), self.target.cluster.clone())?;
+        for &name in names {
+            let target = vacant(name.to_owned(), self.target.cluster.clone())?;
             let past = self.source.open(name, Namesakes::TakeLatest)?;
             // A world may have been idle since before that time. If not, the others go back to meet it.
             let state = output.during("replaying", || match state_at(&past, self.at, &target) {
@@ -91,7 +120,7 @@ impl Restore {
                 }
                 state => state,
             });
-            new.push((target.clone(), self.access(&target, &past)?));
+            new.push((target.clone(), self.access(name, &target, &past)?));
             worlds.push((
                 past,
                 state.with_context(|| format!("cannot replay `{name}`"))?,
@@ -100,15 +129,44 @@ impl Restore {
         outbox::restore_together(worlds, &new, output)
     }
 
+    /// A world opens only with its last step, so one that is live needs nothing more, and any other starts again.
+    fn restore_one_of_all(&self, world: &str) -> Result<Outcome> {
+        let new = Target::named(world.to_owned(), self.target.cluster.clone());
+        if !self.dry_run && is_live(&new)? {
+            return Ok(Outcome::Live);
+        }
+        let life = lives::choose(&self.source.bucket()?, world, Namesakes::TakeLatest)?;
+        if life.is_deleted()? {
+            return Ok(Outcome::Deleted);
+        }
+        if lives::is_unopened(&life)? {
+            return Ok(Outcome::Unopened);
+        }
+
+        let past = self.source.open(world, Namesakes::TakeLatest)?;
+        let state = guarded("--at", || past.state_at(self.at))?;
+        if self.dry_run {
+            return Ok(Outcome::Checked);
+        }
+        let outside = state.world.outside();
+        if outside.outbox.waiting() > 0 || outside.correspondents().next().is_some() {
+            return Ok(Outcome::RestoredTogether);
+        }
+        let new = create(&state, &new, &self.access(world, &new, &past)?)?;
+        // The bar counts worlds, so no one of them draws its own.
+        fill(&state, &new, Output { json: true })?;
+        Ok(Outcome::Restored)
+    }
+
     /// A restore takes the old world's place, so it is for the players whom that one is for.
-    fn access(&self, new: &Target, past: &Past) -> Result<Access> {
+    fn access(&self, old: &str, new: &Target, past: &Past) -> Result<Access> {
         if self.open {
             return Ok(Access::Open);
         }
         if self.closed || !self.testers.is_empty() {
             return Ok(self.testers.access());
         }
-        let old = Target::named(self.target.world.clone(), self.target.cluster.clone());
+        let old = Target::named(old.to_owned(), self.target.cluster.clone());
         for world in [new, &old] {
             match Access::of(world) {
                 Ok(Access::Open) => {}
@@ -235,15 +293,18 @@ fn may_pass(error: &anyhow::Error) -> bool {
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
 fn vacant(world: String, cluster: Cluster) -> Result<Target> {
     let target = Target::named(world, cluster);
-    let answer = target.send(Request::get("schema"));
     let name = &target.world;
     ensure!(
-        answer.is_err(),
+        !is_live(&target)?,
         "`{name}` is live, and is never overwritten; choose a new name with --as"
     );
-    match answer {
-        Err(refusal) if !refusal.is_not_found() => Err(refusal.into()),
-        _ => Ok(target),
+    Ok(target)
+}
+
+fn is_live(world: &Target) -> Result<bool, Refusal> {
+    match world.send(Request::get("schema")) {
+        Err(refusal) if refusal.is_not_found() => Ok(false),
+        answer => answer.map(|_| true),
     }
 }
 

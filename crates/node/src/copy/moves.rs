@@ -12,10 +12,11 @@ use rand::seq::IteratorRandom;
 use reprise_directory::{self as directory, Duty, Placement, calls};
 use reprise_limits::Retry;
 use reprise_replication::Group;
-use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS, VoterId};
+use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use crate::copy::seat::is_gone;
 use crate::host::context::Context;
 use crate::peers::Peers;
 use crate::peers::message::Message;
@@ -99,7 +100,12 @@ impl Moves {
     }
 
     /// Takes the primary's next step, if there is one. Returns whether it has begun a change.
-    pub(crate) fn lead(&mut self, group: &mut Group, context: &mut Context<'_>) -> bool {
+    pub(crate) fn lead(
+        &mut self,
+        group: &mut Group,
+        is_disputed: bool,
+        context: &mut Context<'_>,
+    ) -> bool {
         self.offers
             .retain(|_, (_, until)| !context.has_come(*until));
         let Some(&present) = group.settled_configuration() else {
@@ -110,7 +116,10 @@ impl Moves {
         let mut nodes: Vec<_> = present.voters.nodes().collect();
         let mut order = present.order;
         if nodes.len() > LEAST_SEATS
-            && let Some(gone) = present.voters.lives().find(|&seat| is_gone(seat, context))
+            && let Some(gone) = present
+                .voters
+                .lives()
+                .find(|&seat| is_gone(seat, group, is_disputed, context))
         {
             reached("node: a world gives up the seat of a node that is gone");
             nodes.retain(|&node| node != gone.node);
@@ -193,17 +202,4 @@ pub(crate) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Opti
 fn needs_no_order(context: &Context<'_>) -> bool {
     context.world == WorldId::DIRECTORY
         && lost_partner(&context.configuration, &context.host.peers).is_some()
-}
-
-/// Without a seat that no one will fill, either of the other two can reboot and need no operator.
-fn is_gone(seat: VoterId, context: &mut Context<'_>) -> bool {
-    context
-        .host
-        .peers
-        .down_since(seat.node)
-        .is_some_and(|since| {
-            let timeout = context.tuning().drop_absent_after;
-            context.host.peers.lost().contains(&seat.disk)
-                || timeout.is_some_and(|timeout| context.has_come(since + timeout))
-        })
 }

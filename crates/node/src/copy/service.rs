@@ -12,6 +12,7 @@ use reprise_actor::{
     ToGateway, WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
+use reprise_types::membership::LEAST_SEATS;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::lifecycle::Lifecycle;
@@ -45,6 +46,10 @@ pub(crate) struct Service {
     is_incomplete: bool,
     /// Whether that has been reported.
     has_raised_alarm: bool,
+    /// Whether it has served, and nothing but the want of a quorum has troubled it since.
+    is_sound: bool,
+    /// Whether the whole world waits, for an absent voter or for room, and not only this copy.
+    is_world_waiting: bool,
     meter: Option<Arc<CopyMeter>>,
 }
 
@@ -111,20 +116,14 @@ impl Service {
             false => INCOMPLETE,
         }));
         let role = role(group, stopped.is_some());
-        let loading = state_manager.explain().filter(|_| !sleep.is_resting());
-        let trouble = match (stopped, loading) {
-            _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
-            _ if fence.is_up() => Some(FENCED.to_owned()),
-            (Some(reason), _) => {
-                let advice = poison::advice(stop, context);
-                Some(format!("this copy has stopped: {reason}{advice}"))
-            }
-            (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
-            _ if cut_off.is_some() => cut_off.clone(),
-            _ => (role == Role::Recovering)
-                .then(|| "this copy is catching up with its peers".to_owned()),
-        };
+        let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
+        let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
+        let trouble = trouble(role, fence, stopped, hindrance, cut_off.as_ref());
         let trouble = absence(lifecycle, context).or(trouble);
+        self.is_sound = (self.is_sound || self.is_serving())
+            && trouble == cut_off
+            && matches!(role, Role::Primary | Role::Replica)
+            && delivery.is_running();
         let is_lagging = role == Role::Replica && apply_lag.is_straggling(delivery, context);
         if trouble.is_some() || is_lagging {
             reads.doubt();
@@ -134,6 +133,10 @@ impl Service {
         let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
         let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
         let (refusal, notice) = match trouble {
+            // It still runs what the others commit, so its players need not all leave at once.
+            Some(_) if self.is_sound && is_only_stalled(group, context) => {
+                (trouble, LEAVING_NOTICE)
+            }
             Some(_) => (trouble, Duration::ZERO),
             None if context.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
             None if is_lagging && apply_lag.is_far_behind(delivery, context) => {
@@ -152,6 +155,7 @@ impl Service {
             refusal,
             notice,
             is_cut_off,
+            serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_asleep: sleep.is_resting() && !is_current,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
@@ -176,6 +180,11 @@ impl Service {
     /// Whether it serves, or would as soon as a client had woken it.
     pub(crate) fn takes_clients(&self) -> bool {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
+    }
+
+    /// Whether it has stopped because no majority agrees on a hash.
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.is_stopped
     }
 
     pub(crate) fn refusal(&self) -> Option<String> {
@@ -229,6 +238,8 @@ impl Service {
         // Full disks look like stalled ones, and their nodes like absent ones.
         let is_stalled = context.host.writes.is_stalled();
         let is_absent = matches!(obstacle, Some(Obstacle::Absent(_) | Obstacle::Unreachable));
+        self.is_world_waiting =
+            context.is_out_of_room() || matches!(obstacle, Some(Obstacle::Absent(_)));
         if context.is_out_of_room() && (is_stalled || is_absent || has_lasted) {
             return Some(OUT_OF_ROOM.to_owned());
         } else if is_stalled {
@@ -320,4 +331,32 @@ fn headway(delivery: &Delivery) -> Headway {
         agreed: progress.checks.agreed,
         is_disputed: progress.checks.is_disputed,
     }
+}
+
+/// The gravest reason why a copy cannot serve.
+fn trouble(
+    role: Role,
+    fence: &Fence,
+    stopped: Option<String>,
+    hindrance: Option<&str>,
+    cut_off: Option<&String>,
+) -> Option<String> {
+    match (stopped, hindrance) {
+        _ if fence.has_ended() || fence.abandoned.is_some() => Some(ENDED.to_owned()),
+        _ if fence.is_up() => Some(FENCED.to_owned()),
+        (Some(reason), _) => Some(format!("this copy has stopped: {reason}")),
+        (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
+        _ if cut_off.is_some() => cut_off.cloned(),
+        _ => {
+            (role == Role::Recovering).then(|| "this copy is catching up with its peers".to_owned())
+        }
+    }
+}
+
+/// Whether this node's disk has stalled, while the world goes on without it.
+fn is_only_stalled(group: &Group, context: &Context<'_>) -> bool {
+    let is_willing = |&node: &_| context.host.peers.is_willing_to_lead(node);
+    context.host.writes.is_stalled()
+        && group.primary().is_some()
+        && context.other_voters().filter(is_willing).count() >= LEAST_SEATS
 }

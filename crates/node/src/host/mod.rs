@@ -6,6 +6,7 @@ pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
 pub(crate) mod lost;
+pub(crate) mod stutter;
 pub(crate) mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{DirectorySnapshot, Process};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::membership::Succession;
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::abandonments::Abandonments;
@@ -36,6 +38,7 @@ pub(crate) struct Host {
     pub agreed_directory: DirectorySnapshot,
     pub peers: Peers,
     pub writes: Writes,
+    pub stutter: stutter::Stutter,
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
@@ -44,6 +47,8 @@ pub(crate) struct Host {
     pub fullness: Fullness,
     /// The nodes that an operator has told this process are lost.
     pub declared_lost: Vec<NodeId>,
+    /// The last clean reboot of each node that has told of one, this node included.
+    pub successions: Vec<Succession>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
@@ -78,7 +83,7 @@ pub(crate) struct Fullness {
 
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
-        !self.is_leaving && !self.writes.is_stalled()
+        !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {

@@ -49,6 +49,9 @@ impl Replicator {
         for world in self.host.abandonments.worlds() {
             wanted.extend(self.host.possible_voters(world));
         }
+        // A voter that was without its seat for a while may have it back, and lead.
+        let placement = directory::placement(directory.tables(), WorldId::DIRECTORY);
+        wanted.extend(placement.into_iter().flat_map(|it| it.goal));
         let voters = *self.directory_copy().configuration();
         if voters.names(config.node) {
             wanted.extend(directory::nodes(directory.tables()).map(|node| node.id));
@@ -170,10 +173,14 @@ impl Replicator {
                 self.told_addresses.extend(addresses);
                 self.host.are_links_stale = true;
             }
-            Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
-                self.tell_addresses(from, effects)
+            Some(Body::Ping(ping)) => {
+                self.review_claim(from, &ping, effects);
+                if ping.health.lacks_addresses {
+                    self.tell_addresses(from, effects);
+                }
             }
-            Some(Body::Ping(_) | Body::Part(_)) | None => {}
+            Some(Body::Note(note)) => self.on_note(from, note, effects),
+            Some(Body::Part(_)) | None => {}
         }
     }
 

@@ -57,8 +57,13 @@ impl Simulation {
         Blow::lasting(nodes, "every node loses power".into())
     }
 
-    pub(super) fn hand_over(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
-        self.life(node)?;
+    pub(super) fn hand_over(
+        &mut self,
+        node: NodeId,
+        expects_reboot: bool,
+        until: Moment,
+    ) -> Option<Blow> {
+        self.machine(node).process.as_mut()?.expects_reboot = expects_reboot;
         self.machine(node).down_until = until;
         self.deliver(node, Mail::Replicator(ReplicatorEvent::HandOver));
         self.exit_at(node, self.now() + HAND_OVER_GRACE);
@@ -69,6 +74,15 @@ impl Simulation {
         let process = self.machine(node).process.as_mut()?;
         process.paused_until = process.paused_until.max(until);
         Blow::lasting([node], format!("node {node} is paused"))
+    }
+
+    pub(super) fn stutter(&mut self, node: NodeId) -> Option<Blow> {
+        let period = self.dice.millis(80..=150);
+        let left = self.storm.ends.since(self.now());
+        for round in (0..60).take_while(|&it| period * (it + 1) < left) {
+            self.plan(Fault::Pause, node, period * round, period * 4 / 5);
+        }
+        Blow::sudden([node], format!("node {node} begins to stutter"))
     }
 
     pub(super) fn busy_thread(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
@@ -159,6 +173,12 @@ impl Simulation {
         let is_wanted = self.storm.mix.iter().any(|(it, _)| *it == Fault::RollBack);
         if is_wanted && !self.is_growing() && self.dice.one_in(2) {
             let node = self.settings.any_node(&mut self.dice);
+            self.back_up(node);
+        }
+    }
+
+    pub(crate) fn back_up(&mut self, node: NodeId) {
+        if !self.is_growing() {
             let machine = self.machine(node);
             machine.backups.push(machine.disk.back_up());
         }

@@ -53,6 +53,8 @@ impl Replicator {
             self.host.process.metrics.heavy_copies.set(heavy as u64);
             (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
+            let largest = self.copies.values().map(|copy| copy.used_bytes()).max();
+            let free_bytes = free_bytes.min(self.disk_room.for_growth(largest.unwrap_or(0)));
             self.host.fullness = Fullness {
                 memory: Some(Memory {
                     free_bytes,
