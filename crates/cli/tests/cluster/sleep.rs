@@ -173,3 +173,30 @@ fn a_sleeping_match_can_be_asked_for_again() {
 
     assert_eq!(stage.order("world match vale one")["nonce"], made["nonce"]);
 }
+
+#[test]
+fn a_sleeping_world_gives_up_an_absent_voters_seat_and_so_outlasts_a_reboot() {
+    let mut stage = start();
+    stage.run("write", json!({"text": "kept"}));
+    let wait_for_seats = |stage: &Stage, count| {
+        wait_until("the seats to change", || {
+            stage.listed("vale")["voters"].as_array().unwrap().len() == count
+        })
+    };
+    wait_for_sleep(&stage);
+
+    stage.kill(2).unwrap();
+    wait_for_seats(&stage, 2);
+    wait_for_sleep(&stage);
+    stage.kill(1).unwrap();
+    stage.erase_mark(1).unwrap();
+    stage.restart(1).unwrap();
+
+    assert_eq!(
+        stage.rows("SELECT text FROM note"),
+        json!([{"text": "kept"}])
+    );
+    wait_for_sleep(&stage);
+    stage.restart(2).unwrap();
+    wait_for_seats(&stage, 3);
+}
