@@ -182,10 +182,6 @@ impl CopyMeter {
         }
     }
 
-    pub(super) fn votes(&self) -> bool {
-        lock(&self.status).as_ref().is_some_and(|it| it.votes)
-    }
-
     pub(super) fn write(&self, world: &str, page: &mut Page, now: Moment) {
         let Some(status) = lock(&self.status).clone() else {
             return;
