@@ -13,6 +13,7 @@ mod directory_snapshot;
 mod divergence;
 mod effect;
 mod idempotency_key;
+mod lane;
 pub mod limits;
 pub mod metrics;
 mod offenders;
@@ -49,6 +50,7 @@ pub use directory_snapshot::{
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use idempotency_key::{date_of_key, dated_key};
+pub use lane::{LaneChange, LaneId, MovedFeed};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Crowding, LostDisks, Process, empty_world};
@@ -79,5 +81,7 @@ pub use to_gateway::{
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };
-pub use to_views::{FromExecutor, Missed, Published, Ran, ToViews, Unloaded, ViewEvent, Watch};
+pub use to_views::{
+    FirstRows, FromExecutor, Missed, Published, Ran, ToViews, Unloaded, ViewEvent, Watch,
+};
 pub use waiting_writes::WaitingWrites;

@@ -242,6 +242,9 @@ impl Gateway {
                 .for_clients(),
             nodes: self.directory.urls(world, &self.process.config),
         }));
+        if connection.knows_hashes {
+            connection.outbox.say(&ServerMessage::TakesHashes);
+        }
         connection.outbox.say_at(position, &welcome);
         let principal = Principal::new(identity, greeting.address);
         connection.stage = Stage::Playing(Box::new(Player {
@@ -256,6 +259,7 @@ impl Gateway {
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             informed: Informed::at(position),
             view: View::default(),
+            pace: Default::default(),
             queries_in_flight: 0,
             queries: Default::default(),
         }));

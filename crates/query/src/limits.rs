@@ -176,7 +176,9 @@ pub(crate) const MAX_SHARED_PLAN_TEXT: usize = 160;
 pub(crate) const MAX_KEPT_LOG_BYTES: usize = 64 << 10;
 
 /// Log entries that a client can resume across.
-pub(crate) const MAX_HISTORY_ENTRIES: usize = 16 << 10;
+pub(crate) const MAX_HISTORY_ENTRIES: usize = 32 << 10;
+/// One part in this many of a history is for the older changes of its quieter tables.
+pub(crate) const SPARE_HISTORY_DIVISOR: usize = 5;
 /// Changes in a segment of history, which is indexed and forgotten as a whole.
 pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
 /// A segment with this many ends early if a resume is reading it.
@@ -190,3 +192,11 @@ pub(crate) const MAX_SEGMENT_INDEXES: usize = 8;
 
 /// Checking this many bytes of a feed is worth one comparison.
 pub(crate) const AUDIT_BYTES_PER_WORK: usize = 32;
+
+/// About how many nanoseconds it takes to find an update, to make a comparison that leads to none...
+pub(crate) const UPDATE_NS: usize = 30;
+pub(crate) const COMPARISON_NS: usize = 3;
+/// ...and to copy a feed's operations to one watcher, which counts for less since several gateways share it...
+pub(crate) const COPY_NS: usize = 5;
+/// ...beside the time for their bytes.
+pub(crate) const SENT_BYTES_PER_NS: usize = 12;

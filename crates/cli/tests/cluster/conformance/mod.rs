@@ -22,5 +22,6 @@ mod untyped;
 mod upgrades;
 mod values;
 mod views;
+mod vouching;
 mod waiting;
 mod world;
