@@ -153,9 +153,7 @@ impl Api<'_> {
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
-        let is_read = matches!(pending.kind, RequestKind::Sql { .. });
-        let is_serving =
-            status.is_some_and(|it| it.refusal.is_none() || is_read && it.serves_local_reads);
+        let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
         let is_synced = pending.synced == Some(world) && is_running;
 
         let step = match &pending.kind {
@@ -460,4 +458,9 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | RequestKind::Outside { .. }
         ),
     }
+}
+
+fn serves(status: &reprise_actor::Status, kind: &RequestKind) -> bool {
+    let is_read = matches!(kind, RequestKind::Sql { .. });
+    status.refusal.is_none() || is_read && status.serves_local_reads
 }

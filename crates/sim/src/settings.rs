@@ -250,10 +250,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         played_audit_interval: dice.millis(500..=10_000),
         snapshot_replay: dice.micros(200..=50_000),
         snapshot_log_bytes: dice.magnitude(512..=256 << 10),
-        snapshots: SnapshotOptions {
-            step_bytes: dice.magnitude(500..=100_000) as usize,
-            shard_bytes: dice.magnitude(500..=100_000) as usize,
-        },
+        snapshots: draw_snapshot_options(dice),
         snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
         quota_bytes: usual.quota_bytes,
@@ -271,7 +268,17 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
+        // These are so small that a few players are paced, divided among lanes and made prompt again.
+        prompt_view_work: Duration::from_nanos(dice.magnitude(100..=100_000)),
+        round_gap: ping_interval / 2,
         drop_absent_after: usual.drop_absent_after,
+    }
+}
+
+fn draw_snapshot_options(dice: &mut Dice) -> SnapshotOptions {
+    SnapshotOptions {
+        step_bytes: dice.magnitude(500..=100_000) as usize,
+        shard_bytes: dice.magnitude(500..=100_000) as usize,
     }
 }
 
