@@ -9,6 +9,7 @@ mod archive_losses;
 mod archiving;
 mod backups;
 mod bad_input;
+mod batching;
 mod browser;
 mod calls;
 #[cfg(debug_assertions)]
@@ -43,8 +44,9 @@ mod names;
 mod namesakes;
 mod neighbours;
 mod old_releases;
-#[cfg(debug_assertions)]
 mod outside;
+mod packages;
+#[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;

@@ -61,6 +61,23 @@ fn either_survivor_may_reboot_once_the_third_has_been_dead_for_some_seconds() {
     acknowledged.assert_kept_by(&stage, &[B, C]);
 }
 
+#[test]
+fn the_absent_voter_takes_the_place_of_a_survivor_that_is_declared_lost() {
+    let mut stage = Stage::start("mischief", &WORLDS, &[]);
+    stage.kill(C).unwrap();
+    wait_for_two_seats(&stage);
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.kill(B).unwrap();
+    stage.restart(C).unwrap();
+    wait_until("the advice", || {
+        stage.log(A).unwrap().contains("reprise node lost b")
+    });
+
+    stage.order("node lost b");
+
+    acknowledged.assert_kept_by(&stage, &[A, C]);
+}
+
 /// Both logs say that there are three seats, and neither has what the two survivors acknowledged.
 #[test]
 fn the_absent_voter_and_an_old_disk_with_a_note_do_not_go_on_together() {

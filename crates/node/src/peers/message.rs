@@ -112,6 +112,8 @@ pub(crate) struct Health {
     pub willing_to_lead: bool,
     /// Whether its process has long been getting the processor when it wants it.
     pub is_steady: bool,
+    /// Whether so many of its worlds are active that it gathers the players of the small ones that it leads.
+    pub is_batching: bool,
     pub is_disk_full: bool,
     pub memory: Option<Memory>,
     /// Whether its disk is that, or has stalled.
@@ -213,6 +215,16 @@ pub(crate) enum Message {
     EndIfIdle(Position),
     /// From a copy of another world.
     Outside(reprise_actor::Mail),
+}
+
+impl Message {
+    /// Whether it is one of those that every action causes, after which a short turn is enough.
+    pub(crate) fn is_routine(&self) -> bool {
+        match self {
+            Self::Replication(message) => message.is_routine(),
+            other => matches!(other, Self::Forward { .. }),
+        }
+    }
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -4,10 +4,11 @@
 //! machine runs again, so a look never misses a restore. Others have only a generation id, which the kernel keeps to
 //! itself. It logs a line when that changes, a moment after the machine has resumed.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
+
+use reprise_os::fs::{FileExt, open_device};
 
 /// As in `linux/vmclock-abi.h`. Its numbers are little-endian.
 const MAGIC: &[u8] = b"VCLK";
@@ -43,15 +44,11 @@ enum Source {
 
 impl Generation {
     pub(crate) fn watch(signs: &RestoreSigns) -> Self {
-        let mut options = OpenOptions::new();
-        options
-            .read(true)
-            .custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY);
         let start = |mut source: Source| {
             let first = source.read()?.unwrap_or(0);
             Ok(Self { source, first })
         };
-        let vmclock = options.open(&signs.vmclock).map(Source::Vmclock);
+        let vmclock = open_device(&signs.vmclock).map(Source::Vmclock);
         let vmclock = vmclock.and_then(start).inspect_err(|error| {
             if error.kind() != ErrorKind::NotFound {
                 let path = signs.vmclock.display();
@@ -59,7 +56,7 @@ impl Generation {
             }
         });
         let kernel_log = |_| {
-            let (file, buffer) = (options.open(&signs.kernel_log)?, vec![0; RECORD_BYTES]);
+            let (file, buffer) = (open_device(&signs.kernel_log)?, vec![0; RECORD_BYTES]);
             // Some containers link it to their console, whose input a read would take away.
             if file.is_terminal() {
                 return Err(ErrorKind::Unsupported.into());
