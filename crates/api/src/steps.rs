@@ -153,14 +153,12 @@ impl Api<'_> {
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
-        let is_asleep = status.is_some_and(|status| status.is_asleep && status.refusal.is_none());
-        let is_read = matches!(pending.kind, RequestKind::Sql { .. });
-        let is_serving =
-            status.is_some_and(|it| it.refusal.is_none() || is_read && it.serves_local_reads);
+        let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
+        let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
         let is_synced = pending.synced == Some(world) && is_running;
 
         let step = match &pending.kind {
-            _ if is_asleep && !is_synced => Ok(self.sync(world, ticket)),
+            _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
             RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
                 Some(world),
@@ -462,4 +460,9 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | RequestKind::Outside { .. }
         ),
     }
+}
+
+fn serves(status: &reprise_actor::Status, kind: &RequestKind) -> bool {
+    let is_read = matches!(kind, RequestKind::Sql { .. });
+    status.refusal.is_none() || is_read && status.serves_local_reads
 }

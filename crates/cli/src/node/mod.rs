@@ -10,7 +10,6 @@ mod security;
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command as Process;
 use std::str::FromStr;
@@ -20,6 +19,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use reprise_auth::Authenticator;
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
+use reprise_os::process::replace_with;
 use reprise_server::{
     Exit, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path, may_start_again,
     note_path,
@@ -38,7 +38,9 @@ use crate::fleet::Nodes;
 use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
-const CORES_PER_GATEWAY: usize = 8;
+const CORES_PER_GATEWAY: usize = 2;
+/// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
+const MANY_GATEWAYS: usize = 8;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -125,7 +127,15 @@ struct Node {
     /// Where to accept peers [default: loopback, on this node's peer port]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
-    /// The threads that serve clients [default: one for every eight cores]
+    /// With this many active worlds, the node batches its work, which saves cores and adds a few
+    /// milliseconds to each reply. 0 is always [default: 8]
+    #[arg(long, value_name = "WORLDS", env = "REPRISE_BATCHING_WORLDS")]
+    batching_worlds: Option<u32>,
+    /// While it batches, the node invites all the players of each world that it leads, if there are
+    /// at most this many. Give every node the same [default: 300]
+    #[arg(long, value_name = "PLAYERS", env = "REPRISE_GATHERED_PLAYERS")]
+    gathered_players: Option<u16>,
+    /// The most threads that serve clients [default: one for every two to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
     /// The threads that a busy world may use to keep views up to date, at most one for each gateway
@@ -312,7 +322,9 @@ impl Node {
 
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: NodeSecrets) -> Result<Config> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
+        let gateways = cores.div_ceil(CORES_PER_GATEWAY);
+        let gateways =
+            u8::try_from(gateways.min(MANY_GATEWAYS).max(gateways / 2)).unwrap_or(u8::MAX);
         let gateways = self.gateways.unwrap_or(gateways);
         Ok(Config {
             cluster: secrets.cluster,
@@ -359,6 +371,10 @@ impl Node {
             moves_per_node: self
                 .moves_per_node
                 .map_or(usual.moves_per_node, usize::from),
+            gathered_players: self
+                .gathered_players
+                .map_or(usual.gathered_players, usize::from),
+            batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual
@@ -397,7 +413,7 @@ fn start_again() -> Result<()> {
         return Ok(());
     }
     let mut again = Process::new(env::current_exe()?);
-    Err(again.args(env::args_os().skip(1)).exec()).context("cannot start again")
+    Err(replace_with(again.args(env::args_os().skip(1)))).context("cannot start again")
 }
 
 fn on_loopback(address: &str) -> Result<SocketAddr> {

@@ -47,9 +47,7 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
-                if !inputs.is_empty() {
-                    self.on_use(context);
-                }
+                self.note_forwarded(!inputs.is_empty(), context);
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -96,6 +94,16 @@ impl WorldCopy {
             Message::FetchedEntries { after, entries } => {
                 self.on_fetched(from, after, entries, context)
             }
+        }
+    }
+
+    /// Hash checks alone show no client at the replica that has forwarded them.
+    fn note_forwarded(&mut self, has_inputs: bool, context: &mut Context<'_>) {
+        let now = context.now();
+        self.turns.want_inputs_moved(now);
+        if has_inputs {
+            self.standby.on_use(now);
+            self.on_use(context);
         }
     }
 
@@ -152,6 +160,7 @@ impl WorldCopy {
         let had_rival = self.group.has_rival();
         let need = self.group.on_message(message, context);
         if need.is_some() {
+            self.turns.want_review();
             self.wake(context);
         }
         match need {

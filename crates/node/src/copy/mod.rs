@@ -13,6 +13,7 @@ pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
 pub(crate) mod service;
+mod short_turn;
 mod sleep;
 pub(crate) mod spread;
 
@@ -31,6 +32,7 @@ use crate::commit::delivery::Delivery;
 use crate::commit::intake::Intake;
 use crate::commit::reads::Reads;
 use crate::commit::scheduling::is_thread_behind;
+use crate::commit::standby::Standby;
 use crate::commit::system_inputs::SystemInputs;
 use crate::copy::ending::Finisher;
 use crate::copy::lifecycle::{Lifecycle, Transition};
@@ -39,6 +41,7 @@ use crate::copy::moves::Moves;
 use crate::copy::removed_copies::RemovedCopies;
 use crate::copy::scale::Scale;
 use crate::copy::service::{Parts, Service};
+use crate::copy::short_turn::Turns;
 use crate::copy::sleep::Sleep;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
@@ -62,6 +65,8 @@ pub(crate) struct WorldCopy {
     finisher: Finisher,
     apply_lag: ApplyLag,
     reads: Reads,
+    standby: Standby,
+    turns: Turns,
     service: Service,
     sleep: Sleep,
     spread: Spread,
@@ -112,6 +117,8 @@ impl WorldCopy {
             finisher: Finisher::default(),
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
+            standby: Standby::default(),
+            turns: Turns::default(),
             service: Service::default(),
             sleep: Sleep::default(),
             spread: Spread::default(),
@@ -143,8 +150,12 @@ impl WorldCopy {
     }
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
+        self.turns.want_inputs_moved(context.now());
         if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
             self.on_use(context);
+            if !self.group.is_primary() {
+                self.standby.on_use(context.now());
+            }
         }
         match message {
             // A gateway hears of a new copy a moment before it is made.
@@ -274,11 +285,16 @@ impl WorldCopy {
         self.service.review(parts, &mut self.reads, context);
         let memory = self.memory_use();
         self.service.meter(context).on_memory(memory);
-        (self.spread).review(self.service.is_serving(), &self.delivery, context);
+        (self.spread).review(
+            self.service.is_serving(),
+            self.group.primary(),
+            &self.delivery,
+            context,
+        );
     }
 
     fn take_part(&mut self, context: &mut Context<'_>) {
-        self.replicate(context);
+        self.move_inputs(context);
         self.keep_pace(context);
         self.put_back_entries(context);
         self.fence.review(&self.group);
@@ -423,10 +439,16 @@ impl WorldCopy {
     }
 
     fn execute(&mut self, context: &mut Context<'_>) {
+        let is_serving = self.is_serving();
+        let may_wait = self
+            .standby
+            .review(&mut self.group, &self.delivery, is_serving, context);
         let (log, commit) = (self.group.log(), self.fence.limit(self.group.commit()));
         let through =
             (self.poison).advance(commit, &mut self.state_manager, &mut self.delivery, context);
-        self.delivery.deliver(log, through, context);
+        if !may_wait {
+            self.delivery.deliver(log, through, context);
+        }
 
         // A request that has been brought up to date is served even by a copy that turns others away.
         if !self.delivery.progress().checks.is_disputed {

@@ -294,6 +294,7 @@ impl WorldCopy {
             until: context.now() + context.jitter(LONGEST_SLEEP),
         });
         self.state_manager.unload(&mut self.delivery, context);
+        self.group.set_quiet(false);
         self.reads.doubt();
         (self.intake, self.system_inputs, self.apply_lag, self.scale) = Default::default();
         self.review_service(context);

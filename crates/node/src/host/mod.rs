@@ -1,6 +1,7 @@
 //! What all of a node's copies share, and the [`Context`](context::Context) through which each reaches it.
 
 pub(crate) mod abandonments;
+pub(crate) mod activity;
 pub(crate) mod backlog;
 pub(crate) mod clock;
 pub(crate) mod context;
@@ -21,6 +22,7 @@ use reprise_types::membership::Succession;
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::abandonments::Abandonments;
+use crate::host::activity::Activity;
 use crate::host::backlog::Backlog;
 use crate::host::clock::WorldClock;
 use crate::host::deletions::Deletions;
@@ -39,6 +41,7 @@ pub(crate) struct Host {
     pub peers: Peers,
     pub writes: Writes,
     pub stutter: stutter::Stutter,
+    pub activity: Activity,
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
@@ -84,6 +87,15 @@ pub(crate) struct Fullness {
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()
+    }
+
+    pub(crate) fn review_activity(&mut self, now: Moment) {
+        self.activity
+            .review(self.process.config.tuning.batching_worlds, now);
+        let node = &self.process.waiting_writes;
+        if node.is_batching() != self.activity.is_batching() {
+            node.set_batching(self.activity.is_batching());
+        }
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {

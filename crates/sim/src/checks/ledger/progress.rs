@@ -133,10 +133,11 @@ impl Ledger {
         let known = logs().map(|log| group.known_to(log).at.index).max();
         let committed = (group.configurations.iter()).filter(|it| Some(it.at.index) >= known);
         let is_held = |it: &&Configuration| logs().any(|log| log.entry(it.at.index) == Some(it.at));
-        let mut possible = committed.chain(group.open().filter(is_held));
-        let has_two =
-            |it: &Configuration| lives.iter().filter(|life| it.names(life.node)).count() >= 2;
-        possible.all(|it| (has_two(it) || is_lone(it)) && is_quorum(it, &lives, lost))
+        let possible = Vec::from_iter(committed.chain(group.open().filter(is_held)));
+        // A voter that is on its way out still has its copy, and so can be the second disk.
+        let is_named = |life: &&VoterId| possible.iter().any(|it| it.names(life.node));
+        let has_two = lives.iter().filter(is_named).count() >= 2;
+        (possible.iter()).all(|it| (has_two || is_lone(it)) && is_quorum(it, &lives, lost))
     }
 
     fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, DiskId)> {
