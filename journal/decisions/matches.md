@@ -27,3 +27,4 @@ The controller's plan and each node's report still read all their worlds once a 
 - A match is filled by a restore, which holds the outbox, so no match could have sent its result. Its last step now releases that, and brings the template's settings and senders, since no operator is there to set them.
 - Expiry trusted whatever the copy knew. One that had started asleep knew of no player, and one that was behind its log knew of no new message. It now wakes, and logs the end only straight after the last entry that it has run.
 - A sleeping match never said that it was filled, so asking for it again timed out. The question now wakes it, and restarts its count.
+- In one seed the simulator's operator deleted a template, made another of its name, and asked for a key whose old match still lived. The refusal is right, so the simulator now accepts it, but only after such a deletion.

@@ -52,6 +52,8 @@ pub(crate) struct Checker {
     pub(crate) histories: Vec<History>,
     /// The matches that may delete themselves.
     pub(crate) expiring: Vec<WorldId>,
+    /// The worlds that any match has been made from.
+    pub(crate) templates: Vec<WorldId>,
     realms: BTreeMap<WorldId, Realm>,
     revivals: BTreeMap<Realm, sequels::Revival>,
     runtime: Arc<Runtime>,
@@ -74,6 +76,7 @@ impl Checker {
             runtime: runtime.clone(),
             histories,
             expiring: Vec::new(),
+            templates: Vec::new(),
             revivals: BTreeMap::new(),
             realms: [(WorldId::DIRECTORY, 0)].into(),
         }
@@ -133,6 +136,7 @@ impl Checker {
                 ("world", Some(row), None) => self.ledger.delete(unpack::<WorldRow>(&row).id),
                 ("match", None, Some(row)) => {
                     let row: Match = unpack(&row);
+                    self.templates.push(row.template);
                     self.expiring
                         .extend((row.expire_after_s > 0).then_some(row.world));
                 }

@@ -243,10 +243,13 @@ impl Simulation {
     /// also says no to what would take a vote away.
     pub(crate) fn order_refused(&mut self, error: &Error) -> Checked {
         use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
+        let is_deleted = |&it| directory::world(self.directory(), it).is_none();
+        let has_lost_template = self.checker.templates.iter().any(is_deleted);
         let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
             || error.code.is_transient()
             // The game may have been deleted since, and its name given to another world.
             || error.message.contains("is not a template")
+            || has_lost_template && error.message.contains("the name that this match would")
             || error.code == ErrorCode::NonceRequired && self.excuse_nonce_refusal()
             || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
             || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));
