@@ -69,6 +69,8 @@ Also unmeasured by themselves: a crowd's lists of feeds are sorted by a bitmap a
 
 ## What is left
 
+- **Only the simulator shows that lanes and hashes can be caught out.** Its seeds 2, 12 and 2 caught `paced-reply-overtakes`, `lane-change-misses-changes` and `trust-any-view-hash`.
+  Thirty seconds of the fault test caught none of them. Its load is probably too light to pace anyone or to outrun a history.
 - **`boxes` misses its target.** No watcher there is costly, so pacing does not apply. A move searches an R-tree twelve times: before and after, in both twins, once for the table and twice for the join.
   Sharing one search between those would leave four, or two if one search took both points.
 - **`rankings` refuses calls** while its job fills the view actor with index writes to the mirror. Background work must be paced by this stage.
