@@ -59,6 +59,10 @@ enum Scenario {
     Failover(scenarios::failover::Plan),
     /// 400 worlds of every size on 12 nodes, and then the loss of a node
     Fleet(scenarios::fleet::Plan),
+    /// 20,000 worlds with no players on 6 nodes, some of which are then woken
+    IdleFleet(scenarios::fleet::idle_fleet::Plan),
+    /// 1,000 worlds and ten new matches a second, through a rollout, the loss of a zone and a reboot
+    LaunchNight(scenarios::fleet::launch_night::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
     LargeWorld,
     /// The busy world over 2 GB with calls four times as costly, through a restart and a rebuild
@@ -139,6 +143,9 @@ struct Options {
     /// Holds each node to this many cores of its own, and the players to the rest
     #[arg(long, global = true, value_name = "N", conflicts_with = "url", value_parser = clap::value_parser!(u32).range(1..))]
     node_cores: Option<u32>,
+    /// Deals the nodes out among this many zones
+    #[arg(long, global = true, value_name = "N", conflicts_with = "url")]
+    zones: Option<u8>,
     /// Has the nodes speak TLS, to the players and to each other
     #[arg(long, global = true, conflicts_with = "url")]
     tls: bool,
@@ -199,6 +206,12 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
+        Scenario::IdleFleet(plan) => {
+            measure(|options, seed| plan.run(options, seed), &options, seed)
+        }
+        Scenario::LaunchNight(plan) => {
+            measure(|options, seed| plan.run(options, seed), &options, seed)
+        }
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
         Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, &options, seed),
         Scenario::LargeModule => measure(scenarios::large_module::run, &options, seed),
@@ -237,6 +250,7 @@ fn measure(
     options: &Options,
     seed: u64,
 ) -> Result<ExitCode> {
+    reprise_heap::set_fast(true);
     reprise_heap::tend()?;
     let runs = (0..options.runs)
         .map(|run| meter::with_stolen_time(|| scenario(options, seed.wrapping_add(run.into()))));

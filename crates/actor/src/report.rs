@@ -86,6 +86,8 @@ pub enum Report {
     Overloaded { world: WorldId, is_refusing: bool },
     /// The fleet controller wants a world to have these voters.
     Ordered { world: WorldId, voters: Vec<String> },
+    /// A match cannot be filled from its template. It is tried again until it expires.
+    TemplateFailed { world: WorldId, problem: String },
     /// A copy's state, snapshots and log are gone.
     Dropped { world: WorldId },
     /// The cluster has gone on without what a copy held, which is kept in the files whose names begin so.
@@ -122,6 +124,10 @@ pub enum Report {
     RivalCopy { world: WorldId, peer: String },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
+    /// After [`Stop`](crate::ReplicatorEvent::Stop): the process has nothing more to do. It may have left a note.
+    Exiting { keeper: Option<String> },
+    /// The peer that kept the last life's note has spent it on this one.
+    Succeeded { keeper: String },
 }
 
 /// What there is to tell of an archive.
@@ -189,7 +195,9 @@ impl Report {
             | Self::CorruptInput { .. }
             | Self::TimersDiscarded { .. }
             | Self::FirstDifference { .. } => Severity::Error,
-            Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
+            Self::TemplateFailed { .. } | Self::SnapshotFailed { .. } | Self::SetAside { .. } => {
+                Severity::Warning
+            }
             Self::Throttled { .. }
             | Self::TimerFailed { .. }
             | Self::Overloaded {
@@ -336,11 +344,32 @@ impl fmt::Display for Report {
             Self::Ordered { voters, .. } => {
                 write!(out, "moving to {}", voters.join(", "))
             }
+            Self::TemplateFailed { problem, .. } => {
+                write!(out, "its template cannot be copied: {problem}")
+            }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
             Self::SetAside { prefix, .. } => write!(out, "{SET_ASIDE} {prefix}*"),
             Self::Retired => out.write_str(RETIRED),
-            Self::Drained => write!(out, "every world has been handed over"),
+            Self::Drained | Self::Exiting { .. } | Self::Succeeded { .. } => write_stop(self, out),
         }
+    }
+}
+
+/// The reports of a clean stop, and of the start after it.
+fn write_stop(report: &Report, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+    match report {
+        Report::Exiting { keeper: None } => write!(out, "stopping"),
+        Report::Exiting {
+            keeper: Some(keeper),
+        } => write!(
+            out,
+            "stopping; node {keeper} can vouch for this disk after a reboot"
+        ),
+        Report::Succeeded { keeper } => write!(
+            out,
+            "node {keeper} vouches that this disk is as it was left"
+        ),
+        _ => write!(out, "every world has been handed over"),
     }
 }
 

@@ -11,8 +11,9 @@ use reprise_types::{
 };
 
 use super::{
-    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, Newcomer, NodeLife, NodeRow,
-    Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Weight, WorldRow,
+    Burden, ClosedWorld, CopyRow, Deletion, DeletionRun, Departure, Match, Newcomer, NodeLife,
+    NodeRow, Overhead, Placement, Predecessor, Retiree, Seating, Sighting, Template, Weight,
+    WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -29,6 +30,10 @@ pub(super) const RETIREES: TableId = TableId(10);
 pub(super) const DELETION_RUNS: TableId = TableId(11);
 pub(super) const OVERHEADS: TableId = TableId(12);
 pub(super) const CLOSED_WORLDS: TableId = TableId(13);
+pub(super) const TEMPLATES: TableId = TableId(14);
+pub(super) const MATCHES: TableId = TableId(15);
+/// Of matches.
+pub(super) const BY_TEMPLATE: IndexId = IndexId(1);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -64,10 +69,13 @@ pub(super) enum Rule {
     ForceWorld,
     CreateClosedWorld,
     SetAccess,
+    Readdress,
+    SetTemplate,
+    CreateMatch,
 }
 
 impl Rule {
-    const ALL: [Self; 27] = [
+    const ALL: [Self; 30] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -95,6 +103,9 @@ impl Rule {
         Self::ForceWorld,
         Self::CreateClosedWorld,
         Self::SetAccess,
+        Self::Readdress,
+        Self::SetTemplate,
+        Self::CreateMatch,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -113,14 +124,28 @@ impl Rule {
         use Rule::{CreateClosedWorld, CreateWorld, CreateWorldFor, ForceWorld};
 
         match self {
-            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld => Type::U64,
+            CreateWorld | CreateWorldFor | ForceWorld | CreateClosedWorld | Self::CreateMatch => {
+                Type::U64
+            }
             _ => Type::UNIT,
         }
     }
 
     fn describe(self) -> Reducer {
+        let (name, parameters) = self.signature();
+        Reducer {
+            name: name.into(),
+            trigger: Trigger::Owner,
+            parameters,
+            returns: self.returns(),
+            budget_us: None,
+        }
+    }
+
+    fn signature(self) -> (&'static str, Vec<reprise_types::Field>) {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
-        let (name, parameters) = match self {
+        let terms = field::<Option<Template>>("terms");
+        match self {
             Self::Found => {
                 let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
                 ("found", vec![founders])
@@ -158,6 +183,7 @@ impl Rule {
                 ("join_after", vec![newcomer, field::<u64>("retirements")])
             }
             Self::RetireAndCall => ("retire_and_call", vec![node]),
+            Self::Readdress => ("readdress", vec![node, field::<String>("peer")]),
             Self::NoteOverhead => ("note_overhead", vec![node, field::<u64>("bytes")]),
             Self::CreateWorldFor => {
                 let mut parameters = Self::CreateWorld.describe().parameters;
@@ -174,17 +200,16 @@ impl Rule {
                 let testers = field::<Option<Vec<Identity>>>("testers");
                 ("set_access", vec![world, testers])
             }
+            Self::SetTemplate => ("set_template", vec![world, terms]),
+            Self::CreateMatch => {
+                let (key, creator) = (field::<String>("key"), field::<Identity>("creator"));
+                let (nonce, lost) = (field::<u64>("nonce"), field::<Vec<u64>>("lost_disks"));
+                ("create_match", vec![world, key, creator, nonce, lost])
+            }
             Self::DeleteUnmovedWorld => {
                 let (position, order) = (field::<u64>("position"), field::<u64>("order"));
                 ("delete_unmoved_world", vec![world, position, order])
             }
-        };
-        Reducer {
-            name: name.into(),
-            trigger: Trigger::Owner,
-            parameters,
-            returns: self.returns(),
-            budget_us: None,
         }
     }
 }
@@ -212,6 +237,11 @@ pub fn schema() -> Arc<Schema> {
                 table::<DeletionRun>("deletion_run", vec![unique("last", &[0])]),
                 table::<Overhead>("overhead", vec![unique("node", &[0])]),
                 table::<ClosedWorld>("closed_world", vec![unique("world", &[0])]),
+                table::<Template>("template", vec![unique("world", &[0])]),
+                table::<Match>(
+                    "match",
+                    vec![unique("world", &[0]), unique("template", &[1, 2, 0])],
+                ),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

@@ -139,6 +139,10 @@ pub(crate) const MAX_CATCH_UP_MULTIPLE: u32 = 2;
 pub(crate) const REPLAY_READINGS: usize = 64;
 /// A cautious rate for fetching a peer's snapshot and loading it.
 pub(crate) const SNAPSHOT_FETCH_BYTES_PER_S: u64 = 50 << 20;
+/// A log is held in memory, so a small world is saved at one part in this many of `Tuning::snapshot_log_bytes`...
+pub(crate) const SMALL_LOG_DIVISOR: u64 = 32;
+/// ...once this many of `Tuning::snapshot_replay` have passed since it was last saved.
+pub(crate) const SMALL_LOG_REPLAYS: u32 = 2;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);
@@ -171,6 +175,8 @@ pub(crate) const NODE_REPORT_LIFE_ROUNDS: u32 = 3;
 pub(crate) const STEADY_ROUNDS: u32 = 10;
 /// How many plans it may draw in one, while the directory keeps changing.
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
+/// It draws those early plans only in a fleet of up to this many worlds, or while copies are moving.
+pub(crate) const PROMPTLY_PLANNED_WORLDS: usize = 1000;
 /// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
 pub(crate) const SHUNNED_GRACES: u32 = 20;
 /// One step of a rebuild is given the time to go through the whole world at this rate.
@@ -180,7 +186,12 @@ pub(crate) const HOPELESS_LOADS: u32 = 3;
 /// So is one that has fallen behind and skipped to a snapshot so many times, without ever serving.
 pub(crate) const HOPELESS_SKIPS: u32 = 3;
 /// Over about how many rounds a world's work is averaged.
-pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
+pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 120;
+/// A copy is heavy if it has this many bytes of rows...
+pub(crate) const HEAVY_BYTES: u64 = 512 << 20;
+/// ...or has worked at this rate in one of its last so many rounds.
+pub(crate) const HEAVY_WORK_US_PER_S: u64 = 100_000;
+pub(crate) const HEAVY_ROUNDS: u32 = 60;
 
 /// The longest pause between two steps of a snapshot or an audit.
 pub(crate) const MAX_REST: Duration = Duration::from_secs(2);
@@ -195,6 +206,8 @@ pub(crate) const LEAST_TURNS_PER_CALL: usize = 4;
 /// How many shards of an archived snapshot one job loads, before the archive's other work gets a turn.
 pub(crate) const ARCHIVED_SHARDS_PER_JOB: usize = 8;
 
+/// A node with more copies than this measures its memory less often, so that this takes a fixed share of its time.
+pub(crate) const COPIES_MEASURED_PER_RETRY: usize = 256;
 /// What a copy takes, however empty and idle its world.
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.
@@ -254,3 +267,17 @@ pub(crate) const EAGER_ROUND_GAP: Duration = Duration::from_micros(500);
 pub(crate) const MAX_EAGER_ROUNDS: usize = 10;
 /// The same with those that are known to be needed. An executor remembers 16, and the usual rounds need room.
 pub(crate) const MAX_PROMPT_ROUNDS: usize = 12;
+
+/// The matches that one copy of a template may be getting its rows ready for. Any more ask again.
+pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;
+
+/// What a copy takes while it is asleep.
+pub(crate) const SLEEPING_COPY_BYTES: u64 = 48 << 10;
+/// A copy wakes after about this long even so, to check its archive and drop what that need no longer keep.
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
+/// A node wakes one copy in each such time after a restart, or when the cluster's revision rises.
+pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
+/// The parcels that a waking copy keeps until it can take them. Any more are sent again.
+pub(crate) const MAX_WAKING_MAIL: usize = 16;
+/// A waking copy is expected to load its rows at least this fast.
+pub(crate) const WAKING_BYTES_PER_S: u64 = 256 << 20;

@@ -77,6 +77,13 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
+    let metrics = gauges.actors.clone();
+    tokio.spawn(async move {
+        loop {
+            tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
+            reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
+        }
+    });
     tokio.block_on(async {
         let sockets = files - files / limits::FILES_KEPT_DIVISOR;
         tracing::info!("the limit on open files allows {sockets} clients");

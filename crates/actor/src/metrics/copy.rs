@@ -18,6 +18,10 @@ const REVISION: Family = Family(
     "The rules that this copy runs under.",
 );
 const SERVING: Family = Family("reprise_world_serving", "Whether this copy takes clients.");
+const ASLEEP: Family = Family(
+    "reprise_world_asleep",
+    "1 for a copy whose rows are only on disk. It has few other figures.",
+);
 const VOTES: Family = Family("reprise_world_votes", "Whether this copy is a voter.");
 const OUT_OF_ROOM: Family = Family(
     "reprise_world_out_of_room",
@@ -67,12 +71,17 @@ const DISCARDED_TIMERS: Family = Family(
     "reprise_world_failed_timers_discarded_total",
     "Failed timers that the world has had no room to keep.",
 );
+const MEMORY: Family = Family(
+    "reprise_world_memory_bytes",
+    "The memory that this copy takes, by its `purpose`.",
+);
 
 /// Each part has its own lock, so that no actor ever waits for another.
 #[derive(Default)]
 pub struct CopyMeter {
     status: Mutex<Option<Status>>,
     headway: Mutex<Headway>,
+    memory: Mutex<MemoryUse>,
     work: Mutex<Work>,
     busy_us: Count,
     /// How many are kept, and how many have been discarded.
@@ -92,7 +101,25 @@ pub struct Headway {
     pub is_disputed: bool,
 }
 
+/// The bytes of memory that a copy takes.
+#[derive(Clone, Copy, Default)]
+pub struct MemoryUse {
+    /// Its rows and indexes, with an upgrade's second copy of them.
+    pub rows: u64,
+    /// Its keyed receipts.
+    pub receipts: u64,
+    /// The entries since its last snapshot.
+    pub log: u64,
+    /// An estimate of what any copy takes, such as its instance of the module and its buffers.
+    pub fixed: u64,
+}
+
 impl CopyMeter {
+    /// Notes the memory that the copy takes.
+    pub fn on_memory(&self, memory: MemoryUse) {
+        *lock(&self.memory) = memory;
+    }
+
     /// Notes the copy's standing.
     pub fn on_status(&self, status: &Status) {
         *lock(&self.status) = Some(status.clone());
@@ -143,6 +170,10 @@ impl CopyMeter {
         lock(&self.traffic).insert(gateway, traffic.clone());
     }
 
+    pub(super) fn votes(&self) -> bool {
+        lock(&self.status).as_ref().is_some_and(|it| it.votes)
+    }
+
     /// Why it is not serving, if it is not.
     pub(super) fn refusal(&self) -> Option<String> {
         match &*lock(&self.status) {
@@ -156,6 +187,11 @@ impl CopyMeter {
             return;
         };
         let labels = &[("world", world)];
+        page.add_flag(SERVING, labels, status.refusal.is_none());
+        page.add_flag(VOTES, labels, status.votes);
+        if status.is_asleep && status.refusal.is_none() {
+            return page.add_flag(ASLEEP, labels, true);
+        }
         for role in [
             Role::Primary,
             Role::Replica,
@@ -172,8 +208,6 @@ impl CopyMeter {
         if let Some(revision) = status.revision {
             page.add(REVISION, labels, revision);
         }
-        page.add_flag(SERVING, labels, status.refusal.is_none());
-        page.add_flag(VOTES, labels, status.votes);
         page.add_flag(OUT_OF_ROOM, labels, status.is_out_of_room);
         if let Some(archive) = &status.archive {
             page.add(ARCHIVED, labels, archive.position.unwrap_or_default());
@@ -188,6 +222,16 @@ impl CopyMeter {
         page.add(LAG, labels, lag.as_secs_f64());
         page.add(AGREED, labels, headway.agreed.unwrap_or_default());
         page.add_flag(DISPUTED, labels, headway.is_disputed);
+
+        let memory = *lock(&self.memory);
+        for (purpose, bytes) in [
+            ("rows", memory.rows),
+            ("receipts", memory.receipts),
+            ("log", memory.log),
+            ("fixed", memory.fixed),
+        ] {
+            page.add(MEMORY, &[labels[0], ("purpose", purpose)], bytes);
+        }
 
         let (failed, discarded) = *lock(&self.failed_timers);
         page.add(FAILED_TIMERS, labels, failed);

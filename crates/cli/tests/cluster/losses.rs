@@ -1,7 +1,7 @@
 //! Machines that are replaced or gone for good, and more harm than a world can bear: it needs an operator
 //! only when it must, says which command to give, and never serves less than it acknowledged unasked.
 
-use crate::forgetting::{WORLDS, assert_no_service};
+use crate::forgetting::{WORLDS, assert_no_service, assert_only_local_reads};
 use crate::rig::{Crowd, NODES, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
@@ -32,11 +32,14 @@ fn complaint(stage: &Stage, words: &str) -> String {
 #[test]
 fn one_command_revives_a_cluster_that_lost_a_machine_and_rebooted_another() {
     let mut stage = start();
-    stage.kill(C).unwrap();
     let acknowledged = Crowd::gather(&stage).disperse();
-    reboot(&mut stage, A);
+    // A few seconds between the two would be enough for the seat to be given up unasked.
+    stage.kill_together(&[A, C]);
+    stage.erase_mark(A).unwrap();
+    stage.restart(A).unwrap();
     wait_for_advice(&stage, A, "reprise node lost c");
-    assert_no_service(&stage, &[A, B]);
+    assert_no_service(&stage, &[A]);
+    assert_only_local_reads(&stage, B);
     assert_says(complaint(&stage, "node lost b"), "is running");
 
     stage.order("node lost c");

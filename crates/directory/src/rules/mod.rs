@@ -11,7 +11,7 @@ use reprise_types::{Bytes, Data, Failure, FailureKind, Features, ReducerId, Revi
 
 use super::placer::Placer;
 use super::schema::Rule;
-use super::{closed, deletions, newest_world, overheads, tokens, unpack};
+use super::{closed, deletions, matches, newest_world, overheads, tokens, unpack};
 
 pub(super) struct Refusal(pub(super) String);
 
@@ -73,6 +73,8 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
             return Ok(world.to_packed());
         }
         Rule::SetAccess => closed::set(store, unpack(arguments))?,
+        Rule::SetTemplate => matches::set(store, unpack(arguments))?,
+        Rule::CreateMatch => return Ok(matches::create(store, unpack(arguments))?.to_packed()),
         Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
         Rule::Order => worlds::order(store, unpack(arguments))?,
         Rule::Seat => worlds::seat(store, unpack(arguments))?,
@@ -88,6 +90,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
         Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
         Rule::BeginEra => eras::begin(store, unpack(arguments)),
         Rule::NoteOverhead => overheads::note(store, unpack(arguments))?,
+        Rule::Readdress => nodes::readdress(store, unpack(arguments))?,
         Rule::JoinAfter => nodes::join_after(store, unpack(arguments))?,
         Rule::RetireAndCall => nodes::retire_and_call(store, unpack(arguments))?,
     }
@@ -97,7 +100,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], revision: Revision) -
 /// The name, nonce and creator of a world; the bytes that it is about to be given; and the lost disks.
 type Creation = ((String, u64, Option<u64>), u64, Vec<u64>);
 
-fn create_for(
+pub(super) fn create_for(
     store: &mut Store,
     (world, bytes, lost): Creation,
     is_forced: bool,

@@ -15,8 +15,23 @@ use crate::peers::InFlightKey;
 use crate::peers::message::{Message, SnapshotMessage};
 use crate::state::Sources;
 
+/// Whether a sleeping copy must wake for it.
+fn needs_state(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Forward { .. }
+            | Message::End { .. }
+            | Message::EndIfIdle(_)
+            | Message::Abandon { .. }
+            | Message::Snapshot(SnapshotMessage::Want { .. })
+    )
+}
+
 impl WorldCopy {
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
+        if needs_state(&message) {
+            self.wake(context);
+        }
         match message {
             Message::Abandon { is_order } => self.on_abandon(from, is_order, context),
             Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
@@ -32,7 +47,7 @@ impl WorldCopy {
             Message::ShutOut if self.group.primary() == Some(from) => self.group.forget(from),
             Message::ShutOut => {}
             Message::Forward { inputs, checks } if self.group.is_primary() => {
-                self.note_forwarded(!inputs.is_empty(), context.now());
+                self.note_forwarded(!inputs.is_empty(), context);
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
@@ -52,6 +67,8 @@ impl WorldCopy {
             }
             Message::Ending(..) | Message::Abandoning(_) => {}
             Message::Outside(mail) => self.on_mail(from, mail, context),
+            Message::WantTemplate(by) => self.on_template_wanted(from, by, context),
+            Message::Template(steps) => self.matches.on_template(from, steps, context),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
             Message::StandingWait(wait) => {
@@ -75,25 +92,25 @@ impl WorldCopy {
                 if context.is_crossing(from, InFlightKey::FetchedEntries(base)) => {}
             Message::FetchEntries { base } => self.on_fetch_entries(from, base, context),
             Message::FetchedEntries { after, entries } => {
-                if self.state_manager.is_fetching_entries()
-                    && let Some(write) = self.group.prepend(after, entries, context)
-                {
-                    self.state_manager
-                        .on_fetched_entries(Some(from), after, write, context);
-                }
+                self.on_fetched(from, after, entries, context)
             }
         }
     }
 
     /// Hash checks alone show no client at the replica that has forwarded them.
-    fn note_forwarded(&mut self, has_inputs: bool, now: Moment) {
+    fn note_forwarded(&mut self, has_inputs: bool, context: &mut Context<'_>) {
+        let now = context.now();
         self.turns.want_inputs_moved(now);
         if has_inputs {
             self.standby.on_use(now);
+            self.on_use(context);
         }
     }
 
     pub(super) fn on_mail(&mut self, from: NodeId, mail: Mail, context: &mut Context<'_>) {
+        if self.sleep.is_resting() && self.group.is_primary() {
+            return self.wake_for_mail(from, mail, context);
+        }
         self.courier.on_mail(
             from,
             mail,
@@ -101,6 +118,21 @@ impl WorldCopy {
             &mut self.intake,
             context,
         );
+    }
+
+    fn on_fetched(
+        &mut self,
+        from: NodeId,
+        after: EntryId,
+        entries: Vec<reprise_wal::Entry>,
+        context: &mut Context<'_>,
+    ) {
+        if self.state_manager.is_fetching_entries()
+            && let Some(write) = self.group.prepend(after, entries, context)
+        {
+            self.state_manager
+                .on_fetched_entries(Some(from), after, write, context);
+        }
     }
 
     fn on_fetch_entries(&mut self, from: NodeId, base: EntryId, context: &mut Context<'_>) {
@@ -127,7 +159,11 @@ impl WorldCopy {
         }
         let had_rival = self.group.has_rival();
         let need = self.group.on_message(message, context);
-        match need.inspect(|_| self.turns.want_review()) {
+        if need.is_some() {
+            self.turns.want_review();
+            self.wake(context);
+        }
+        match need {
             Some(Need::Snapshot(first)) => {
                 self.fence.on_behind(first);
                 self.state_manager

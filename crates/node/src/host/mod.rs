@@ -7,9 +7,10 @@ pub(crate) mod clock;
 pub(crate) mod context;
 pub(crate) mod deletions;
 pub(crate) mod lost;
+pub(crate) mod stutter;
 pub(crate) mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -17,6 +18,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{DirectorySnapshot, Process};
 use reprise_directory as directory;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::membership::Succession;
 use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 
 use crate::host::abandonments::Abandonments;
@@ -27,6 +29,7 @@ use crate::host::deletions::Deletions;
 use crate::host::writes::Writes;
 use crate::peers::Peers;
 use crate::peers::calendar::VettedCalendar;
+use crate::peers::message::Message;
 use crate::peers::reports::Memory;
 
 /// What a node's copies share.
@@ -37,6 +40,7 @@ pub(crate) struct Host {
     pub agreed_directory: DirectorySnapshot,
     pub peers: Peers,
     pub writes: Writes,
+    pub stutter: stutter::Stutter,
     pub activity: Activity,
     pub random: ChaCha12Rng,
     /// The process is about to exit.
@@ -46,11 +50,20 @@ pub(crate) struct Host {
     pub fullness: Fullness,
     /// The nodes that an operator has told this process are lost.
     pub declared_lost: Vec<NodeId>,
+    /// The last clean reboot of each node that has told of one, this node included.
+    pub successions: Vec<Succession>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
     pub directory_calls: Vec<Input>,
+    /// From one of this node's copies to another, which has it before the next turn.
+    pub local_messages: Vec<(WorldId, Message)>,
+    /// The worlds that had snapshots here when the process started, once that is known. A copy of any other has
+    /// none when it is made, since a copy that is dropped removes its files.
+    pub worlds_with_files: Option<BTreeSet<WorldId>>,
     pub next_trim_at: Moment,
+    /// When the next sleeping copy may wake for its upkeep.
+    pub next_wake_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
     pub calendar: VettedCalendar,
@@ -73,7 +86,7 @@ pub(crate) struct Fullness {
 
 impl Host {
     pub(crate) fn is_willing_to_lead(&self) -> bool {
-        !self.is_leaving && !self.writes.is_stalled()
+        !self.is_leaving && !self.writes.is_stalled() && !self.stutter.is_outpaced()
     }
 
     pub(crate) fn review_activity(&mut self, now: Moment) {
@@ -122,6 +135,10 @@ impl Host {
     }
 
     pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
+        self.own_action(Action::Invoke(invocation))
+    }
+
+    pub(crate) fn own_action(&mut self, action: Action) -> Input {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
             node: self.process.config.node,
@@ -132,7 +149,7 @@ impl Host {
             origin,
             caller: Identity::OWNER,
             key: self.random.random(),
-            action: Action::Invoke(invocation),
+            action,
         }))
     }
 }

@@ -52,6 +52,9 @@ impl Replicator {
                     copy.on_local(calls, context)
                 });
             }
+            while let Some((world, message)) = self.host.local_messages.pop() {
+                self.deliver(self.host.process.config.node, world, message, now, effects);
+            }
             let Some(world) = self.woken.pop_first() else {
                 return;
             };
@@ -70,6 +73,7 @@ impl Replicator {
         if awaits_flush {
             self.writing.insert(world);
         }
+        self.announce_start(world, effects);
         self.forget_if_deleted(world, effects);
     }
 
@@ -91,7 +95,10 @@ impl Replicator {
             alarm: None,
         };
         let result = act(copy, &mut context);
-        self.host.are_links_stale |= (copy.is_held(), copy.configuration().at) != before;
+        if (copy.is_held(), copy.configuration().at) != before {
+            self.host.are_links_stale = true;
+            self.partners.on_changed(world);
+        }
         Some(result)
     }
 }

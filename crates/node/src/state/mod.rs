@@ -31,6 +31,7 @@ mod shards;
 mod snapshot_store;
 mod storing;
 mod transfer;
+mod unloading;
 
 use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Report};
@@ -149,6 +150,14 @@ impl StateManager {
             suspicion: None,
             fetched_entries: None,
             asking_for_entries: Retry::default(),
+        }
+    }
+
+    /// For a copy that is known to have no files.
+    pub(crate) fn without_snapshots() -> Self {
+        Self {
+            restore: Some(Restore::without_snapshots()),
+            ..Self::new()
         }
     }
 

@@ -11,6 +11,7 @@ mod stopwatch;
 mod upkeep;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The names of the peers that its process last said are within reach.
     pub(crate) reaches: Vec<String>,
+    /// Since when each peer that it has met has been out of reach, if it is.
+    pub(crate) link_down_since: BTreeMap<String, Option<Moment>>,
     /// When a message of its last arrived anywhere, which can be long after it died.
     pub(crate) last_heard_at: Moment,
     /// The old ones are kept, since a world may have had other voters altogether then.
@@ -106,6 +109,7 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             reaches: Vec::new(),
+            link_down_since: BTreeMap::new(),
             last_heard_at: Moment(0),
             backups: Vec::new(),
             hung: Vec::new(),
@@ -158,6 +162,18 @@ impl Simulation {
         process.executor(world)?.world()
     }
 
+    /// How far a node's copy has run, whether it is awake or asleep.
+    pub(crate) fn position_at(
+        &self,
+        node: NodeId,
+        world: WorldId,
+    ) -> Option<reprise_types::Position> {
+        let process = self.machines[node.0 as usize - 1].process.as_ref()?;
+        self.copy(node, world)
+            .map(World::position)
+            .or(process.asleep_at(world))
+    }
+
     /// Has something happen inside a node's present process.
     pub(crate) fn schedule(&mut self, node: NodeId, time: Moment, internal: Internal) {
         let life = self.machine(node).life;
@@ -172,7 +188,7 @@ impl Simulation {
         match internal {
             Internal::Mail(mail) => self.deliver(node, mail),
             Internal::Alarm(address) => self.ring(node, address),
-            Internal::Exit => self.stop(node, Ending::Crash),
+            Internal::Exit => self.exit(node),
             _ if paused_until > self.now() => self.schedule(node, paused_until, internal),
             Internal::Turn(address) => self.take_turn(node, address)?,
             Internal::Job(job) => self.run_job(node, job)?,

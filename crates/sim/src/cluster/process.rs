@@ -33,6 +33,7 @@ pub(crate) struct Process {
     pub(crate) waiting_writes: std::sync::Arc<reprise_node::WaitingWrites>,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
+    pub(crate) expects_reboot: bool,
     pub(crate) has_flipped_entry: bool,
     pub(crate) will_flip_input: bool,
     /// Whether it has said that its calendar has leapt, and not yet that this is over.
@@ -136,6 +137,10 @@ macro_rules! with_seat {
 }
 
 impl Process {
+    pub(crate) fn asleep_at(&self, world: WorldId) -> Option<reprise_types::Position> {
+        self.replicator.actor.asleep_at(world)
+    }
+
     pub(super) fn new(node: Node, log: Log) -> Self {
         Self {
             replicator: Seat::new(node.replicator),
@@ -151,6 +156,7 @@ impl Process {
             waiting_writes: node.waiting_writes,
             paused_until: Moment(0),
             is_exiting: false,
+            expects_reboot: false,
             has_flipped_entry: false,
             will_flip_input: false,
             has_clock_alarm: false,

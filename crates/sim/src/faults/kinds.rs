@@ -14,7 +14,11 @@ pub(crate) enum Fault {
     Absence,
     Blackout,
     HandOver,
+    /// The same, after which the machine may well lose power.
+    Shutdown,
     Pause,
+    /// Seconds of pauses, each too short for a time-out.
+    Stutter,
     BusyThread,
     Starvation,
     /// The same, for view actors.
@@ -126,6 +130,8 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::SocketReset, 6),
     (Fault::SocketSilence, 3),
     (Fault::StrandedCalls, 2),
+    (Fault::Shutdown, 5),
+    (Fault::Stutter, 1),
 ];
 
 impl Fault {
@@ -140,8 +146,8 @@ impl Fault {
             Self::Stop(Ending::Crash) | Self::Absence => ("process", "crash"),
             Self::Stop(Ending::PowerCut) | Self::Blackout => ("process", "power"),
             Self::StopAmidDiskWork(_) => ("process", "dies"),
-            Self::HandOver => ("process", "exit"),
-            Self::Pause => ("process", "pause"),
+            Self::HandOver | Self::Shutdown => ("process", "exit"),
+            Self::Pause | Self::Stutter => ("process", "pause"),
             Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
             Self::SlowViews | Self::HungViews(_) => ("process", "busy"),
             Self::ClockJump | Self::EveryClockLeaps | Self::EveryClockGlitches => {

@@ -103,6 +103,12 @@ fn create_durably(path: &Path) -> io::Result<()> {
 }
 
 impl Folder for DataFolder {
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = reprise_os::machine::disk_space(&self.path)?;
+        // A file system that has no size, such as one in memory, says that it has no blocks.
+        (disk.total_bytes > 0).then_some(disk.free_bytes)
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.open_with(name, true)
     }
