@@ -40,6 +40,8 @@ Three things were a 64-bit mask. The planner's sets and an import's edits are no
 A longer mask would change three clients, and released C# clients would apply bit 1 to column 65 as well, with no error. So a table of over 64 columns
 is never patched: its changed rows are sent whole, which every client understands. That costs bandwidth for a wide table that is also hot.
 
+We first sent only a `Put`. Live totals read that as a new row, so `COUNT(*)` of a table of 65 columns rose with each update. A `Remove` now comes before it. Clients show the pair as one change.
+
 ## The quick build
 
 It keeps the optimisation level, so that budgets mean nearly the same, and gives up whole-program optimisation for incremental compilation.

@@ -90,6 +90,10 @@ impl Outbox {
             let mut values = std::mem::take(&mut self.patch_values);
             values.clear();
             let patch = delta::change(&mut values, &table.columns, step.key, before, after);
+            // Totals take a `Put` for a row that the feed did not have.
+            if let Operation::Put(_) = patch {
+                self.send(Operation::Remove(step.key), select(have, had, true));
+            }
             match is_same {
                 true => self.send(patch, have.iter()),
                 false => self.send(patch, select(have, had, true)),

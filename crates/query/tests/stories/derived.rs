@@ -2,10 +2,10 @@
 
 use reprise_query::limits::MAX_FOUND_VALUES;
 use reprise_query::{Budget, FeedChanges, Feeds, History};
-use reprise_types::{ErrorCode, Identity, Position};
+use reprise_types::{ErrorCode, Identity, Position, Schema, Type, Visibility};
 use serde_json::json;
 
-use crate::game::{ANN, BOB, Game, describe, told};
+use crate::game::{ANN, BOB, Game, describe, table, told};
 
 fn enlist(game: &mut Game, player: Identity, party: u32) {
     game.put("member", json!([player.to_string(), party]));
@@ -233,6 +233,34 @@ fn named_columns_and_totals_are_silent_about_what_does_not_change_them() {
 
     game.put("location", json!([2, 0, 8, 7]));
     assert!(game.advance().is_empty());
+}
+
+#[test]
+fn a_row_that_changes_is_counted_once_however_wide_its_table() {
+    for width in [64, 65, 256] {
+        let names = Vec::from_iter((0..width).map(|it| format!("c{it}")));
+        let columns = Vec::from_iter(names.iter().map(|it| (it.as_str(), Type::U64)));
+        let mut game = Game::with_schema(Schema {
+            tables: vec![table("wide", Visibility::Public, &columns, &[&[0]])],
+            reducers: Vec::new(),
+        });
+        let row = |id, rest| {
+            (0..width)
+                .map(|it| if it == 0 { id } else { rest })
+                .collect()
+        };
+        let count = game.watch(ANN, "SELECT COUNT(*) FROM wide");
+
+        for id in 1..=3 {
+            game.put("wide", row(id, 0));
+            game.put("wide", row(1, id));
+            assert_eq!(
+                told(&game.advance(), count),
+                [format!("put {id}")],
+                "{width}"
+            );
+        }
+    }
 }
 
 #[test]
