@@ -25,6 +25,7 @@ and measured time calls for no snapshot until the copy has rested for as long as
 
 Peers used to keep the log for an absent voter until it was large in bytes, which with costly calls is minutes of work. They now let it go once
 fetching their snapshot, at 50 MB/s, would save 5 s. They do so only while a voter is out of reach: one that lags within reach has a slow link, and a snapshot would be worse.
+At first the absent voter's position alone decided that. So during a repair the primary would have trimmed at each snapshot, past what the replacement still needed. Found by reading; it now keeps what a learner lacks.
 
 Not built: a copy that finds its own replay slow could ask for a new snapshot. It would have to give up a sound state first, and in a cold start all three would.
 

@@ -304,9 +304,13 @@ impl WorldCopy {
         let held_by_learners = self.group.held_by_learners(context);
         let held_by_all = self.delivery.progress().checks.held_by_all;
         let held_by_all = held_by_all.min(held_by_learners);
-        let dispensable =
-            self.state_manager
-                .dispensable(self.group.log(), held_by_all, &self.delivery, context);
+        let dispensable = self.state_manager.dispensable(
+            self.group.log(),
+            held_by_all,
+            held_by_learners,
+            &self.delivery,
+            context,
+        );
         let dispensable = match self.sleep.is_drowsy() {
             true => dispensable.max(self.state_manager.dispensable_for_sleep(held_by_all)),
             false => dispensable,

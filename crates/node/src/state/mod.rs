@@ -406,6 +406,7 @@ impl StateManager {
         &self,
         log: &Log,
         held_by_all: LogIndex,
+        held_by_learners: LogIndex,
         delivery: &Delivery,
         context: &Context<'_>,
     ) -> LogIndex {
@@ -419,10 +420,12 @@ impl StateManager {
         };
         // A peer that is a little behind would rather have entries than a whole snapshot.
         // So would one that is within reach and still behind, since its link is what is slow.
+        // A learner that replaces the absent voter needs the entries after the snapshot that it fetched.
         let is_slow_to_replay = |index| {
-            let is_slow = context
-                .other_voters()
-                .any(|it| !context.host.peers.is_up(it))
+            let is_slow = index <= held_by_learners
+                && context
+                    .other_voters()
+                    .any(|it| !context.host.peers.is_up(it))
                 && self
                     .saver
                     .is_quicker_to_fetch(held_by_all, index, context.tuning());
