@@ -57,3 +57,13 @@ Load was first judged by elapsed time. On a starved machine that sent most world
 
 The scenario `removed_copy_loses_its_log` missed its aim on a few seeds. We first blamed a snapshot that the power cut took, and a new shuffle of the seeds would have let that guess pass.
 Seed 603 refuted it: the fault was being sent to a voter that had gone astray, and not to the read copy.
+
+After those mends, one run each, without LTO, ahead of other work on 16 cores of a busy machine:
+
+| | |
+|---|---|
+| `fleet --nodes 4 --worlds 68 --players 200 --seconds 8` | 3.6 cores, p99 15.4 ms, a gap of 157 ms, no miss |
+| `crossing --seconds 6`, with no batching | p50 21 ms, p99 39 |
+| The same with `--batching-worlds 0` | p50 44 ms, p99 56 |
+
+So batching doubles a crossing's time. It ends when a watcher hears, so 16 ms of that is probably the watchers' wait.
