@@ -56,6 +56,7 @@ use self::planning::Planning;
 use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::unsent::InSockets;
+use self::whereabouts::UnreadyCopies;
 use self::world_route::WorldRoute;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
@@ -88,6 +89,7 @@ pub struct Gateway {
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     client_drain: ClientDrain,
+    unready: UnreadyCopies,
 }
 
 #[derive(Default)]
@@ -95,6 +97,8 @@ struct WorldRoutes {
     by_world: BTreeMap<WorldId, WorldRoute>,
     /// Those that may have proposals.
     visited: Vec<WorldId>,
+    /// Those that the directory does not list, or has changed since they were last swept.
+    unswept: BTreeSet<WorldId>,
     /// Whether any of them may be of a world that has been deleted.
     may_have_deleted: bool,
 }
@@ -211,6 +215,7 @@ impl Gateway {
             in_sockets: InSockets::default(),
             sweep_at: None,
             client_drain: ClientDrain::default(),
+            unready: UnreadyCopies::default(),
         }
     }
 
@@ -275,6 +280,8 @@ impl Gateway {
                 self.with_api(|api| api.abandon_reads(world, refusal));
             }
             self.with_api(|api| api.turn_requests_away(world));
+        } else if !status.has_state {
+            self.with_api(|api| api.repeat_reads(world));
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);
@@ -362,6 +369,7 @@ impl WorldRoutes {
         }
         self.by_world.entry(world).or_insert_with(|| {
             self.may_have_deleted = true;
+            self.unswept.insert(world);
             WorldRoute::default()
         })
     }

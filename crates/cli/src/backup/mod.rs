@@ -4,6 +4,7 @@ mod list;
 mod outbox;
 mod restore;
 mod rewind;
+mod site;
 
 pub(crate) use self::list::Backups;
 pub(crate) use self::restore::{Fork, Restore};

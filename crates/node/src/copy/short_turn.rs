@@ -125,6 +125,8 @@ impl WorldCopy {
     fn standing(&self, context: &Context<'_>) -> Option<Standing> {
         let is_ordinary = context.world != WorldId::DIRECTORY
             && self.is_serving()
+            && !self.sleep.is_resting()
+            && !self.sleep.is_drowsy()
             && self.is_held()
             && !self.is_split(context)
             && !self.fence.is_up()

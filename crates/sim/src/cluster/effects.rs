@@ -1,6 +1,6 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
-use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, Report, Role};
+use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, ReplicatorEvent, Report, Role};
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json, probe};
 use serde_json::Value as Json;
@@ -220,6 +220,47 @@ impl Simulation {
             self.machine(node).reaches.push(peer.into());
             self.watch_link(node, peer);
         }
+        let now = self.now();
+        let machine = self.machine(node);
+        let since = (!is_up).then(|| machine.clock.steady(now));
+        machine.link_down_since.insert(peer.into(), since);
+    }
+
+    /// A new process takes down the links to the last one, and its peers do not report that.
+    pub(super) fn break_links_to(&mut self, peer: NodeId) {
+        let now = self.now();
+        for machine in self.machines.iter_mut().filter(|it| it.process.is_some()) {
+            if let Some(since) = machine.link_down_since.get_mut(&peer.to_string()) {
+                since.get_or_insert(machine.clock.steady(now));
+            }
+        }
+    }
+
+    /// The nodes whose seats this one may give up. It goes by its steady clock, which starts with its process.
+    pub(super) fn long_out_of_reach(&self, node: NodeId) -> Vec<NodeId> {
+        let machine = &self.machines[node.0 as usize - 1];
+        let now = machine.clock.steady(self.now());
+        let is_absent = |peer: &NodeId| {
+            let since = machine.link_down_since.get(&peer.to_string()).copied();
+            (since.unwrap_or(Some(Default::default())))
+                .is_some_and(|it| now >= it + self.settings.tuning.drop_absent_after)
+        };
+        self.settings.node_ids().filter(is_absent).collect()
+    }
+
+    fn tell_to_stop(&mut self, node: NodeId) {
+        let expects_reboot = self.process(node).expects_reboot;
+        let stop = Mail::Replicator(ReplicatorEvent::Stop { expects_reboot });
+        let at = self.now() + self.settings.weather.delay;
+        self.schedule(node, at, Internal::Mail(stop));
+    }
+
+    fn hear_of_archive(&mut self, node: NodeId, world: WorldId, news: &ArchiveNews) {
+        match news {
+            ArchiveNews::Forsaken(_) => self.may_have_lost_entries(node, world),
+            ArchiveNews::OnlyInMemory(_) => self.keeps_entries_in_memory(node, world),
+            _ => {}
+        }
     }
 
     fn hear_of_clock(&mut self, node: NodeId, report: &Report) {
@@ -278,15 +319,10 @@ impl Simulation {
                 self.cue(Cue::Ordered, node);
                 return Ok(());
             }
-            Report::Archive {
-                world,
-                news: ArchiveNews::Forsaken(_),
-            } => self.may_have_lost_entries(node, world),
-            Report::Archive {
-                world,
-                news: ArchiveNews::OnlyInMemory(_),
-            } => self.keeps_entries_in_memory(node, world),
-            Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
+            Report::Archive { world, ref news } => self.hear_of_archive(node, world, news),
+            Report::Drained => self.tell_to_stop(node),
+            Report::Succeeded { .. } => self.checker.ledger.succeed(node)?,
+            Report::Exiting { .. } => self.exit_at(node, at + self.settings.weather.delay),
             Report::ClockLeap(_) | Report::ClockTrusted => self.hear_of_clock(node, report),
             Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,

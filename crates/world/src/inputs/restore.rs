@@ -54,7 +54,20 @@ impl World {
         )
     }
 
-    /// The same, but the new world runs no reducer until its next publish.
+    /// The same for a match, which has none of this world's players, receipts, secrets, webhooks or outbox.
+    pub fn template(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
+        let open = Restoration::Open {
+            counters: self.game.counters(),
+            present: Vec::new(),
+            state: self.game.hash(),
+        };
+        let failed = self.game.failed_timer_steps(step_bytes);
+        let outside = self.game.outside.template(step_bytes);
+        let rows = self.game.filling(step_bytes)?;
+        Some(rows.chain(failed).chain(outside).chain([open]))
+    }
+
+    /// As `restoration`, but the new world runs no reducer until its next publish.
     pub fn paused_restoration(
         &self,
         step_bytes: usize,
