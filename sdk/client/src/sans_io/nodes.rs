@@ -186,7 +186,8 @@ impl Nodes {
     fn open(&self) -> impl Iterator<Item = &Node> {
         let is_door = |node: &&Node| self.front_door.as_ref() == Some(&node.url);
         let door = self.known.iter().find(is_door);
-        let is_door_open = door.is_some_and(|it| it.failures < FRONT_DOOR_TRIES);
+        let is_door_open = door
+            .is_some_and(|it| it.failures < FRONT_DOOR_TRIES && !self.serving.contains(&it.url));
         (self.known.iter()).filter(move |node| !is_door_open || node.is_given || node.has_welcomed)
     }
 

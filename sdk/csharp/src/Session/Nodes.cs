@@ -118,7 +118,8 @@ namespace Reprise
 
         /// <summary>Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out.</summary>
         private bool IsHidden(Node node) =>
-            frontDoor?.Failures < Limits.FrontDoorTries && !node.HasWelcomed && !given.Contains(node.Url);
+            frontDoor?.Failures < Limits.FrontDoorTries && !serving.Contains(frontDoor.Url)
+            && !node.HasWelcomed && !given.Contains(node.Url);
 
         private Node Find(string url) => known.Find(node => node.Url == url);
     }

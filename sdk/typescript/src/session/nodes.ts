@@ -72,6 +72,7 @@ export class Nodes {
     const all = new Set([...this.#given, ...urls]);
     this.#known = Array.from(all, (url) => this.#find(url) ?? new Node(url));
     this.#serving = urls;
+    if (this.#frontDoor && urls.includes(this.#frontDoor.url)) this.#frontDoor = undefined;
   }
 
   /** The node that a list invites the client to: its first, if that is named again. */
