@@ -179,6 +179,10 @@ pub struct Tuning {
     pub drop_absent_after: Duration,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
+    /// How long a world is left where it is after it was made or moved, unless it needs repair or its node is drained.
+    pub settling_time: Duration,
+    /// How long a world is idle before its rows leave memory, if they ever do.
+    pub sleep_after: Option<Duration>,
 }
 
 impl Default for Tuning {
@@ -238,6 +242,8 @@ impl Default for Tuning {
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),
             moves_per_node: 4,
+            sleep_after: Some(Duration::from_secs(300)),
+            settling_time: Duration::from_secs(120),
         }
     }
 }

@@ -18,6 +18,7 @@ mod inquiry;
 mod limits;
 mod load;
 mod losses;
+mod matches;
 mod naming;
 mod outside;
 mod pool;
@@ -439,6 +440,18 @@ impl Api<'_> {
             .collect::<Vec<_>>()
         {
             self.fail(pending.requester, error.clone());
+        }
+    }
+
+    /// The world's copy has fallen asleep. A read that crossed that news is asked again, which wakes it.
+    pub fn repeat_reads(&mut self, world: WorldId) {
+        let is_read = |_: &_, it: &mut PendingRequest| {
+            it.world == Some(world) && matches!(it.wait, Wait::Result)
+        };
+        for (_, pending) in Vec::from_iter(self.requests.pending.extract_if(.., is_read)) {
+            // The first attempt may yet be answered.
+            let ticket = self.host.issue_ticket();
+            self.proceed(ticket, pending);
         }
     }
 

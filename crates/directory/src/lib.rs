@@ -8,10 +8,12 @@
 //! directory takes a copy away only after it has heard so.
 
 pub mod calls;
+mod changes;
 mod closed;
 mod deletions;
 mod growth;
 mod limits;
+mod matches;
 mod overheads;
 mod placer;
 mod plan;
@@ -25,9 +27,11 @@ use reprise_types::membership::MAX_SEATS;
 use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
 pub use self::closed::{is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::growth::{grow, hash};
+pub use self::matches::{check_match, create_match, match_name, match_of, set_template, template};
 pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unweighed_bytes};
 pub use self::plan::{Headway, Observed, Plan, Survey};
 pub use self::rows::*;

@@ -301,3 +301,6 @@ pub(crate) const REACH_SLOTS_BETWEEN_ERAS: u64 = 10_125;
 
 /// How often a command reads a running node's log that seems to have lost its end.
 pub(crate) const RUNNING_LOG_READS: u32 = 5;
+
+/// How often the node chooses between a fast heap and a lean one.
+pub(crate) const HEAP_REVIEW_INTERVAL: Duration = Duration::from_millis(100);

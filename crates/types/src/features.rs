@@ -159,6 +159,8 @@ features! {
     closed_worlds: 6,
     /// A token may be limited to named reducers.
     tokens_name_reducers: 6,
+    /// A world may be a template, and matches be made from it.
+    matches: 6,
 
     // World time and the state audit.
 

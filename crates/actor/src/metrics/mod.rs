@@ -15,12 +15,15 @@ use reprise_directory as directory;
 use reprise_metrics::{Count, Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
-pub use self::copy::{CopyMeter, Headway};
+pub use self::copy::{CopyMeter, Headway, MemoryUse};
 use crate::{Config, DirectorySnapshot, unknown_world};
 use reprise_auth::{Bearer, Need};
 
 /// The name under which the directory is shown. No world can have it.
 const DIRECTORY: &str = "(directory)";
+
+/// With more worlds than this, only the directory's voters list them.
+const WORLDS_LISTED_BY_ALL: usize = 1000;
 
 const LISTED: Family = Family(
     "reprise_world_listed",
@@ -32,11 +35,24 @@ const CLOCK_LEAP: Family = Family(
     "How far this node's clock has leapt ahead without the worlds' time following it.",
 );
 
+const HEAVY: Family = Family(
+    "reprise_heavy_copies",
+    "Copies so large or busy that the node uses huge pages, and keeps the memory that it frees.",
+);
+const HISTORY: Family = Family(
+    "reprise_history_memory_bytes",
+    "The memory of all copies' recent changes, from which clients resume their views.",
+);
+
 /// The figures of one node's actors.
 #[derive(Default)]
 pub struct Metrics {
     /// The leap of the calendar that the replicator is withholding.
     pub calendar_withheld_s: Count,
+    /// How many copies are so large or busy that the allocator should spend memory on speed.
+    pub heavy_copies: Count,
+    /// What the worlds' recent changes take.
+    pub history_bytes: Count,
     /// A meter lasts as long as its copy does.
     copies: Mutex<BTreeMap<WorldId, Weak<CopyMeter>>>,
     directory: Mutex<Option<DirectorySnapshot>>,
@@ -47,7 +63,7 @@ impl Metrics {
     pub fn meter(&self, world: WorldId) -> Arc<CopyMeter> {
         let mut copies = lock(&self.copies);
         // Even a dead meter's memory is held by its entry, and there may never be a scrape.
-        if !copies.contains_key(&world) {
+        if copies.len().is_power_of_two() && !copies.contains_key(&world) {
             copies.retain(|_, meter| meter.strong_count() > 0);
         }
         let known = copies.entry(world).or_default();
@@ -92,11 +108,8 @@ impl Metrics {
     /// Until then it is not safe to stop another node.
     pub fn check_ready(&self, config: &Config) -> Result<(), Error> {
         let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
-        let worlds = directory::worlds(directory.tables());
-        let here = worlds
-            .map(|it| it.id)
-            .filter(|&it| directory.is_here(it, config));
-        for world in here.chain([WorldId::DIRECTORY]) {
+        let here = directory::copies_on(directory.tables(), config.node);
+        for world in here.iter().map(|it| it.world).chain([WorldId::DIRECTORY]) {
             let copy = copies.get(&world).ok_or_else(starting)?;
             let placement = || directory::placement(directory.tables(), world);
             let message = match copy.refusal() {
@@ -134,13 +147,22 @@ impl Metrics {
 
     /// Adds the figures of every copy, and the name of every world.
     pub fn write(&self, page: &mut Page, now: Moment) {
+        page.add(HEAVY, &[], self.heavy_copies.get());
+        page.add(HISTORY, &[], self.history_bytes.get());
         page.add(CLOCK_LEAP, &[], self.calendar_withheld_s.get());
-        if let Some(directory) = self.directory() {
+        let copies = self.copies();
+        let is_voter = copies.get(&WorldId::DIRECTORY).is_some_and(|it| it.votes());
+        if let Some(directory) = self.directory()
+            && (is_voter
+                || directory::worlds(directory.tables())
+                    .nth(WORLDS_LISTED_BY_ALL)
+                    .is_none())
+        {
             for world in directory::worlds(directory.tables()) {
                 page.add_flag(LISTED, &[("world", &world.name)], true);
             }
         }
-        for (world, copy) in self.copies() {
+        for (world, copy) in copies {
             if let Some(name) = self.name(world) {
                 copy.write(&name, page, now);
             }

@@ -38,6 +38,7 @@ mod inputs;
 mod lives;
 mod loss_reports;
 mod losses;
+mod matches;
 mod monitoring;
 mod names;
 #[cfg(debug_assertions)]
@@ -71,6 +72,7 @@ mod seats;
 mod security;
 mod signatures;
 mod sites;
+mod sleep;
 mod slow_peers;
 mod snapshots;
 mod spreading;

@@ -2,6 +2,7 @@
 //! it is fit to take on.
 
 use reprise_actor::DirectorySnapshot;
+use reprise_actor::metrics::MemoryUse;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
@@ -10,7 +11,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position};
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
-use crate::limits::HOPELESS_SKIPS;
+use crate::limits::{COPY_BYTES, HEAVY_BYTES, HOPELESS_SKIPS, SLEEPING_COPY_BYTES};
 use crate::peers::Peers;
 use crate::peers::reports::Stall;
 use crate::state::Rebuild;
@@ -71,6 +72,23 @@ impl WorldCopy {
         progress.bytes + progress.draft_bytes + reserve
     }
 
+    pub(crate) fn memory_use(&self) -> MemoryUse {
+        MemoryUse {
+            rows: self.used_bytes(),
+            receipts: self.receipt_bytes(),
+            log: self.group.log().bytes(),
+            fixed: match self.sleep.is_asleep() {
+                true => SLEEPING_COPY_BYTES,
+                false => COPY_BYTES * u64::from(self.is_held()),
+            },
+        }
+    }
+
+    /// Whether it is so large or busy that its node should spend memory on speed.
+    pub(crate) fn is_heavy(&self) -> bool {
+        self.used_bytes() >= HEAVY_BYTES || self.scale.is_busy()
+    }
+
     pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
         self.archiver.on_access(is_closed)
     }
@@ -84,14 +102,18 @@ impl WorldCopy {
     }
 
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
-    /// Until then such a founder is the one harm that the world can bear.
+    /// Until then such a founder is the one harm that the world can bear. A match must also have been filled.
     pub(crate) fn has_started(&self, peers: &Peers) -> bool {
         let configuration = self.configuration();
         let is_founding = configuration.at.index == LogIndex(0);
         let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
-        self.group.commit() > LogIndex(0) && !(is_founding && configuration.lives().any(is_stale))
+        let is_unfit_match = self.matches.is_match()
+            && !(self.delivery.progress().is_published && self.is_serving());
+        !is_unfit_match
+            && self.group.commit() > LogIndex(0)
+            && !(is_founding && configuration.lives().any(is_stale))
     }
 
     fn lacks_only_a_voter(&self, peers: &Peers) -> bool {
@@ -108,6 +130,16 @@ impl WorldCopy {
         peers: &Peers,
         now: Moment,
     ) -> Option<Weight> {
+        if self.sleep.is_resting() && self.service.takes_clients() {
+            // It keeps the room that it will need when it wakes.
+            let bytes = Some(self.sleep.bytes())
+                .filter(|&it| it > 0)
+                .unwrap_or_else(listed);
+            return Some(Weight {
+                bytes,
+                work_us_per_s: 0,
+            });
+        }
         if !self.is_serving() && !self.lacks_only_a_voter(peers) {
             self.scale.pause();
             return None;
@@ -132,7 +164,10 @@ impl WorldCopy {
         if self.is_serving() {
             self.skips = 0;
         }
-        if self.is_serving() || self.group.is_primary() || self.lifecycle.explain().is_some() {
+        if self.service.takes_clients()
+            || self.group.is_primary()
+            || self.lifecycle.explain().is_some()
+        {
             return None;
         }
         match (self.primary(), rebuild) {
@@ -158,7 +193,7 @@ impl WorldCopy {
         let Some(primary) = self.primary().filter(|&it| it != node) else {
             return;
         };
-        if !self.is_serving() {
+        if !self.service.takes_clients() {
             if self.lacks_only_a_voter(&context.host.peers) {
                 self.moves.volunteer(primary, false, context);
             } else if (self.state_manager.stopped_at().is_some() || self.service.is_disputed())

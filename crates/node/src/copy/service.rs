@@ -16,6 +16,7 @@ use reprise_types::membership::LEAST_SEATS;
 use reprise_types::{Error, ErrorCode, Moment, WorldId};
 
 use super::lifecycle::Lifecycle;
+use super::sleep::Sleep;
 use crate::backup::Archiver;
 use crate::commit::apply_lag::ApplyLag;
 use crate::commit::delivery::Delivery;
@@ -61,6 +62,16 @@ pub(crate) struct Parts<'a> {
     pub fence: &'a Fence,
     pub lifecycle: &'a Lifecycle,
     pub archiver: &'a Archiver,
+    pub sleep: &'a Sleep,
+}
+
+fn role(group: &Group, is_stopped: bool) -> Role {
+    match is_stopped {
+        true => Role::Stopped,
+        false if group.is_stand_in() => Role::Recovering,
+        false if group.is_primary() => Role::Primary,
+        false => Role::Replica,
+    }
 }
 
 fn second_history(group: &Group, context: &Context<'_>) -> Option<&'static str> {
@@ -94,6 +105,7 @@ impl Service {
             fence,
             lifecycle,
             archiver,
+            sleep,
         } = parts;
         let stop = poison::stop(state_manager, fence, group, context);
         let cut_off = (self.cut_off(group, context)).filter(|_| lifecycle.is_following());
@@ -103,14 +115,9 @@ impl Service {
             true => INCOMPLETE_ALONE,
             false => INCOMPLETE,
         }));
-        let role = match stopped {
-            Some(_) => Role::Stopped,
-            None if group.is_stand_in() => Role::Recovering,
-            None if group.is_primary() => Role::Primary,
-            None => Role::Replica,
-        };
+        let role = role(group, stopped.is_some());
         let stopped = stopped.map(|it| format!("{it}{}", poison::advice(stop, context)));
-        let hindrance = state_manager.explain();
+        let hindrance = state_manager.explain().filter(|_| !sleep.is_resting());
         let trouble = trouble(role, fence, stopped, hindrance, cut_off.as_ref());
         let trouble = absence(lifecycle, context).or(trouble);
         self.is_sound = (self.is_sound || self.is_serving())
@@ -123,6 +130,8 @@ impl Service {
         }
 
         let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
+        let is_fit = trouble.is_none() && !context.host.is_leaving && !is_lagging;
+        let is_current = is_fit && delivery.is_running() && reads.is_current(delivery, context);
         let (refusal, notice) = match trouble {
             // It still runs what the others commit, so its players need not all leave at once.
             Some(_) if self.is_sound && is_only_stalled(group, context) => {
@@ -134,7 +143,7 @@ impl Service {
                 unfit("this copy is lagging", Duration::ZERO)
             }
             None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
-            None if reads.is_current(delivery, context) => (None, Duration::ZERO),
+            None if is_current || sleep.is_resting() => (None, Duration::ZERO),
             None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (state_manager.is_outdated() || cut_off.is_some());
@@ -147,6 +156,7 @@ impl Service {
             notice,
             is_cut_off,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
+            is_asleep: sleep.is_resting() && !is_current,
             has_state: delivery.is_running(),
             revision: delivery.revision(),
             is_out_of_room: context.is_out_of_room(),
@@ -159,11 +169,16 @@ impl Service {
         self.announce(status, context);
     }
 
-    fn meter(&mut self, context: &Context<'_>) -> &CopyMeter {
+    pub(super) fn meter(&mut self, context: &Context<'_>) -> &CopyMeter {
         (self.meter).get_or_insert_with(|| context.host.process.metrics.meter(context.world))
     }
 
     pub(crate) fn is_serving(&self) -> bool {
+        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none() && !status.is_asleep)
+    }
+
+    /// Whether it serves, or would as soon as a client had woken it.
+    pub(crate) fn takes_clients(&self) -> bool {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 

@@ -10,7 +10,7 @@ pub(crate) mod lost;
 pub(crate) mod stutter;
 pub(crate) mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -29,6 +29,7 @@ use crate::host::deletions::Deletions;
 use crate::host::writes::Writes;
 use crate::peers::Peers;
 use crate::peers::calendar::VettedCalendar;
+use crate::peers::message::Message;
 use crate::peers::reports::Memory;
 
 /// What a node's copies share.
@@ -55,7 +56,14 @@ pub(crate) struct Host {
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the directory snapshot shows its effect.
     pub directory_calls: Vec<Input>,
+    /// From one of this node's copies to another, which has it before the next turn.
+    pub local_messages: Vec<(WorldId, Message)>,
+    /// The worlds that had snapshots here when the process started, once that is known. A copy of any other has
+    /// none when it is made, since a copy that is dropped removes its files.
+    pub worlds_with_files: Option<BTreeSet<WorldId>>,
     pub next_trim_at: Moment,
+    /// When the next sleeping copy may wake for its upkeep.
+    pub next_wake_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
     pub calendar: VettedCalendar,
@@ -127,6 +135,10 @@ impl Host {
     }
 
     pub(crate) fn own_call(&mut self, invocation: Invocation) -> Input {
+        self.own_action(Action::Invoke(invocation))
+    }
+
+    pub(crate) fn own_action(&mut self, action: Action) -> Input {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
             node: self.process.config.node,
@@ -137,7 +149,7 @@ impl Host {
             origin,
             caller: Identity::OWNER,
             key: self.random.random(),
-            action: Action::Invoke(invocation),
+            action,
         }))
     }
 }

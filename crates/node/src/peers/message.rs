@@ -215,6 +215,10 @@ pub(crate) enum Message {
     EndIfIdle(Position),
     /// From a copy of another world.
     Outside(reprise_actor::Mail),
+    /// The sender leads this match, which is to be filled from the receiver's world.
+    WantTemplate(WorldId),
+    /// The answer to that, for the match: what to log, or why there is nothing.
+    Template(Result<Vec<reprise_types::input::Action>, String>),
 }
 
 impl Message {

@@ -8,8 +8,8 @@ use reprise_types::{Identity, Moment};
 
 use crate::host::Fullness;
 use crate::limits::{
-    COPY_BYTES, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS,
-    MEMORY_PER_WAITING_IMPORT_BYTE,
+    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
+    MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE,
 };
 use crate::peers::reports::Memory;
 use crate::replicator::Replicator;
@@ -17,17 +17,24 @@ use crate::replicator::Replicator;
 impl Replicator {
     /// What its copies take beside their rows. For small worlds that is most of what they take.
     fn overhead_bytes(&self) -> u64 {
-        let copies = self.copies.values().filter(|it| it.is_held()).count() as u64;
-        copies * COPY_BYTES + self.host.process.changes.bytes()
+        let uses = self.copies.values().map(|it| it.memory_use());
+        // A log that is longer is about to be trimmed, or is a large world's, which has room set aside for it.
+        let usual_log = self.host.process.config.tuning.snapshot_log_bytes;
+        uses.map(|it| it.fixed + it.log.min(usual_log)).sum::<u64>()
+            + self.host.process.changes.bytes()
     }
 
     /// What they take that the directory's weights leave out: that, and rows too few to have been weighed.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
         let tables = self.host.directory.tables();
-        let rows = self.copies.iter().map(|(&world, copy)| {
-            let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
-            directory::unweighed_bytes(copy.used_bytes(), listed)
-        });
+        let rows = self
+            .copies
+            .iter()
+            .filter(|it| it.1.used_bytes() > 0)
+            .map(|(&world, copy)| {
+                let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
+                directory::unweighed_bytes(copy.used_bytes(), listed)
+            });
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
 
@@ -42,6 +49,9 @@ impl Replicator {
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
             let staged = self.copies.values().flat_map(|copy| copy.staged_bytes());
             let crowding = crowding(staged.copied(), config.machine.memory_bytes);
+            let heavy = self.copies.values().filter(|copy| copy.is_heavy()).count();
+            self.host.process.metrics.heavy_copies.set(heavy as u64);
+            (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
             let largest = self.copies.values().map(|copy| copy.used_bytes()).max();
             let free_bytes = free_bytes.min(self.disk_room.for_growth(largest.unwrap_or(0)));
@@ -50,7 +60,9 @@ impl Replicator {
                     free_bytes,
                     spare_bytes,
                 }),
-                measure_at: now + config.tuning.peer_retry,
+                measure_at: now
+                    + config.tuning.peer_retry
+                        * (1 + self.copies.len() / COPIES_MEASURED_PER_RETRY) as u32,
             };
         }
     }

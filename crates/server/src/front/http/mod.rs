@@ -8,6 +8,7 @@ mod console;
 mod export;
 mod failed_timers;
 mod forwarding;
+mod matches;
 mod options;
 mod outside;
 mod probes;

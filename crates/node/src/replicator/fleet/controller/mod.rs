@@ -7,7 +7,7 @@
 mod headway;
 mod node_report;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::{Effect, Member, Now, Pending, Report, Tuning};
 use reprise_directory::{
@@ -18,7 +18,9 @@ use reprise_types::{Features, Moment, NodeId, WorldId};
 
 use self::headway::{Laggards, Stalls};
 use crate::host::Host;
-use crate::limits::{NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
+use crate::limits::{
+    NODE_REPORT_LIFE_ROUNDS, PLANS_PER_ROUND, PROMPTLY_PLANNED_WORLDS, STEADY_ROUNDS,
+};
 use crate::peers::message::{Body, Message};
 use crate::peers::reports::NodeReport;
 use crate::replicator::Replicator;
@@ -42,6 +44,12 @@ struct ControllerState {
     peer_addresses: BTreeMap<NodeId, String>,
     worlds: BTreeMap<WorldId, Reign>,
     stalls: Stalls,
+    /// When each world was last seen to be moving, if that was not long ago.
+    moved_at: BTreeMap<WorldId, Moment>,
+    /// The newest world that has served for long. Ids only rise, so no earlier one is young, even after an outage.
+    newest_lasting: Option<WorldId>,
+    /// When it next considers moves that no failure calls for.
+    balance_at: Moment,
     /// When to compare the nodes with their rows.
     look_at: Moment,
     plan_at: Moment,
@@ -73,7 +81,10 @@ impl FleetController {
     pub(crate) fn on_listed(&mut self, now: Moment, host: &Host) {
         if let Some(state) = &mut self.state {
             let soon = now + host.process.config.tuning.survey_interval / PLANS_PER_ROUND;
-            (state.look_at, state.plan_at) = (now, state.plan_at.min(soon));
+            state.look_at = now;
+            if state.worlds.len() <= PROMPTLY_PLANNED_WORLDS || !state.moved_at.is_empty() {
+                state.plan_at = state.plan_at.min(soon);
+            }
         }
     }
 
@@ -140,7 +151,7 @@ impl Replicator {
         if now >= state.look_at {
             state.look(&mut self.host, now);
         }
-        let plan = state.take_plan();
+        let plan = state.take_plan(now);
         if now >= state.plan_at {
             state.begin_plan(plan.is_some(), &self.host, now, effects);
         }
@@ -230,9 +241,11 @@ impl ControllerState {
     }
 
     /// Until the nodes say otherwise, the plan's hand-overs are taken to have happened.
-    fn take_plan(&mut self) -> Option<Plan> {
+    fn take_plan(&mut self, now: Moment) -> Option<Plan> {
         let plan = self.plan.as_ref()?.take()?;
         self.plan = None;
+        self.moved_at
+            .extend(plan.moving.iter().map(|&world| (world, now)));
         for (world, _, heir) in &plan.hand_overs {
             (self.worlds.entry(*world)).and_modify(|it| it.observed.primary = *heir);
         }
@@ -255,9 +268,27 @@ impl ControllerState {
         self.plan = Some(plan);
     }
 
+    fn young(&mut self, tuning: &Tuning, now: Moment) -> BTreeSet<WorldId> {
+        let lasting = (self.worlds.iter()).rfind(|(_, it)| now >= it.since + tuning.settling_time);
+        self.newest_lasting = self.newest_lasting.max(lasting.map(|(&world, _)| world));
+        let worlds = self.worlds.keys().copied();
+        worlds
+            .filter(|&it| Some(it) > self.newest_lasting)
+            .collect()
+    }
+
     fn survey(&mut self, host: &Host, now: Moment) -> Survey {
         let tuning = &host.process.config.tuning;
+        self.moved_at
+            .retain(|_, at| now < *at + tuning.settling_time);
+        let is_resting = now < self.balance_at;
+        if !is_resting {
+            self.balance_at = now + tuning.survey_interval;
+        }
         let mut survey = Survey {
+            young: self.young(tuning, now),
+            lately_moved: self.moved_at.keys().copied().collect(),
+            is_resting,
             worlds: self
                 .worlds
                 .iter()
@@ -301,5 +332,31 @@ fn founder(
         url,
         peer,
         ..Newcomer::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_break_in_its_reports_does_not_make_a_world_young_again() {
+        let (mut state, tuning) = (ControllerState::default(), Tuning::default());
+        let heard = |since| Reign {
+            observed: Observed {
+                primary: NodeId(0),
+                weight: Default::default(),
+            },
+            at: since,
+            since,
+        };
+        let later = Moment(0) + tuning.settling_time;
+        state.worlds.insert(WorldId(1), heard(Moment(0)));
+        state.worlds.insert(WorldId(2), heard(later));
+        assert_eq!(state.young(&tuning, later), [WorldId(2)].into());
+
+        state.worlds.insert(WorldId(1), heard(later));
+
+        assert_eq!(state.young(&tuning, later), [WorldId(2)].into());
     }
 }

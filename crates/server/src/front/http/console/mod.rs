@@ -50,7 +50,7 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     let builder = hyper::Response::builder();
     let response = match (request.method(), request.uri().path()) {
         (&Method::OPTIONS, _) => (builder.status(204))
-            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+            .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT")
             .header(
                 header::ACCESS_CONTROL_ALLOW_HEADERS,
                 "Authorization, Idempotency-Key, Reprise-Nonce",
@@ -81,7 +81,8 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
     Some(response.expect("the headers are valid"))
 }
 
-/// Lets the page of one node read from the others. Any page may, since a browser adds no token by itself.
+/// Lets the page of one node read from the others, and a game's page make matches. Any page may, since a browser
+/// adds no token by itself.
 /// A page may see what came of a `POST` only if it has a token, so that it cannot get one as a guest.
 pub(super) fn is_shared(request: &HttpRequest) -> bool {
     let has_token = request.headers().contains_key(header::AUTHORIZATION)
