@@ -171,77 +171,80 @@ impl Options {
 
 fn main() -> ExitCode {
     let Arguments { scenario, options } = Arguments::parse();
+    run(scenario, &options).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let result = match scenario {
+    match scenario {
         Scenario::BusyWorld(plan) => measure(
             |options, seed| scenarios::busy_world::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
         Scenario::Capacity(search) => measure(
             |options, seed| scenarios::capacity::run(&search, options, seed),
-            &options,
+            options,
             seed,
         ),
-        Scenario::Crossing => measure(scenarios::crossing::run, &options, seed),
+        Scenario::Crossing => measure(scenarios::crossing::run, options, seed),
         Scenario::Crowd(plan) => measure(
             |options, seed| scenarios::crowd::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
-        Scenario::Boxes => measure(scenarios::shapes::run_boxes, &options, seed),
-        Scenario::Groups => measure(scenarios::shapes::run_groups, &options, seed),
+        Scenario::Boxes => measure(scenarios::shapes::run_boxes, options, seed),
+        Scenario::Groups => measure(scenarios::shapes::run_groups, options, seed),
         Scenario::Rankings(plan) => measure(
             |options, seed| scenarios::shapes::run_rankings(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
         Scenario::Fleet(plan) => measure(
             |options, seed| scenarios::fleet::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
         Scenario::IdleFleet(plan) => {
-            measure(|options, seed| plan.run(options, seed), &options, seed)
+            measure(|options, seed| plan.run(options, seed), options, seed)
         }
         Scenario::LaunchNight(plan) => {
-            measure(|options, seed| plan.run(options, seed), &options, seed)
+            measure(|options, seed| plan.run(options, seed), options, seed)
         }
-        Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
-        Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, &options, seed),
-        Scenario::LargeModule => measure(scenarios::large_module::run, &options, seed),
-        Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
-        Scenario::Thinkers => measure(scenarios::thinkers::run, &options, seed),
-        Scenario::Timers => measure(scenarios::timers::run, &options, seed),
-        Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
+        Scenario::SmallWorld => measure(scenarios::busy_world::run_small, options, seed),
+        Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, options, seed),
+        Scenario::LargeModule => measure(scenarios::large_module::run, options, seed),
+        Scenario::LargeWorld => measure(scenarios::large_world::run, options, seed),
+        Scenario::Thinkers => measure(scenarios::thinkers::run, options, seed),
+        Scenario::Timers => measure(scenarios::timers::run, options, seed),
+        Scenario::Runaway => measure(scenarios::runaway::run, options, seed),
         Scenario::Rush(plan) => measure(
             |options, seed| scenarios::rush::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
         Scenario::Hostile(plan) => measure(
             |options, seed| scenarios::hostile::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
-        Scenario::Overload => measure(scenarios::overload::run, &options, seed),
+        Scenario::Overload => measure(scenarios::overload::run, options, seed),
         Scenario::Transfer(plan) => measure(
             |options, seed| scenarios::transfer::run(&plan, options, seed),
-            &options,
+            options,
             seed,
         ),
         Scenario::Generator(plan) => lanternfall::serve(&plan).map(|()| ExitCode::SUCCESS),
-        Scenario::Demo => demo::run(&options, seed).map(|()| ExitCode::SUCCESS),
-    };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+        Scenario::Demo => demo::run(options, seed).map(|()| ExitCode::SUCCESS),
+    }
 }
 
 /// Fails for a wrong answer, and never for a slow one.
