@@ -34,6 +34,25 @@ Each case has 5,000 cheap calls a second beside it, and a commit of 4 ms (`sched
 | One call in 10 or 100 costs a thousand times the rest, 60% of the thread | None refused, p99 under 100 ms |
 | Calls of 2 ms at 1.2 and 4 times the thread | Over 95% of the thread does their work, and the cheap calls' p99 is within 11 ms |
 
+## On real nodes
+
+Three nodes and the players on an idle 32-core EPYC virtual machine, with 0.1 GB, at 0c9c6ab6 and in turn with d9a939e4. Each cell has three runs, of 10 s a stretch, or 20 s for `timers` and `rush`.
+No answer was wrong. The host stole under 0.5%, except 2.1% of the first `rush`. The old scheduler's first `runaway` had not ended after 150 s.
+
+| | Before | After |
+|---|---|---|
+| `thinkers`: refused; the others' p99, ms | | 0; 7.9, 7.9, 7.9 |
+| `timers`: reply p99, ms | | 15.4, **20.8**, 12.6 |
+| Its tick's lateness at the p99, ms; its burst, s | | 8.3, 10.2, 8.5; 1.9, 2.1, 2.2 |
+| `rush`: refused; recovery, s | | 0; 0.75 each time |
+| `runaway`: the others' misses | 17, 5,058 | 0, 0, 0 |
+| Their p99 while every gather loops, ms | 214, over 1% missed | **212, 127, 225** |
+| And while 300 guests loop for 10 ms | 61, 76 | **38, 28, 38** |
+
+**`runaway` misses its 15 ms, before and after.** In the model the cause is the onset. At 3,600 gathers a second, some 26 loops are in the log before the first has been timed, and about 2,400 other calls wait behind them.
+Half a second later its p99 is under 11 ms. That gives a p99 of 40 ms over the model's 6 s, so it does not explain all of what real nodes show, which has not been profiled.
+No scheduler can stop a call that is logged. The next thing to try is a rule in the world, which refuses a reducer's calls for a moment once several in a row have looped.
+
 ## Wrong guesses
 
 - **"A pause counts as work when it is imposed."** The looper has no place in the queue just then, since its call is in flight. Of 4,000 looping calls only 126 had been decided after 3 s. A pause now counts as it passes.

@@ -241,3 +241,24 @@ fn one_who_loops_once_by_accident_pays_nothing_for_a_vandals_reducers() {
     });
     assert_eq!(model.honest.refused, 0);
 }
+
+#[test]
+fn a_busy_world_is_prompt_again_soon_after_one_of_its_reducers_begins_to_loop() {
+    let mut model = Model::new();
+    for step in 0..6 * STEPS_PER_SECOND {
+        for _ in 0..6 {
+            let player = HONEST + model.random.random_range(0..5000);
+            match (model.random.random_ratio(12, 100), step > STEPS_PER_SECOND) {
+                (false, _) => model.send(payer(player, 0), Call::honest(CHEAP)),
+                (true, false) => model.send(payer(player, 1), Call::hostile(CHEAP)),
+                (true, true) => model.send(payer(player, 1), Call::looping(3 * MILLISECOND)),
+            }
+        }
+        model.step();
+        // The loops that were logged before the first had run cannot be stopped.
+        if step == STEPS_PER_SECOND * 3 / 2 {
+            model.honest.waits.clear();
+        }
+    }
+    model.assert_unharmed();
+}
