@@ -554,3 +554,9 @@ New modules had reshuffled the seeds in between, so the causes were only hidden.
 | 1799420217433 | A voter that has just become the only one proves a right snapshot from within the joint change. `may_be_proven` asks whether it was alone at that entry. Not mended |
 
 The last two seeds keep every other promise when those checks are excused.
+
+## Two checks of liveness at f96d80d3
+
+- **Seed 774124.** A world was far over its quota, so a player's `connect` failed for good. That had been `forbidden`, which ended the client and was excused. Since N107's fix the client goes on trying, and was owed a view.
+  The simulated player now gives up in the calm, but only if the model agrees that its `connect` lacked room.
+- **Seed 773110.** A dead node with a read copy kept a world at revision 1, as the manual says it does until an operator declares it lost. The simulated operator did that only when the directory was behind.

@@ -88,6 +88,15 @@ impl Client {
             && who.map_or(!turned_away.is_empty(), |who| turned_away.contains(&who))
     }
 
+    /// A client goes on trying to enter a world that is full, which it may be for good.
+    pub(super) fn is_crowded_out(&self, error: &Error, history: &History) -> bool {
+        let crowded_out = &history.model().crowded_out;
+        let who = self.core.identity().or(self.known_as);
+        error.code == ErrorCode::Overloaded
+            && (error.message.contains("its quota") || error.message.contains("nearly full"))
+            && who.map_or(!crowded_out.is_empty(), |who| crowded_out.contains(&who))
+    }
+
     fn excuse(&self, error: &Error, history: &History) -> Checked {
         let is_expelled = self.may_be_expelled && error.code == ErrorCode::Unauthenticated;
         match is_expelled || self.is_turned_away(error, history) {

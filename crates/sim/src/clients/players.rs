@@ -218,6 +218,17 @@ impl Simulation {
                 player.is_banned = is_calm;
                 player.quit();
             }
+            Output::Event(News::Disconnected(error))
+                if is_calm
+                    && client.is_crowded_out(&error, &self.checker.histories[player.realm]) =>
+            {
+                let socket = client.socket.take();
+                player.is_banned = true;
+                player.quit();
+                socket
+                    .into_iter()
+                    .for_each(|it| self.send_to_node(it, SocketEvent::Close));
+            }
             Output::Event(news) => {
                 client.may_be_expelled =
                     (player.holds).is_some_and(|it| self.administrator.may_have_ended(it));

@@ -31,6 +31,8 @@ pub(crate) struct Model {
     pub(crate) upgrades: u32,
     /// Those whom the game has ever refused to let in, or closed a connection of.
     pub(crate) turned_away: BTreeSet<Identity>,
+    /// Those whose `connect` has ever failed for lack of room.
+    pub(crate) crowded_out: BTreeSet<Identity>,
     pub(crate) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
@@ -127,6 +129,7 @@ impl Model {
             position: Position(0),
             upgrades: 0,
             turned_away: BTreeSet::new(),
+            crowded_out: BTreeSet::new(),
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
@@ -292,7 +295,10 @@ impl Model {
         let may_retry = Features::at(self.revision).connects_to_a_full_world;
         match self.hook(Trigger::Connect, caller, Source::Hook(id)) {
             None => Ok(()),
-            Some(FailureKind::OutOfMemory) if may_retry => Err(ErrorCode::Overloaded),
+            Some(FailureKind::OutOfMemory) if may_retry => {
+                self.crowded_out.insert(caller);
+                Err(ErrorCode::Overloaded)
+            }
             Some(_) => {
                 self.turned_away.insert(caller);
                 Err(ErrorCode::Forbidden)
