@@ -16,7 +16,7 @@ use reprise_types::failed_timers::{Disposal, TimerOrder};
 use reprise_types::input::{Action, Input, Keyed, Restoration};
 use reprise_types::outside::Order;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, Error, ErrorCode, Features, Trigger, Type, WorldId};
+use reprise_types::{Bytes, Error, ErrorCode, Features, Identity, Trigger, Type, WorldId};
 use serde_json::json;
 
 use crate::{Api, describe};
@@ -120,10 +120,15 @@ impl Api<'_> {
 
     /// A node is healthy once it serves the directory, and the fleet controller has seen its present life.
     fn health(&mut self) -> Stepped {
-        if let Some(refusal) = self.host.route(WorldId::DIRECTORY).refusal() {
+        let (config, life) = (&self.process.config, self.process.life);
+        let route = self.host.route(WorldId::DIRECTORY);
+        // Worlds go on without the directory, so a load balancer must keep the nodes that serve them.
+        let is_down = route.status().is_some_and(|it| it.is_cut_off) || route.stopped().is_some();
+        if is_down && self.process.metrics.serves_a_world() {
+            return Ok(Step::Respond(json!({"node": config.name})));
+        } else if let Some(refusal) = route.refusal() {
             return Err(refusal);
         }
-        let (config, life) = (&self.process.config, self.process.life);
         match directory::node(self.directory.tables(), config.node).map(|row| row.sighting) {
             Some(sighting) if sighting.is_up && sighting.life == life.into() => {
                 Ok(Step::Respond(json!({"node": config.name})))
@@ -148,10 +153,12 @@ impl Api<'_> {
     fn step_in(&mut self, world: WorldId, ticket: Ticket, pending: &PendingRequest) -> Stepped {
         let status = self.host.route(world).status();
         let is_running = status.is_some_and(|status| status.has_state);
-        let is_serving = status.is_some_and(|status| status.refusal.is_none());
+        let must_wake = status.is_some_and(|it| it.is_asleep && it.refusal.is_none());
+        let is_serving = status.is_some_and(|it| serves(it, &pending.kind));
         let is_synced = pending.synced == Some(world) && is_running;
 
         let step = match &pending.kind {
+            _ if must_wake && !is_synced => Ok(self.sync(world, ticket)),
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
             RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
                 Some(world),
@@ -188,13 +195,6 @@ impl Api<'_> {
                 self.propose(world, ticket, pending, action, TimerOrder::result_type())
             }
             RequestKind::Outside { request, .. } => self.outside(world, ticket, pending, request),
-            RequestKind::Restore {
-                step: step @ Restoration::Outside(_),
-                ..
-            } => {
-                self.check_reaches_outside(world)?;
-                self.restore(world, ticket, pending, step)
-            }
             RequestKind::Publish(publication) => self.publish(world, ticket, pending, publication),
             RequestKind::Restore { step, .. } => self.restore(world, ticket, pending, step),
             RequestKind::Write { sql, arguments, .. } => {
@@ -348,7 +348,14 @@ impl Api<'_> {
             }
             None => (pending.earlier_key).unwrap_or_else(|| self.own_key(world, &action)),
         };
-        let (origin, caller) = (self.process.origin(ticket), pending.caller);
+        let caller = match pending.kind {
+            // Only administrators may call the directory. Its rule is told who has asked, and checks that itself.
+            RequestKind::Fleet(FleetRequest::CreateMatch(_)) if !pending.caller.is_owner() => {
+                Identity::OWNER
+            }
+            _ => pending.caller,
+        };
+        let origin = self.process.origin(ticket);
         let keyed = Box::new(Keyed {
             origin,
             caller,
@@ -453,4 +460,9 @@ fn reads_the_latest(kind: &RequestKind) -> bool {
                 | RequestKind::Outside { .. }
         ),
     }
+}
+
+fn serves(status: &reprise_actor::Status, kind: &RequestKind) -> bool {
+    let is_read = matches!(kind, RequestKind::Sql { .. });
+    status.refusal.is_none() || is_read && status.serves_local_reads
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a hand-over may take before the node exits anyway.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a stopping node waits for its note to be durable, and before that to hear whether the machine is stopping.
+pub(crate) const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the last replies get to leave before the process exits.
 pub(crate) const EXIT_GRACE: Duration = Duration::from_millis(50);
 /// How often a full disk is tried again.
@@ -88,6 +90,16 @@ pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 /// How long a stranger may take to say anything, over a TLS handshake or a password, or over a body
 /// that will be refused.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node that passes a request on waits to connect, before it tries the world's next voter.
+pub(crate) const FORWARD_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it goes on using a connection that has been idle. The other end waits far longer before it closes one.
+pub(crate) const FORWARD_IDLE: Duration = Duration::from_secs(5);
+/// How many such connections it keeps to each node.
+pub(crate) const MAX_IDLE_FORWARDS: usize = 16;
+/// How often it asks whether a node that has yet to answer is still up.
+pub(crate) const FORWARD_REVIEW: Duration = Duration::from_secs(1);
+/// How long refusals go on naming the version of a peer that was turned away.
+pub(crate) const OTHER_VERSION_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How far a request's body may fall behind the slowest pace, which is half of 500 kbit/s.
@@ -163,7 +175,7 @@ pub(crate) const MAX_KEY_SET_BYTES: u64 = 1 << 20;
 pub(crate) const TOKEN_LEEWAY: Duration = Duration::from_secs(60);
 
 /// Every thread's stack, which is more than a module may use.
-pub(crate) const STACK_BYTES: usize = reprise_sandbox::NODE_THREAD_STACK_BYTES + (4 << 20);
+pub const STACK_BYTES: usize = reprise_sandbox::NODE_THREAD_STACK_BYTES + (4 << 20);
 /// Executors get a thread for each core, within these bounds, and the directory's one more.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for view actors.
@@ -260,6 +272,8 @@ pub(crate) const ARCHIVE_THREADS: (usize, usize) = (8, 16);
 /// How often, and for how long, a request to an object store is repeated before it counts as failed.
 pub(crate) const ARCHIVE_RETRIES: usize = 3;
 pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a restore. A request's signature lasts five minutes.
+pub(crate) const PATIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(240);
 /// What a node reads of the archive for one page of history, and the transactions on that page.
 pub(crate) const MAX_HISTORY_PAGE_BYTES: u64 = 128 << 20;
 pub(crate) const HISTORY_PAGE_TRANSACTIONS: usize = 40;
@@ -287,3 +301,6 @@ pub(crate) const REACH_SLOTS_BETWEEN_ERAS: u64 = 10_125;
 
 /// How often a command reads a running node's log that seems to have lost its end.
 pub(crate) const RUNNING_LOG_READS: u32 = 5;
+
+/// How often the node chooses between a fast heap and a lean one.
+pub(crate) const HEAP_REVIEW_INTERVAL: Duration = Duration::from_millis(100);

@@ -4,7 +4,6 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::mem;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use reprise_auth::OtherSecrets;
 use reprise_node::Config;
+use reprise_os::fs::OpenOptionsExt;
 use reprise_tls::PeerTls;
 use reprise_types::ClusterId;
 use rustls::ServerConfig;
@@ -47,6 +47,8 @@ pub struct Defences {
     pub public_trust: reprise_tls::Trust,
     /// If this is given, peers must, and must show a certificate.
     pub peer_tls: Option<PeerTls>,
+    /// Who vouches for the other nodes' public ports.
+    pub trust: reprise_tls::Trust,
     /// When the first of their certificates expires, since 1970.
     pub expiry: Option<Duration>,
     /// What one address may take of the public port.

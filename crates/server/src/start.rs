@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use reprise_node::{Config, Node};
+use reprise_os::process::{file_limit, raise_file_limit};
 use reprise_wal::{Log, LogOptions, Mark, Owner, Recovered};
-use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::front::clients::GatewayPart;
 use crate::front::http::Front;
@@ -77,6 +77,13 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
+    let metrics = gauges.actors.clone();
+    tokio.spawn(async move {
+        loop {
+            tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
+            reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
+        }
+    });
     tokio.block_on(async {
         let sockets = files - files / limits::FILES_KEPT_DIVISOR;
         tracing::info!("the limit on open files allows {sockets} clients");
@@ -222,10 +229,8 @@ fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
 /// Raises the soft limit on open files to the hard one, which is the operator's to set, and
 /// returns it.
 pub(crate) fn allow_many_files() -> usize {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+    if let Err(error) = raise_file_limit() {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
-    (getrlimit(Resource::Nofile).current).map_or(usize::MAX, |files| files as usize)
+    file_limit()
 }

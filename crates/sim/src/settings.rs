@@ -115,7 +115,11 @@ impl Settings {
             thought: Duration::from_secs(1),
             weather: Weather::fair(Duration::from_micros(250)),
             segment_bytes: 1 << 16,
-            tuning: Tuning::default(),
+            tuning: Tuning {
+                // A run does not last for minutes.
+                settling_time: Duration::ZERO,
+                ..Tuning::default()
+            },
         }
     }
 
@@ -175,6 +179,7 @@ impl Settings {
             name: node.to_string(),
             founders: founders.iter().copied().map(member).collect(),
             remembers_founding: false,
+            peer_address: None,
             machine: Machine {
                 zone: (node.0.checked_rem(self.zones)).map_or(String::new(), |it| it.to_string()),
                 memory_bytes: MEMORY_BYTES,
@@ -196,15 +201,20 @@ impl Settings {
     }
 }
 
+fn nearly_usual(usual: Tuning) -> Tuning {
+    Tuning {
+        repair_grace: Duration::from_secs(3),
+        settling_time: Duration::from_secs(3),
+        token_lease: usual.peer_timeout * 2,
+        ..usual
+    }
+}
+
 /// Time-outs stay above the network's delay, or no progress would be owed.
 fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     if dice.one_in(4) {
-        return Tuning {
-            repair_grace: Duration::from_secs(3),
-            token_lease: usual.peer_timeout * 2,
-            ..usual
-        };
+        return nearly_usual(usual);
     }
     let ping_interval = dice.millis(20..=100);
     let message_bytes = dice.magnitude(200..=1 << 20) as usize;
@@ -268,6 +278,10 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // These are so small that a few players are paced, divided among lanes and made prompt again.
         prompt_view_work: Duration::from_nanos(dice.magnitude(100..=100_000)),
         round_gap: ping_interval / 2,
+        settling_time: ping_interval * 10,
+        // So short that copies sleep between two actions.
+        sleep_after: Some(ping_interval * (message_bytes % 4) as u32 / 2)
+            .filter(|it| !it.is_zero()),
         drop_absent_after: usual.drop_absent_after,
         ..draw_spreading(dice)
     }

@@ -1,6 +1,7 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
 mod archive;
+mod cgroups;
 mod file;
 mod join;
 mod logging;
@@ -9,7 +10,6 @@ mod security;
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command as Process;
 use std::str::FromStr;
@@ -19,6 +19,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use reprise_auth::Authenticator;
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
+use reprise_os::process::replace_with;
 use reprise_server::{
     Exit, FoundingNotes, NodeSecrets, Settings, default_mark_folder, mark_path, may_start_again,
     note_path,
@@ -109,6 +110,10 @@ struct Node {
     /// node the same [default: 30000]
     #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
     repair_grace_ms: Option<u64>,
+    /// How long a world may have no player, call or timer before its rows leave memory. With 0 they never do
+    /// [default: 300000]
+    #[arg(long, value_name = "MS", env = "REPRISE_SLEEP_AFTER_MS")]
+    sleep_after_ms: Option<u32>,
     /// How often this node reports on its worlds, and plans moves if it is the fleet controller. Give every
     /// node the same [default: 1000]
     #[arg(long, value_name = "MS", env = "REPRISE_SURVEY_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(10..))]
@@ -328,6 +333,7 @@ impl Node {
             founders,
             contacts: Vec::new(),
             remembers_founding: false,
+            peer_address: self.peer.clone(),
             machine: self.machine.describe(),
             auth: Authenticator {
                 secret: secrets.secret,
@@ -354,6 +360,12 @@ impl Node {
             receipt_lifetime: (self.receipt_lifetime_ms)
                 .map_or(usual.receipt_lifetime, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
+            settling_time: (self.survey_interval_ms).map_or(usual.settling_time, |it| {
+                Duration::from_millis(it).saturating_mul(120)
+            }),
+            sleep_after: (self.sleep_after_ms).map_or(usual.sleep_after, |it| {
+                (it > 0).then(|| Duration::from_millis(it.into()))
+            }),
             survey_interval: (self.survey_interval_ms)
                 .map_or(usual.survey_interval, Duration::from_millis),
             moves_per_node: self
@@ -401,7 +413,7 @@ fn start_again() -> Result<()> {
         return Ok(());
     }
     let mut again = Process::new(env::current_exe()?);
-    Err(again.args(env::args_os().skip(1)).exec()).context("cannot start again")
+    Err(replace_with(again.args(env::args_os().skip(1)))).context("cannot start again")
 }
 
 fn on_loopback(address: &str) -> Result<SocketAddr> {

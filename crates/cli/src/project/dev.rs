@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use reprise_bindings::Audience;
 use reprise_builder::typescript;
+use reprise_os::signal::{HANG_UP, STOP_SIGNALS};
 use reprise_site::Site;
 use serde_json::json;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::local::LocalCluster;
 use super::sources::Sources;
@@ -62,6 +62,9 @@ pub(crate) struct Dev {
     /// The folder to write them to [default: web/bindings, if there is a folder `web`]
     #[arg(long, short)]
     out: Option<PathBuf>,
+    /// Use the client that the game has installed from npm, NuGet or Unity, and write no copy of it
+    #[arg(long)]
+    use_package: bool,
 }
 
 impl Dev {
@@ -78,7 +81,7 @@ impl Dev {
         self.out = self.out.or(page.as_ref().map(|it| it.join("bindings")));
 
         let is_stopped = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
+        for signal in STOP_SIGNALS.into_iter().chain(HANG_UP) {
             signal_hook::flag::register(signal, is_stopped.clone())?;
         }
         let start = || LocalCluster::start(&self.folder, name_of(&self.folder)?, &self.allow_http);
@@ -141,6 +144,7 @@ impl Dev {
                 &release.module,
                 self.language.in_namespace(USUAL_NAMESPACE),
                 Audience::Players,
+                self.use_package,
                 out,
             )?;
         }

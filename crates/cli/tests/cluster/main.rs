@@ -18,6 +18,7 @@ mod commands;
 mod configuration;
 mod conformance;
 mod console;
+mod containers;
 mod damage;
 mod deleted;
 #[cfg(debug_assertions)]
@@ -37,21 +38,25 @@ mod inputs;
 mod lives;
 mod loss_reports;
 mod losses;
+mod matches;
 mod monitoring;
 mod names;
 #[cfg(debug_assertions)]
 mod namesakes;
 mod neighbours;
 mod old_releases;
-#[cfg(debug_assertions)]
 mod outside;
+mod packages;
+#[cfg(debug_assertions)]
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;
 mod presence;
 mod projects;
+mod proxies;
 mod psql;
 mod read_copies;
+mod reboots;
 mod rejoining;
 mod repairs;
 mod restored_machines;
@@ -66,6 +71,8 @@ mod scrubbing;
 mod seats;
 mod security;
 mod signatures;
+mod sites;
+mod sleep;
 mod slow_peers;
 mod snapshots;
 mod spreading;

@@ -34,6 +34,11 @@ impl WorldCopy {
             self.record_nonce(row.nonce, context);
         }
 
+        // Looking for its snapshots would mean listing every world's.
+        if (context.host.worlds_with_files.as_ref()).is_some_and(|it| !it.contains(&context.world))
+        {
+            self.state_manager = StateManager::without_snapshots();
+        }
         let log = WorldLog {
             floor,
             configuration,
@@ -85,6 +90,7 @@ impl WorldCopy {
     /// Leaves the copy as if it were new. It keeps its executor, and the counts that tell news of an old
     /// state or an old read from the present one.
     pub(super) fn vacate(&mut self, context: &mut Context<'_>) {
+        self.wake(context);
         self.delivery.retire(context);
         self.reads.abandon();
         context.host.world_clocks.remove(&context.world);
@@ -96,7 +102,7 @@ impl WorldCopy {
             self.apply_lag,
             self.last_primary,
         ) = Default::default();
-        (self.beginner, self.skips) = Default::default();
+        (self.beginner, self.skips, self.sleep) = Default::default();
 
         let mut log = self.empty_log(1);
         // Its epoch is of the other history too, and may be far beyond the world's.

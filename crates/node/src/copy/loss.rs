@@ -19,7 +19,7 @@ use crate::host::context::Context;
 impl WorldCopy {
     pub(crate) fn holding(&self, world: WorldId) -> Holding {
         let is_replaying = world == WorldId::DIRECTORY && self.delivery.behind_since().is_some();
-        let condition = if self.state_manager.is_loading() {
+        let condition = if self.state_manager.is_loading() && !self.sleep.is_asleep() {
             Condition::Loading
         } else if self.group.primary().is_some() || self.group.is_forced() {
             Condition::Led
@@ -33,6 +33,7 @@ impl WorldCopy {
         Holding {
             world,
             last: self.group.log().last(),
+            voters: self.configuration().nodes().collect(),
             condition,
             extent: self.extent(world),
             nonce: self.nonce,

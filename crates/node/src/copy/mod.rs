@@ -6,6 +6,7 @@ pub(crate) mod ending;
 mod extent;
 pub(crate) mod lifecycle;
 pub(crate) mod loss;
+mod matches;
 mod messages;
 pub(crate) mod moves;
 pub(crate) mod removed_copies;
@@ -13,6 +14,7 @@ pub(crate) mod scale;
 mod seat;
 pub(crate) mod service;
 mod short_turn;
+mod sleep;
 pub(crate) mod spread;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
@@ -34,11 +36,13 @@ use crate::commit::standby::Standby;
 use crate::commit::system_inputs::SystemInputs;
 use crate::copy::ending::Finisher;
 use crate::copy::lifecycle::{Lifecycle, Transition};
+use crate::copy::matches::Matches;
 use crate::copy::moves::Moves;
 use crate::copy::removed_copies::RemovedCopies;
 use crate::copy::scale::Scale;
 use crate::copy::service::{Parts, Service};
 use crate::copy::short_turn::Turns;
+use crate::copy::sleep::Sleep;
 use crate::copy::spread::Spread;
 use crate::host::context::Context;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
@@ -64,11 +68,13 @@ pub(crate) struct WorldCopy {
     standby: Standby,
     turns: Turns,
     service: Service,
+    sleep: Sleep,
     spread: Spread,
     /// Whoever last sent it entries. It can lend a snapshot, even while this copy has lost touch.
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
     moves: Moves,
+    matches: Matches,
     removed_copies: RemovedCopies,
     scale: Scale,
     /// How far it had come at the last report: in its log, and towards a state.
@@ -94,7 +100,7 @@ impl WorldCopy {
             let now = context.now();
             context.host.abandonments.finish_at(context.world, now);
         }
-        Self {
+        let mut copy = Self {
             nonce: log.nonce,
             era_begun: 0,
             archiver: Archiver::new(log.archived),
@@ -114,16 +120,20 @@ impl WorldCopy {
             standby: Standby::default(),
             turns: Turns::default(),
             service: Service::default(),
+            sleep: Sleep::default(),
             spread: Spread::default(),
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
+            matches: Matches::default(),
             removed_copies: RemovedCopies::default(),
             scale: Scale::default(),
             milestone: Default::default(),
             skips: 0,
             is_nominated: false,
-        }
+        };
+        copy.sleep_from_the_start(context);
+        copy
     }
 
     /// Whether the copy has a part in its world.
@@ -141,10 +151,11 @@ impl WorldCopy {
 
     pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
         self.turns.want_inputs_moved(context.now());
-        if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_))
-            && !self.group.is_primary()
-        {
-            self.standby.on_use(context.now());
+        if matches!(message, ToReplicator::Sync(_) | ToReplicator::Propose(_)) {
+            self.on_use(context);
+            if !self.group.is_primary() {
+                self.standby.on_use(context.now());
+            }
         }
         match message {
             // A gateway hears of a new copy a moment before it is made.
@@ -202,6 +213,7 @@ impl WorldCopy {
         place: Option<Place>,
         context: &mut Context<'_>,
     ) {
+        self.wake(context);
         start_executor(context);
         let fault = Fault {
             reason: match place {
@@ -226,6 +238,7 @@ impl WorldCopy {
         if self.is_split(context) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {
+                self.wake(context);
                 self.fence.review(&self.group);
                 self.keep_state(context);
             }
@@ -242,10 +255,19 @@ impl WorldCopy {
             Some(Transition::Drop) => self.vacate(context),
             None => {}
         }
-        if self.is_held() && !self.has_abandoned() {
+        let has_part = self.is_held() && !self.has_abandoned();
+        if has_part {
+            self.doze(context);
+        }
+        let is_awake = has_part && !self.sleep.is_asleep();
+        if is_awake {
             self.take_part(context);
         }
         self.review_service(context);
+        if is_awake {
+            self.review_sleep(context);
+        }
+        self.keep_matches(context);
         self.offer_services(context);
     }
 
@@ -258,8 +280,11 @@ impl WorldCopy {
             fence: &self.fence,
             lifecycle: &self.lifecycle,
             archiver: &self.archiver,
+            sleep: &self.sleep,
         };
         self.service.review(parts, &mut self.reads, context);
+        let memory = self.memory_use();
+        self.service.meter(context).on_memory(memory);
         (self.spread).review(
             self.service.is_serving(),
             self.group.primary(),
@@ -282,6 +307,10 @@ impl WorldCopy {
         let dispensable =
             self.state_manager
                 .dispensable(self.group.log(), held_by_all, &self.delivery, context);
+        let dispensable = match self.sleep.is_drowsy() {
+            true => dispensable.max(self.state_manager.dispensable_for_sleep(held_by_all)),
+            false => dispensable,
+        };
         let archived = self.archive(dispensable, context);
         self.trim(archived, context);
         if archived < dispensable && context.host.writes.is_full() {
@@ -430,7 +459,7 @@ impl WorldCopy {
     fn replicate(&mut self, context: &mut Context<'_>) {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = context.host.is_willing_to_lead()
-            && self.delivery.is_running()
+            && (self.delivery.is_running() || self.sleep.is_resting())
             && !self.apply_lag.is_straggling(&self.delivery, context);
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
         let is_deaf = context
@@ -439,6 +468,7 @@ impl WorldCopy {
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         self.begin_era(context);
+        let is_stateless = self.is_stateless();
         let group = &mut self.group;
 
         let is_behind =
@@ -447,7 +477,7 @@ impl WorldCopy {
         (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);
         if self.fence.has_ended() {
             self.intake.clear();
-        } else if self.beginner.advance(group, &self.delivery, context) {
+        } else if !is_stateless && self.beginner.advance(group, &self.delivery, context) {
             self.courier.advance(
                 (group, &self.delivery),
                 is_behind,
@@ -472,7 +502,8 @@ impl WorldCopy {
         }
         self.reads.ask(group, context);
         group.advance(context);
-        if self.moves.lead(group, context) {
+        let is_disputed = self.delivery.progress().checks.is_disputed;
+        if self.moves.lead(group, is_disputed, context) {
             group.advance(context);
         }
         context.configuration = *group.configuration();

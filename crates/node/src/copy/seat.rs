@@ -2,17 +2,22 @@
 //! it is fit to take on.
 
 use reprise_actor::DirectorySnapshot;
+use reprise_actor::metrics::MemoryUse;
 use reprise_directory::{Departure, Placement, Weight};
-use reprise_types::membership::{Configuration, Growth, VoterId};
+use reprise_replication::Group;
+use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
 use reprise_types::{LogIndex, Moment, NodeId, Position};
 
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
-use crate::limits::HOPELESS_SKIPS;
+use crate::limits::{COPY_BYTES, HEAVY_BYTES, HOPELESS_SKIPS, SLEEPING_COPY_BYTES};
 use crate::peers::Peers;
 use crate::peers::reports::Stall;
 use crate::state::Rebuild;
+
+/// Worlds give up an absent voter's seat at one of this many moments, so that thousands do not all write at once.
+const ABSENCE_SLOTS: u32 = 64;
 
 impl WorldCopy {
     /// The directory has changed, and may say whether it wants a copy here. Returns whether the copy
@@ -67,6 +72,23 @@ impl WorldCopy {
         progress.bytes + progress.draft_bytes + reserve
     }
 
+    pub(crate) fn memory_use(&self) -> MemoryUse {
+        MemoryUse {
+            rows: self.used_bytes(),
+            receipts: self.receipt_bytes(),
+            log: self.group.log().bytes(),
+            fixed: match self.sleep.is_asleep() {
+                true => SLEEPING_COPY_BYTES,
+                false => COPY_BYTES * u64::from(self.is_held()),
+            },
+        }
+    }
+
+    /// Whether it is so large or busy that its node should spend memory on speed.
+    pub(crate) fn is_heavy(&self) -> bool {
+        self.used_bytes() >= HEAVY_BYTES || self.scale.is_busy()
+    }
+
     pub(crate) fn on_access(&mut self, is_closed: bool) -> bool {
         self.archiver.on_access(is_closed)
     }
@@ -80,14 +102,18 @@ impl WorldCopy {
     }
 
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.
-    /// Until then such a founder is the one harm that the world can bear.
+    /// Until then such a founder is the one harm that the world can bear. A match must also have been filled.
     pub(crate) fn has_started(&self, peers: &Peers) -> bool {
         let configuration = self.configuration();
         let is_founding = configuration.at.index == LogIndex(0);
         let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
-        self.group.commit() > LogIndex(0) && !(is_founding && configuration.lives().any(is_stale))
+        let is_unfit_match = self.matches.is_match()
+            && !(self.delivery.progress().is_published && self.is_serving());
+        !is_unfit_match
+            && self.group.commit() > LogIndex(0)
+            && !(is_founding && configuration.lives().any(is_stale))
     }
 
     fn lacks_only_a_voter(&self, peers: &Peers) -> bool {
@@ -104,6 +130,16 @@ impl WorldCopy {
         peers: &Peers,
         now: Moment,
     ) -> Option<Weight> {
+        if self.sleep.is_resting() && self.service.takes_clients() {
+            // It keeps the room that it will need when it wakes.
+            let bytes = Some(self.sleep.bytes())
+                .filter(|&it| it > 0)
+                .unwrap_or_else(listed);
+            return Some(Weight {
+                bytes,
+                work_us_per_s: 0,
+            });
+        }
         if !self.is_serving() && !self.lacks_only_a_voter(peers) {
             self.scale.pause();
             return None;
@@ -128,7 +164,10 @@ impl WorldCopy {
         if self.is_serving() {
             self.skips = 0;
         }
-        if self.is_serving() || self.group.is_primary() || self.lifecycle.explain().is_some() {
+        if self.service.takes_clients()
+            || self.group.is_primary()
+            || self.lifecycle.explain().is_some()
+        {
             return None;
         }
         match (self.primary(), rebuild) {
@@ -154,9 +193,14 @@ impl WorldCopy {
         let Some(primary) = self.primary().filter(|&it| it != node) else {
             return;
         };
-        if !self.is_serving() {
+        if !self.service.takes_clients() {
             if self.lacks_only_a_voter(&context.host.peers) {
                 self.moves.volunteer(primary, false, context);
+            } else if (self.state_manager.stopped_at().is_some() || self.service.is_disputed())
+                && self.configuration().voters.len() == LEAST_SEATS
+            {
+                // It has come as far as any copy can. A rewind needs its seat back, and so do two voters that differ.
+                self.moves.volunteer(primary, true, context);
             }
             return;
         }
@@ -169,6 +213,14 @@ impl WorldCopy {
         }
     }
 
+    /// Whether the world has a majority only for as long as both of two voters keep their lives.
+    pub(crate) fn has_absent_voter(&self, peers: &Peers) -> bool {
+        let voters = self.configuration().nodes();
+        self.configuration().names(self.group.life().node)
+            && voters.clone().count() > LEAST_SEATS
+            && voters.clone().any(|it| !peers.is_up(it))
+    }
+
     /// Whether the world would do as well without this copy.
     pub(crate) fn is_dispensable(&self, peers: &Peers) -> bool {
         (peers.best_flush_time(self.configuration().nodes())).is_none()
@@ -176,4 +228,48 @@ impl WorldCopy {
             || self.group.has_rival()
             || self.primary().is_some() && !self.group.is_primary()
     }
+}
+
+/// Whether the primary should give up a seat. Without one that no one fills, either of the other two voters can
+/// reboot and need no operator. But the world then needs both, so they must be sound, and agree.
+pub(super) fn is_gone(
+    seat: VoterId,
+    group: &Group,
+    is_disputed: bool,
+    context: &mut Context<'_>,
+) -> bool {
+    let Some(since) = context.host.peers.down_since(seat.node) else {
+        return false;
+    };
+    if context.host.peers.lost().contains(&seat.disk) {
+        return true;
+    }
+    let timeout = context.tuning().drop_absent_after;
+    let slot = (context.world.0 % u64::from(ABSENCE_SLOTS)) as u32;
+    let due = since + timeout + timeout / 2 * slot / ABSENCE_SLOTS;
+    if !context.has_come(due) {
+        return false;
+    }
+
+    let host = &context.host;
+    let is_willing = |node| match node == group.life().node {
+        true => host.is_willing_to_lead(),
+        false => host.peers.is_willing_to_lead(node),
+    };
+    // With a stand-in the change could not commit, and the absent voter would be no help once it was back.
+    let is_seated = |it: VoterId| {
+        host.peers
+            .life(it.node)
+            .is_some_and(|life| life.nonce == it.nonce)
+    };
+    let is_sound = |it: VoterId| is_willing(it.node) && is_seated(it);
+    let mut others = (group.configuration().lives()).filter(|it| it.node != seat.node);
+    // The directory's word shows that it is more than this node's link to it that has failed.
+    let is_gone = others.all(is_sound) && !is_disputed && !host.directory.is_up(seat.node);
+    if !is_gone {
+        // Nothing wakes a world when either changes, so it looks again, ever more seldom.
+        let overdue = context.now().since(due);
+        context.wake_after((overdue / 2).clamp(timeout / 8, timeout * 4));
+    }
+    is_gone
 }

@@ -8,7 +8,7 @@ use reprise_actor::{Config, Effect, ExecutorEvent, Now, Pending, Report, ToExecu
 use reprise_directory as directory;
 use reprise_limits::Alarm;
 use reprise_snapshot::aside::Aside;
-use reprise_types::membership::{Configuration, EntryId};
+use reprise_types::membership::{Configuration, EntryId, Succession};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_wal::{Folder, Owner, RecordBody};
 
@@ -146,6 +146,17 @@ impl Context<'_> {
         self.host
             .peers
             .send(peer, Body::World(self.world, message), self.effects);
+    }
+
+    /// Sends to a node's copy of another world. The node may be this one.
+    pub(crate) fn send_to_world(&mut self, node: NodeId, world: WorldId, message: Message) {
+        match node == self.config().node {
+            true => self.host.local_messages.push((world, message)),
+            false => self
+                .host
+                .peers
+                .send(node, Body::World(world, message), self.effects),
+        }
     }
 
     /// Sends what may be asked for again before it has come.
@@ -287,6 +298,10 @@ impl reprise_replication::Host for Context<'_> {
 
     fn lost_disks(&self) -> &[DiskId] {
         self.host.peers.lost()
+    }
+
+    fn successions(&self) -> &[Succession] {
+        &self.host.successions
     }
 
     fn declared_lost(&self) -> &[NodeId] {

@@ -7,8 +7,10 @@
 mod alarms;
 mod calendar;
 mod confinement;
+mod disk_room;
 mod fleet;
 mod links;
+mod notes;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +20,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, DirectorySnapshot, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator,
 };
-use reprise_types::probe::planted;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
@@ -39,9 +41,11 @@ use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
 use crate::replicator::fleet::controller::FleetController;
 use crate::replicator::fleet::founding::Bootstrap;
+use crate::replicator::fleet::partners::Partners;
 use crate::replicator::fleet::placement::Placement;
 use crate::replicator::fleet::starting::Creations;
 use crate::replicator::links::Calls;
+use crate::replicator::notes::Notes;
 
 /// Replicates every world of one node.
 pub struct Replicator {
@@ -49,12 +53,13 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     founding: Bootstrap,
-    copies: BTreeMap<WorldId, WorldCopy>,
+    copies: BTreeMap<WorldId, Box<WorldCopy>>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
     deleted: Deleted,
     placement: Placement,
+    partners: Partners,
     creations: Creations,
     controller: FleetController,
     /// What the shell was last told to dial.
@@ -66,6 +71,8 @@ pub struct Replicator {
     /// What its pings say of the other nodes. It is worked out once for each round of pings.
     fleet_revision: Option<FleetRevision>,
     calls: Calls,
+    notes: Notes,
+    disk_room: disk_room::DiskRoom,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that get a turn at the next poll.
@@ -85,6 +92,8 @@ impl Actor for Replicator {
     fn handle(&mut self, event: ReplicatorEvent, now: Now, effects: &mut Vec<Effect>) {
         self.start(now, effects);
         match event {
+            _ if self.notes.has_ended() => self.finish_note(&event, effects),
+            ReplicatorEvent::Stop { expects_reboot } => self.stop(expects_reboot, now, effects),
             ReplicatorEvent::Peer(bytes) => self.receive(&bytes, now, effects),
             ReplicatorEvent::PeerSending(peer) => self.host.peers.on_sending(peer, now.steady),
             ReplicatorEvent::Reader(it, bytes) => {
@@ -114,11 +123,15 @@ impl Actor for Replicator {
     }
 
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.notes.has_ended() {
+            return;
+        }
         self.review_calendar(now, effects);
         self.start(now, effects);
         self.review_links(now, effects);
         self.review_founding(now.steady, effects);
         self.review_disk(now);
+        self.review_stutter(now.steady);
         self.host.review_activity(now.steady);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
@@ -139,6 +152,7 @@ impl Actor for Replicator {
         self.host.are_links_stale |= self.creations.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
+        (self.disk_room).review(&self.host.process.folder, now.steady, effects);
         self.measure_fullness(now.steady);
 
         let config = &self.host.process.config;
@@ -152,6 +166,7 @@ impl Actor for Replicator {
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
+            is_steady: self.host.stutter.is_steady(now.steady),
             is_batching: self.host.activity.is_batching(),
             is_disk_full: self.host.writes.is_full(),
             memory: self.host.fullness.memory,
@@ -166,6 +181,7 @@ impl Actor for Replicator {
             growth: self.directory_copy().growth(),
             has_rival: self.host.has_rival,
             calendar: self.host.calendar.trust(now),
+            predecessor: self.notes.predecessor,
         };
         let peers = &self.host.peers;
         if is_ping_due {
@@ -192,6 +208,7 @@ impl Actor for Replicator {
         .into_iter()
         .flatten()
         .min()
+        .filter(|_| !self.notes.has_ended())
     }
 }
 
@@ -210,6 +227,7 @@ impl Replicator {
         );
         Self {
             placement: Placement::default(),
+            partners: Partners::default(),
             creations: Creations::default(),
             controller: FleetController::default(),
             dialled: Vec::new(),
@@ -218,6 +236,8 @@ impl Replicator {
             lacks_addresses: false,
             fleet_revision: None,
             calls: Calls::default(),
+            notes: Notes::new(recovered.predecessor),
+            disk_room: Default::default(),
             readers: BTreeMap::new(),
             host: Host {
                 directory: process.empty_directory(),
@@ -225,15 +245,20 @@ impl Replicator {
                 process,
                 peers,
                 writes: Writes::default(),
+                stutter: Default::default(),
                 activity: Default::default(),
                 random,
                 is_leaving: false,
                 has_rival: false,
                 fullness: Default::default(),
                 declared_lost: Vec::new(),
+                successions: Vec::new(),
                 are_links_stale: true,
                 directory_calls: Vec::new(),
+                local_messages: Vec::new(),
+                worlds_with_files: None,
                 next_trim_at: now.steady,
+                next_wake_at: now.steady,
                 jobs: BTreeMap::new(),
                 calendar: VettedCalendar::new(now),
                 world_clocks: BTreeMap::new(),
@@ -379,8 +404,12 @@ impl Replicator {
             clocks: now,
             alarm: None,
         };
-        self.copies
-            .insert(world, WorldCopy::new(log, lifecycle, &mut context));
+        self.copies.insert(
+            world,
+            Box::new(WorldCopy::new(log, lifecycle, &mut context)),
+        );
+        self.placement.untold.insert(world);
+        self.partners.on_changed(world);
         self.woken.insert(world);
         self.host.are_links_stale = true;
     }
@@ -408,6 +437,18 @@ impl Replicator {
         let best_peer = best_peer.or_else(|| peers.best_flush_time(peers.directory_voters()));
         writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
         if writes.is_stalled() != was_stalled {
+            self.wake_all();
+        }
+    }
+
+    fn review_stutter(&mut self, now: Moment) {
+        let Host { peers, stutter, .. } = &mut self.host;
+        let was_outpaced = stutter.is_outpaced();
+        if let Some(due) = peers.deadline().filter(|&it| it <= now) {
+            stutter.observe(due, now, || peers.any_is_steady());
+        }
+        if stutter.is_outpaced() != was_outpaced {
+            reached("node: a process that stutters gives way");
             self.wake_all();
         }
     }

@@ -9,9 +9,9 @@ use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use reprise_node::{ReplicatorEvent, Report, Severity};
+use reprise_os::signal::{HANG_UP, Listener, STOP_SIGNALS, stop_at_once};
 use reprise_types::Escaped;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +20,7 @@ use crate::front::metrics::Gauges;
 use crate::limits;
 use crate::runtime::mailbox::Mailbox;
 use crate::settings::Settings;
-use crate::storage::disk::FoundingNotes;
+use crate::storage::disk::{FoundingNotes, is_mark_about_to_go};
 
 /// How the other threads reach the main one.
 #[derive(Clone)]
@@ -31,6 +31,7 @@ pub(crate) struct Reports {
     receiver: UnboundedReceiver<Result<Report>>,
     gauges: Arc<Gauges>,
     notes: FoundingNotes,
+    has_mark: bool,
 }
 
 /// Why a node has stopped, if it has not failed.
@@ -44,18 +45,13 @@ pub enum Exit {
     Again,
 }
 
-const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
-
-/// Whether one of those has come, even if the node was no longer there to hear it.
+/// Whether a signal to stop has come, even if the node was no longer there to hear it.
 static IS_ASKED_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// For a process that is about to replace itself, and would forget that it has been asked to stop.
 /// From now on such a signal ends it at once.
 pub fn may_start_again() -> bool {
-    for signal in STOP_SIGNALS {
-        // SAFETY: the default action runs none of our code.
-        unsafe { libc::signal(signal, libc::SIG_DFL) };
-    }
+    stop_at_once();
     !IS_ASKED_TO_STOP.load(Ordering::SeqCst)
 }
 
@@ -68,6 +64,7 @@ impl Supervisor {
                 receiver,
                 gauges,
                 notes: settings.founding.clone(),
+                has_mark: settings.mark_folder.is_some(),
             },
         )
     }
@@ -111,14 +108,16 @@ impl Reports {
         listener: TcpListener,
         replicator: &Mailbox<ReplicatorEvent>,
     ) -> Result<Exit> {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
+        let [terminate, interrupt] = STOP_SIGNALS.map(Listener::new);
+        let (mut terminate, mut interrupt) = (terminate?, interrupt?);
+        // Hooks for logs and certificates send this, and it would otherwise kill the node.
+        let _hangup = HANG_UP.map(Listener::new).transpose()?;
         for signal in STOP_SIGNALS {
             signal_hook::flag::register(signal, IS_ASKED_TO_STOP.clone())?;
         }
         let accepting = tokio::spawn(front.clone().serve(listener));
         tokio::select! {
-            ended = self.until_drained() => return ended,
+            ended = self.until(|_| false) => return ended,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
@@ -126,16 +125,24 @@ impl Reports {
         tracing::info!("asked to stop; handing over");
         accepting.abort();
         replicator.post([ReplicatorEvent::HandOver]);
-        let finished = async { tokio::join!(self.until_drained(), front.close()) };
-        let Ok((ended, _closed)) = timeout(limits::HAND_OVER_TIMEOUT, finished).await else {
-            tracing::warn!("stopping, though not everything has been handed over");
-            return Ok(Exit::Stopped);
-        };
-        sleep(limits::EXIT_GRACE).await;
-        ended.map(|_| Exit::Stopped)
+        let drained = self.until(|it| matches!(it, Report::Drained));
+        let finished = async { tokio::join!(drained, front.close()) };
+        match timeout(limits::HAND_OVER_TIMEOUT, finished).await {
+            Ok((ended, _closed)) => _ = ended?,
+            Err(_) => tracing::warn!("stopping, though not everything has been handed over"),
+        }
+
+        let expects_reboot = !self.has_mark || is_mark_about_to_go().await;
+        replicator.post([ReplicatorEvent::Stop { expects_reboot }]);
+        let stopped = self.until(|it| matches!(it, Report::Exiting { .. }));
+        if let Ok(ended) = timeout(limits::NOTE_TIMEOUT, stopped).await {
+            ended?;
+            sleep(limits::EXIT_GRACE).await;
+        }
+        Ok(Exit::Stopped)
     }
 
-    async fn until_drained(&mut self) -> Result<Exit> {
+    async fn until(&mut self, is_awaited: fn(&Report) -> bool) -> Result<Exit> {
         while let Some(report) = self.receiver.recv().await.transpose()? {
             self.gauges.note(&report);
             if let Report::Founding(id) = report {
@@ -150,7 +157,7 @@ impl Reports {
                 Severity::Error => tracing::error!(event, world, "{text}"),
             }
             match report {
-                Report::Drained => break,
+                _ if is_awaited(&report) => break,
                 Report::Retired | Report::DeclaredLost => return Ok(Exit::Dismissed),
                 Report::Outgrown | Report::Restored => return Ok(Exit::Again),
                 _ => {}

@@ -238,7 +238,7 @@ impl Core {
         self.last_round_began = None;
         self.has_refreshed_token = false;
         self.config.token = welcome.token.or(self.config.token.take());
-        self.nodes.welcomed(&link.url);
+        self.nodes.welcomed(&link.url, &welcome.nodes);
         if self.config.discover {
             self.nodes.learn(&welcome.nodes, &mut self.random);
         }

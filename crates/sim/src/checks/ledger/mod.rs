@@ -9,6 +9,7 @@ mod eras;
 mod group;
 mod log;
 mod moves;
+mod notes;
 mod progress;
 mod quorum;
 mod restarts;
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
-use reprise_wal::{Record, RecordBody};
+use reprise_wal::{HardState, Record, RecordBody};
 
 use self::group::Group;
 use self::log::Log;
@@ -38,8 +39,9 @@ pub(crate) struct Ledger {
     /// The worlds that the directory has ever stopped listing. A forfeit one is not among them.
     unlisted: BTreeSet<WorldId>,
     lost: WriteOffs,
-    /// Whether two voters may give up the seat of a third that has only been away for long.
-    pub(crate) may_drop_absent: bool,
+    notes: notes::Notes,
+    /// The nodes that have long been out of reach of the one whose write is being judged.
+    pub(crate) long_absent: Vec<NodeId>,
     /// The nodes whose disks have lost something, until they have caught up.
     harmed: BTreeSet<NodeId>,
     /// The directory's eras in which some input has been logged.
@@ -55,6 +57,8 @@ struct Copy {
     /// It once held the committed entries up to here, whatever has happened to the disk since.
     owes: LogIndex,
     has_had_entries: bool,
+    /// It has been outgrown, and may go back to epoch 0 once.
+    may_forget_epoch: bool,
 }
 
 impl Copy {
@@ -85,6 +89,7 @@ impl Ledger {
 
         let mut news = Vec::new();
         for &Record { world, ref body } in records {
+            self.has_not_ended(node, body)?;
             self.begins_era_first(node, world, body)?;
             self.forgets_safely(node, world, body)?;
             if self.is_forfeit(world) {
@@ -124,6 +129,14 @@ impl Ledger {
                 self.relies_on(node, world, floor)?;
                 self.begin_life(node, world)
             }
+            RecordBody::Drop
+            | RecordBody::HardState(HardState {
+                epoch: Epoch(0),
+                vote: None,
+            }) if self.is_harmed(node) && self.is_outgrown(node, world) => {
+                self.copy_mut(node, world).may_forget_epoch = true;
+                Ok(())
+            }
             RecordBody::Drop => self.may_drop(node, world),
             RecordBody::Lost(disk) => {
                 require!(
@@ -143,6 +156,10 @@ impl Ledger {
             let log = &mut self.copy_mut(node, world).synced;
             let unchanged = match *body {
                 RecordBody::Entries { first, .. } => LogIndex(first.0 - 1),
+                RecordBody::Note(life) => {
+                    self.notes.ended.insert(life);
+                    continue;
+                }
                 RecordBody::Lost(_) | RecordBody::Founding(_) | RecordBody::Deleted(_) => continue,
                 RecordBody::Forget | RecordBody::Relist(_) => {
                     log.apply(body);

@@ -1,4 +1,5 @@
-//! Worlds, copies and seats coming and going. Only a lost machine may leave a world with fewer seats than it had.
+//! Worlds, copies and seats coming and going. Only a machine that is lost or long absent may leave a world with fewer
+//! seats than it had.
 
 use std::collections::BTreeSet;
 
@@ -83,12 +84,31 @@ impl Ledger {
         self.voters(world) == [node]
     }
 
-    /// Whether a world had only one voter when it committed an entry.
-    pub(crate) fn was_lone_at(&self, world: WorldId, index: LogIndex) -> bool {
-        let mut latest_first = self.groups[&world].configurations.iter().rev();
-        latest_first
-            .find(|it| it.at.index <= index)
-            .is_some_and(is_lone)
+    /// Whether a world had only one voter when it committed an entry, or has had since. Only an accepted loss
+    /// leads back to one.
+    pub(crate) fn has_been_lone_since(&self, world: WorldId, index: LogIndex) -> bool {
+        let all = &self.groups[&world].configurations;
+        let in_force = all.iter().rposition(|it| it.at.index <= index);
+        all[in_force.unwrap_or(0)..].iter().any(is_lone)
+    }
+
+    /// Whether a copy without a seat knows only of its world's time alone, though the world has grown. It may
+    /// have another history, and so may give up its log and its epoch.
+    pub(super) fn is_outgrown(&self, node: NodeId, world: WorldId) -> bool {
+        let (log, life) = (&self.copies[&(node, world)].written, self.life(node, world));
+        self.groups.get(&world).is_some_and(|group| {
+            let known = group.known_to(log);
+            log.is_held
+                && is_lone(known)
+                && group
+                    .configurations
+                    .iter()
+                    .any(|it| it.at > known.at && !is_lone(it))
+                && group
+                    .open()
+                    .flat_map(Configuration::lives)
+                    .all(|it| it != life)
+        })
     }
 
     /// The voters that are not on their way out.
@@ -197,7 +217,7 @@ impl Ledger {
 
         let set = |seats: Seats| BTreeSet::from_iter(seats.lives());
         if is_forced(next.at.epoch) && before.at.epoch < next.at.epoch {
-            return self.may_force(node, world, next);
+            return self.may_force(node, world, &before, next);
         }
         let is_one_step = match next.is_joint() {
             true => !before.is_joint() && set(next.outgoing) == set(before.voters),
@@ -214,8 +234,7 @@ impl Ledger {
             1 => before.voters.len() == 1,
             2 => {
                 before.voters.len() <= 2
-                    || self.may_drop_absent
-                    || leavers.all(|it| self.lost.covers(it))
+                    || leavers.all(|it| self.lost.covers(it) || self.long_absent.contains(&it.node))
             }
             names => names == 3,
         };
@@ -235,8 +254,15 @@ impl Ledger {
         })
     }
 
-    /// Every seat of a forced configuration has voted for it. It has two only if a machine has been lost.
-    fn may_force(&self, node: NodeId, world: WorldId, forced: &Configuration) -> Checked {
+    /// Every seat of a forced configuration has voted for it. It has two only if a machine has been lost, or
+    /// the world had two already.
+    fn may_force(
+        &self,
+        node: NodeId,
+        world: WorldId,
+        before: &Configuration,
+        forced: &Configuration,
+    ) -> Checked {
         let backers = (self.group(world)?).backers(forced.at.epoch, self.life(node, world));
         require!(
             OnePrimary,
@@ -247,7 +273,9 @@ impl Ledger {
         );
         require!(
             ThreeCopies,
-            forced.voters.len() == 3 || forced.voters.len() == 2 && self.has_lost_a_voter(world),
+            forced.voters.len() == 3
+                || forced.voters.len() == 2
+                    && (before.voters.len() == 2 || self.has_lost_a_voter(world)),
             "in world {world}, {} is forced",
             describe_seats(forced)
         );
