@@ -189,6 +189,7 @@ impl Cluster {
                 let result = reprise_types::json::from_result(position, &ty, &value);
                 next.push(Effect::Respond(id, Ok(result)));
             }
+            Effect::Fetch(_) => unreachable!("no host is allowed"),
             Effect::Redirect(..) => unreachable!("every node has a copy of every world"),
             Effect::Report(Report::DeclaredLost) if self.may_be_declared_lost => {
                 self.is_declared_lost = true;

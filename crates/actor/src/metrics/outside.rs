@@ -31,21 +31,21 @@ const RECEIVED: Family = Family(
 );
 const WEBHOOKS: Family = Family("reprise_world_webhooks_total", "Webhooks that have run.");
 
-/// A world that has had no such dealings has none of these series.
+/// A world that has had no such dealings has only the series that alerts read.
 pub(super) fn write(outside: &Outside, world: &str, page: &mut Page) {
     let (outbox, totals, labels) = (&outside.outbox, outside.totals, &[("world", world)]);
-    if outside.news() == 0 && totals.webhooks == 0 {
-        return;
-    }
     let heads = outbox
         .queues()
         .filter_map(|it| outbox.after(it.0, 0).next());
     let Timestamp(oldest_us) = heads.map(|it| it.sent_at).min().unwrap_or_default();
+    page.add(OLDEST, labels, oldest_us / 1_000_000);
+    page.add(FAILED, labels, outbox.failed_count());
+    if outside.news() == 0 && totals.webhooks == 0 {
+        return;
+    }
     page.add(WAITING, labels, outbox.waiting());
     page.add(BYTES, labels, outbox.bytes());
-    page.add(OLDEST, labels, oldest_us / 1_000_000);
     page.add_flag(HELD, labels, outside.is_held);
-    page.add(FAILED, labels, outbox.failed_count());
     for (outcome, count) in [
         ("delivered", totals.delivered),
         ("refused", totals.refused),
