@@ -177,6 +177,14 @@ impl Simulation {
         Ok(())
     }
 
+    fn give_up_on_a_full_world(&mut self, id: usize) {
+        if let Some(socket) = self.client(id).and_then(|it| it.socket.take()) {
+            self.send_to_node(socket, SocketEvent::Close);
+        }
+        self.players[id].is_banned = true;
+        self.players[id].quit();
+    }
+
     fn obey_client(&mut self, id: usize, output: Output) -> Checked {
         let (now, is_calm) = (self.now(), self.is_calm());
         let is_expelled = matches!(&output, Output::Event(News::Closed(Some(error)))
@@ -222,12 +230,7 @@ impl Simulation {
                 if is_calm
                     && client.is_crowded_out(&error, &self.checker.histories[player.realm]) =>
             {
-                let socket = client.socket.take();
-                player.is_banned = true;
-                player.quit();
-                socket
-                    .into_iter()
-                    .for_each(|it| self.send_to_node(it, SocketEvent::Close));
+                self.give_up_on_a_full_world(id);
             }
             Output::Event(news) => {
                 client.may_be_expelled =
