@@ -110,6 +110,10 @@ struct Node {
     /// node the same [default: 30000]
     #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
     repair_grace_ms: Option<u64>,
+    /// How long a voter may be out of reach before the other two give up its seat. Either may then reboot, but
+    /// it cannot stand in for one that dies. Give every node the same [default: 2000]
+    #[arg(long, value_name = "MS", env = "REPRISE_DROP_ABSENT_AFTER_MS")]
+    drop_absent_after_ms: Option<u32>,
     /// How long a world may have no player, call or timer before its rows leave memory. With 0 they never do
     /// [default: 300000]
     #[arg(long, value_name = "MS", env = "REPRISE_SLEEP_AFTER_MS")]
@@ -360,6 +364,11 @@ impl Node {
             receipt_lifetime: (self.receipt_lifetime_ms)
                 .map_or(usual.receipt_lifetime, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
+            drop_absent_after: self
+                .drop_absent_after_ms
+                .map_or(usual.drop_absent_after, |it| {
+                    Duration::from_millis(it.into())
+                }),
             settling_time: (self.survey_interval_ms).map_or(usual.settling_time, |it| {
                 Duration::from_millis(it).saturating_mul(120)
             }),
