@@ -11,6 +11,7 @@ use crate::simulation::Simulation;
 impl Simulation {
     /// A replica falls behind the trimmed logs, and then the other replica dies. Only the primary can lend.
     pub(super) fn only_the_primary_can_lend(&mut self) -> Checked {
+        self.keep_absent_voters();
         let world = self.play_with_snapshots()?;
         let [primary, other, behind] = self.cast(world);
         self.sever(behind, &[primary, other]);

@@ -144,6 +144,7 @@ impl Simulation {
     /// A replica needs a snapshot, and the first to offer one has a disk that has stalled for good. Nothing
     /// can be committed until it has turned to the primary.
     pub(super) fn stalled_lender(&mut self) -> Checked {
+        self.keep_absent_voters();
         self.settings.tuning.snapshot_log_bytes = 1000;
         let world = self.play()?;
         self.callers.iter_mut().for_each(|it| it.set_idle(true));

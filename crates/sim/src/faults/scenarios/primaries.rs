@@ -43,7 +43,7 @@ impl Simulation {
         self.until_deposed(world, primary)?;
         self.run_for(ms(2000))?;
 
-        let [heir, ..] = self.cast(world);
+        let heir = self.leading_voter(world);
         let deaf = if heir == a { b } else { a };
         require!(
             Promise::Progress,

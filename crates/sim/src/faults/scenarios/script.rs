@@ -123,6 +123,17 @@ impl Simulation {
         voters.try_into().expect("the world has settled")
     }
 
+    /// Its primary, or some voter if it has none. It need not have three.
+    pub(super) fn leading_voter(&self, world: WorldId) -> NodeId {
+        let primary = self.checker.ledger.primary(world);
+        primary.unwrap_or_else(|| self.voters(world)[0])
+    }
+
+    /// For a story in which a voter that is far behind must stand in for another. Call it before the nodes start.
+    pub(super) fn keep_absent_voters(&mut self) {
+        self.settings.tuning.drop_absent_after = Duration::from_secs(3600);
+    }
+
     pub(super) fn drain(&mut self, node: NodeId) -> Checked {
         let order = || FleetRequest::Drain(node.to_string(), true);
         self.insist(order, "", |it| {

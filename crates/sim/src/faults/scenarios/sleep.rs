@@ -46,7 +46,10 @@ impl Simulation {
             "an election has woken world {world}"
         );
 
-        self.until("the repair", |it| !it.voters(world).contains(&primary))?;
+        self.until("the repair", |it| {
+            let voters = it.voters(world);
+            voters.len() == 3 && !voters.contains(&primary)
+        })?;
         self.until_asleep_at(world, position)
     }
 

@@ -63,7 +63,7 @@ impl Simulation {
         }
         self.switch_off(last);
         self.run_for(ms(3000))?;
-        let primary = self.cast(WorldId::DIRECTORY)[0];
+        let primary = self.leading_voter(WorldId::DIRECTORY);
         self.sever(last, &[primary]);
         self.finish_roll_out(last);
         self.switch_on(last)?;
