@@ -47,3 +47,15 @@ fn late_requests_meet_a_later_world_of_their_name() {
         "--only=late requests",
     ]);
 }
+
+#[test]
+fn a_world_that_has_slept_serves_again_once_a_loss_is_accepted() {
+    assert_every_promise_is_kept(&[
+        "--seconds=25",
+        "--seed=9401",
+        "--lives",
+        "--only=accept a loss",
+        "--",
+        "--sleep-after-ms=500",
+    ]);
+}

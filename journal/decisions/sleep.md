@@ -25,3 +25,9 @@ A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still
 
 One run of `idle-fleet --worlds 4000 --kb 50 --large 1 --gb 0.1`, on 16 shared cores: 115 KB a copy, and 0.28 cores in all. A small world woke in 32 ms (p99 47), and the large one at 5.5 s a GB, with rows of 12 bytes.
 A creation took 38 ms (p99 52), and a match 89 (p99 112). Only the small worlds' waking meets its target.
+
+## An accepted loss in a world that had slept
+
+The promise check found that such a world never served again, and that `recover` then offered to keep nothing. A copy that falls asleep snapshots its last entry, which is beyond the commit index that it has saved.
+After its restart it could not vouch for that snapshot in the new era, so the empty copies refused it, and without them it could commit nothing. A forced primary now vouches for any snapshot that its log contains.
+To see it: `REPRISE_SLEEP_AFTER_MS=500 reprise-chaos --seed 9401 --seconds 25 --lives --only 'accept a loss'`.

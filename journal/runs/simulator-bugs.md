@@ -560,8 +560,10 @@ The last two seeds keep every other promise when those checks are excused.
 - **Seed 774124.** A world was far over its quota, so a player's `connect` failed for good. That had been `forbidden`, which ended the client and was excused. Since N107's fix the client goes on trying, and was owed a view.
   The simulated player now gives up in the calm, but only if the model agrees that its `connect` lacked room.
 - **Seed 773110.** A dead node with a read copy kept a world at revision 1, as the manual says it does until an operator declares it lost. The simulated operator did that only when the directory was behind.
+  Seed 13 at eb7ad6d2 did the same with a dead voter, which could not be replaced because two other nodes were draining. The operator still waits for every repair that is possible.
 
 ## Scenarios that assumed three seats
 
 Giving up an absent voter's seat broke six directed scenarios and eight tests of the archive's loans. Three scenarios asked for three voters only to find the primary. One took the giving up for the repair, and now waits for three voters.
 The other two, and the eight tests, have a voter that has been away for seconds stand in for one that dies. By default it no longer can, which is the design's stated price. They now run with the seat kept, by `--drop-absent-after-ms`, and assert what they did.
+In seed 3 of `only_the_primary_can_lend`, the simulator also corrupted one of the two connected copies before the other died for good. That is two harmed copies, and the world rightly stopped, so those scenarios now deal no such fault.

@@ -125,8 +125,10 @@ impl<'a> Sources<'a> {
         era(label.epoch) >= self.era || self.has_committed(label)
     }
 
+    /// A forced primary's whole log is its era's history. The commit index that it had saved may be short of its
+    /// newest snapshot, and it can commit nothing more until the others have taken that snapshot.
     fn has_committed(&self, label: Label) -> bool {
-        label.index <= self.commit && self.log.contains(label.into())
+        (label.index <= self.commit || self.is_forced) && self.log.contains(label.into())
     }
 }
 

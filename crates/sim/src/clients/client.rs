@@ -88,12 +88,12 @@ impl Client {
             && who.map_or(!turned_away.is_empty(), |who| turned_away.contains(&who))
     }
 
-    /// A client goes on trying to enter a world that is full, which it may be for good.
+    /// A client goes on trying to enter a world that is at its quota, which it may be for good.
     pub(super) fn is_crowded_out(&self, error: &Error, history: &History) -> bool {
         let crowded_out = &history.model().crowded_out;
         let who = self.core.identity().or(self.known_as);
         error.code == ErrorCode::Overloaded
-            && (error.message.contains("its quota") || error.message.contains("nearly full"))
+            && error.message.contains("its quota")
             && who.map_or(!crowded_out.is_empty(), |who| crowded_out.contains(&who))
     }
 

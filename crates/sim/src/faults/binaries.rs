@@ -150,15 +150,15 @@ impl Simulation {
         }
         let is_behind = self.checker.histories[0].revision() < Revision::NEWEST;
         let listed = directory::nodes(self.directory()).map(|row| row.id);
-        let reads_a_world_behind = |node: NodeId| {
+        let holds_a_world_behind = |node: NodeId| {
             self.checker.worlds().any(|(world, realm)| {
                 let copies = directory::copies_of(self.directory(), world);
                 self.checker.histories[realm].revision() < Revision::NEWEST
-                    && copies.iter().any(|it| it.node == node && it.is_read_copy)
+                    && copies.iter().any(|it| it.node == node)
             })
         };
         let holds_back =
-            |it: &NodeId| self.fleet.lost.contains(it) && (is_behind || reads_a_world_behind(*it));
+            |it: &NodeId| self.fleet.lost.contains(it) && (is_behind || holds_a_world_behind(*it));
         listed.filter(holds_back).collect()
     }
 

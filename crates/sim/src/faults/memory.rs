@@ -63,6 +63,7 @@ impl Simulation {
             && ledger.harmed().is_empty()
             && self.storm.holed.is_empty()
             && self.storm.lasting.is_none()
+            && !self.storm.spares_lenders
             && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed

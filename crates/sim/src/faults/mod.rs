@@ -114,6 +114,8 @@ pub(crate) struct Storm {
     casualties: Vec<NodeId>,
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
+    /// A voter is yet to die for good, so no other may go astray.
+    pub(crate) spares_lenders: bool,
     stranded: Vec<WorldId>,
     /// The newest world then. No node can be sure of one that is created by the directory's last entries.
     last_world: Option<WorldId>,
@@ -155,6 +157,7 @@ impl Storm {
             publish_held_at: None,
             casualties: Vec::new(),
             has_felled_directory: false,
+            spares_lenders: false,
             stranded: Vec::new(),
             last_world: None,
             has_needed_operator: false,

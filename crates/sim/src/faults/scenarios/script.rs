@@ -132,6 +132,7 @@ impl Simulation {
     /// For a story in which a voter that is far behind must stand in for another. Call it before the nodes start.
     pub(super) fn keep_absent_voters(&mut self) {
         self.settings.tuning.drop_absent_after = Duration::from_secs(3600);
+        self.storm.spares_lenders = true;
     }
 
     pub(super) fn drain(&mut self, node: NodeId) -> Checked {
