@@ -29,5 +29,6 @@ A creation took 38 ms (p99 52), and a match 89 (p99 112). Only the small worlds'
 ## An accepted loss in a world that had slept
 
 The promise check found that such a world never served again, and that `recover` then offered to keep nothing. A copy that falls asleep snapshots its last entry, which is beyond the commit index that it has saved.
-After its restart it could not vouch for that snapshot in the new era, so the empty copies refused it, and without them it could commit nothing. A forced primary now vouches for any snapshot that its log contains.
+After its restart it could not vouch for that snapshot in the new era, so the empty copies refused it, and without them it could commit nothing. A forced primary now vouches for any snapshot that its log contains, and a copy saves its commit index as it falls asleep.
+Disks that had already failed so, and were then all rebooted, are not mended by either: `recover` picks a copy that has the log and no snapshot, and changes nothing without `--allow-empty`.
 To see it: `REPRISE_SLEEP_AFTER_MS=500 reprise-chaos --seed 9401 --seconds 25 --lives --only 'accept a loss'`.

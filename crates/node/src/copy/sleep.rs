@@ -282,6 +282,8 @@ impl WorldCopy {
     }
 
     fn fall_asleep(&mut self, context: &mut Context<'_>) {
+        // It is otherwise written only with the next entry. Without it, the log could not vouch for the snapshot.
+        self.group.save_commit(context);
         reached("node: a copy falls asleep");
         let progress = self.delivery.progress();
         self.sleep.bytes = progress.bytes;
