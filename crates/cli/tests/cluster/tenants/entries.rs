@@ -207,8 +207,7 @@ fn more_long_calls_than_a_node_has_threads_keep_no_other_world_nor_the_directory
     let (stage, token) = (&stage, &tenant(&stage, "studio", LONG_CALLS));
     let worlds = ["t-1", "t-2", "t-3", "t-4"];
     for world in worlds {
-        let publish = format!("POST worlds/{world}/publish?ceiling_us=10000000");
-        (ask(stage, token, &publish, &spinning_module(10_000_000, "")).success()).unwrap();
+        super::publish_long_call(stage, token, world);
     }
     let pid = stage.pid(0).unwrap();
     let used = || Usage::of(pid).unwrap().cpu;

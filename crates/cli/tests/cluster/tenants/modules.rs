@@ -65,13 +65,16 @@ fn a_deleted_worlds_call_is_interrupted() {
     let token = tenant(&stage, "studio", &["--worlds=t-*", "--ceiling-us=10000000"]);
     let module = spinning_module(10_000_000, "");
     let publish = "POST worlds/t-1/publish?ceiling_us=10000000";
-    ask(&stage, &token, publish, &module).success().unwrap();
+    super::publish_long_call(&stage, &token, "t-1");
     let used = || Usage::of(stage.pid(0).unwrap()).unwrap().cpu;
 
     thread::scope(|scope| {
         let before = used();
         scope.spawn(|| spin(&stage, &token, "t-1"));
-        wait_until("the call", || used() > before + Duration::from_secs(1));
+        wait_until("the call", || {
+            used() > before + Duration::from_secs(1)
+                && (0..20).all(|_| has_a_running_executor(&stage))
+        });
         ask(&stage, &token, "DELETE worlds/t-1", b"")
             .success()
             .unwrap();
