@@ -28,3 +28,8 @@ The controller's plan and each node's report still read all their worlds once a 
 - Expiry trusted whatever the copy knew. One that had started asleep knew of no player, and one that was behind its log knew of no new message. It now wakes, and logs the end only straight after the last entry that it has run.
 - A sleeping match never said that it was filled, so asking for it again timed out. The question now wakes it, and restarts its count.
 - In one seed the simulator's operator deleted a template, made another of its name, and asked for a key whose old match still lived. The refusal is right, so the simulator now accepts it, but only after such a deletion.
+
+## A match that was announced too soon
+
+In the promise check, all five nodes were killed while a match was being made. Just after they restarted, the repeated request got 200, and calls then got 404 for half a second. By reading, a restarted copy does not yet know that it is a match, and so does not wait to be filled.
+A request to a match that has no module yet now gets 503. The early 200 remains, so a WebSocket may still be told `unknown_world` in that half second. Neither has a test.

@@ -437,11 +437,12 @@ impl Api<'_> {
         world: WorldId,
         pending: &PendingRequest,
     ) -> Result<Arc<Catalog>, Error> {
-        self.host
-            .route(world)
-            .catalog()
-            .cloned()
-            .ok_or_else(|| unknown_world(&pending.name))
+        self.host.route(world).catalog().cloned().ok_or_else(|| {
+            match directory::match_of(self.directory.tables(), world) {
+                Some(_) => ErrorCode::Unavailable.because("this match is still being filled"),
+                None => unknown_world(&pending.name),
+            }
+        })
     }
 }
 

@@ -45,7 +45,6 @@ fn ask(stage: &Stage, token: &str, request: &str, body: &[u8]) -> Response {
     })
 }
 
-/// Calls `spin`, and again only if the node says that it could not begin it.
 /// Publishes a world whose call lasts ten seconds, and which node 0 will run on an `executor` thread.
 /// It goes through another node, because a world that has just answered a node's client runs on that node's shard.
 fn publish_long_call(stage: &Stage, token: &str, world: &str) {
@@ -55,6 +54,7 @@ fn publish_long_call(stage: &Stage, token: &str, world: &str) {
     answer.success().unwrap();
 }
 
+/// Calls `spin`, and again only if the node says that it could not begin it.
 fn spin(stage: &Stage, token: &str, world: &str) {
     let path = format!("worlds/{world}/call/spin");
     crate::rig::wait_until("the call to be taken", || {
