@@ -9,6 +9,7 @@
 
 pub mod calls;
 mod changes;
+mod checksums;
 mod closed;
 mod deletions;
 mod growth;
@@ -28,6 +29,7 @@ use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::changes::{ChangeTracker, changed_worlds, have_nodes_changed};
+pub use self::checksums::Checksums;
 pub use self::closed::{is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, is_deleted};
 pub use self::growth::{grow, hash};

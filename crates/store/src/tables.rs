@@ -64,6 +64,13 @@ impl Tables {
         self.table(table).totals.hashes as u32
     }
 
+    /// What a row adds to that.
+    pub fn quick_row_hash(row: &[u8]) -> u32 {
+        let mut totals = crate::table::Totals::default();
+        totals.add(row);
+        totals.hashes as u32
+    }
+
     /// The size of all the rows, packed. Unlike the memory in use, it is the same on every copy.
     pub fn logical_bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.totals.bytes).sum()
