@@ -6,7 +6,9 @@ use std::fmt;
 use bytes::Bytes;
 use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::probe::planted;
-use reprise_types::{ClusterId, DiskId, Epoch, FoundingId, LogIndex, NodeId, WorldId, seal};
+use reprise_types::{
+    ClusterId, DiskId, Epoch, FoundingId, LogIndex, NodeId, Timestamp, WorldId, seal,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -143,6 +145,19 @@ pub enum RecordBody {
     /// This life has stopped cleanly, and has promised nothing that is not in the log before this record. It
     /// never goes on, even if its mark does. This concerns every world.
     Note(VoterId),
+    /// Replaces what the copy knew when it last fell asleep.
+    Asleep(Asleep),
+}
+
+/// What a copy must know of its state in order to leave it on disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asleep {
+    /// The last entry that it had run. The rest is out of date once a later one has an input.
+    pub through: EntryId,
+    /// When its next timer is due.
+    pub next_timer: Option<Timestamp>,
+    /// The size of its rows and indexes.
+    pub bytes: u64,
 }
 
 /// What a copy has last found in one life of its world's archive, or sent there.
@@ -205,6 +220,8 @@ pub struct WorldLog {
     pub has_abandoned: bool,
     /// As last recorded.
     pub archived: Option<Archived>,
+    /// As last recorded.
+    pub asleep: Option<Asleep>,
     /// As it was created with.
     pub floor: EntryId,
     /// Its epoch and vote.

@@ -100,6 +100,7 @@ impl WorldCopy {
             let now = context.now();
             context.host.abandonments.finish_at(context.world, now);
         }
+        let asleep = log.asleep;
         let mut copy = Self {
             nonce: log.nonce,
             era_begun: 0,
@@ -132,7 +133,7 @@ impl WorldCopy {
             skips: 0,
             is_nominated: false,
         };
-        copy.sleep_from_the_start(context);
+        copy.sleep_from_the_start(asleep, context);
         copy
     }
 

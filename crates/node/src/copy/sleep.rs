@@ -9,11 +9,12 @@
 use std::time::Duration;
 
 use reprise_actor::{Effect, Mail, Progress};
+use reprise_replication::Log;
 use reprise_types::input::{Batch, Check};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId, Position, Revision, Timestamp, WorldId};
-use reprise_wal::Entry;
+use reprise_wal::{Asleep, Entry, RecordBody};
 
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
@@ -62,6 +63,25 @@ struct Summary {
     until: Moment,
 }
 
+impl Summary {
+    /// There is one only if the log shows that nothing has changed the world since the record was written.
+    fn recovered(record: Asleep, log: &Log, now: Moment) -> Option<Self> {
+        let has_no_input = |it: &Entry| {
+            it.data.is_empty() || Batch::from_entry(&it.data).is_ok_and(|it| it.inputs.is_empty())
+        };
+        let is_current = log.earlier().is_empty()
+            && log.contains(record.through)
+            && (log.between(record.through.index, log.last().index, usize::MAX)).all(has_no_input);
+        is_current.then(|| Self {
+            through: log.last(),
+            since: now,
+            next_timer: record.next_timer,
+            revision: Revision::NEWEST,
+            until: now,
+        })
+    }
+}
+
 impl Sleep {
     pub(crate) fn is_asleep(&self) -> bool {
         matches!(self.phase, Phase::Asleep(_))
@@ -82,28 +102,23 @@ impl Sleep {
 }
 
 impl WorldCopy {
-    /// A node may hold many more worlds than it could load at once. So a copy that has logged no input since its
-    /// snapshot starts asleep. It does not know its next timer, and the copies take turns to wake and find that.
-    pub(super) fn sleep_from_the_start(&mut self, context: &mut Context<'_>) {
-        let log = self.group.log();
-        let has_no_input = |it: &Entry| {
-            it.data.is_empty() || Batch::from_entry(&it.data).is_ok_and(|it| it.inputs.is_empty())
-        };
-        let was_idle = log.base().index > LogIndex(0)
-            && log.earlier().is_empty()
-            && log
-                .between(log.base().index, log.last().index, usize::MAX)
-                .all(has_no_input);
-        if !was_idle || idle_time(context).is_none() {
+    /// A node may hold many more worlds than it could load at once. So a copy that has logged no input since it last
+    /// fell asleep starts asleep. The copies then take turns to wake for their upkeep.
+    pub(super) fn sleep_from_the_start(
+        &mut self,
+        record: Option<Asleep>,
+        context: &mut Context<'_>,
+    ) {
+        let record = record.filter(|_| idle_time(context).is_some());
+        let summary = record.and_then(|it| Summary::recovered(it, self.group.log(), context.now()));
+        let Some((record, summary)) = record.zip(summary) else {
             return self.sleep.used_at = Some(context.now());
-        }
+        };
         reached("node: a copy starts asleep");
+        self.sleep.bytes = record.bytes;
         self.sleep.phase = Phase::Asleep(Summary {
-            through: log.last(),
-            since: context.now(),
-            next_timer: None,
-            revision: Revision::NEWEST,
             until: next_turn_to_wake(context),
+            ..summary
         });
     }
 
@@ -288,10 +303,16 @@ impl WorldCopy {
         let progress = self.delivery.progress();
         self.sleep.bytes = progress.bytes;
         self.sleep.has_secrets = progress.outside.secret_names().next().is_some();
-        self.sleep.phase = Phase::Asleep(Summary {
+        let record = Asleep {
             through: self.group.log().last(),
-            since: context.now(),
             next_timer: next_timer(progress),
+            bytes: progress.bytes,
+        };
+        context.write(RecordBody::Asleep(record));
+        self.sleep.phase = Phase::Asleep(Summary {
+            through: record.through,
+            since: context.now(),
+            next_timer: record.next_timer,
             revision: progress.revision.max(context.host.directory.revision()),
             until: context.now() + context.jitter(LONGEST_SLEEP),
         });
@@ -349,4 +370,50 @@ fn must_be_run(entry: &Entry) -> bool {
     let can_wait = |it: &Check| matches!(it, Check::Configuration(_) | Check::Attest(_));
     let is_inert = |it: Batch| it.inputs.is_empty() && it.checks.iter().all(can_wait);
     !entry.data.is_empty() && !Batch::from_entry(&entry.data).is_ok_and(is_inert)
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_replication::{Group, Settings};
+    use reprise_types::input::Input;
+    use reprise_types::membership::VoterId;
+    use reprise_types::{Epoch, wire};
+    use reprise_wal::WorldLog;
+
+    use super::*;
+
+    /// The timer of a copy that starts asleep. It slept at entry 5, and its log goes on from `base`.
+    fn recovered_timer(base: u64, entry: &[u8]) -> Option<Timestamp> {
+        let (epoch, index) = (Epoch(1), LogIndex(5));
+        let log = WorldLog {
+            base: (LogIndex(base), epoch),
+            commit: LogIndex(base),
+            entries: vec![Entry::sealed(epoch, entry)],
+            ..WorldLog::default()
+        };
+        let settings = Settings {
+            retry: Duration::ZERO,
+            transfer_timeout: Duration::ZERO,
+            message_bytes: 1,
+            messages_in_flight: 1,
+            uncommitted_bytes: 1,
+            rotation: 0,
+        };
+        let record = Asleep {
+            through: EntryId { epoch, index },
+            next_timer: Some(Timestamp(77)),
+            bytes: 0,
+        };
+        let group = Group::new(VoterId::unknown(NodeId(1)), log, settings);
+        Summary::recovered(record, group.log(), Moment(0))?.next_timer
+    }
+
+    #[test]
+    fn a_restarted_copy_knows_its_timer_unless_an_input_may_have_changed_it() {
+        let tick = wire::encode(&Batch::new(Timestamp(1), [0; 16], vec![Input::Tick]));
+        assert_eq!(recovered_timer(5, &[]), Some(Timestamp(77)));
+        assert_eq!(recovered_timer(4, &tick), Some(Timestamp(77)));
+        assert_eq!(recovered_timer(5, &tick), None);
+        assert_eq!(recovered_timer(6, &[]), None);
+    }
 }

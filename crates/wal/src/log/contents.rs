@@ -65,7 +65,7 @@ impl Contents {
             Item::Record(record) => world.apply(record.body, place, live),
             Item::Summary(_, summary) => {
                 (world.summary, world.nonce, world.has_abandoned) = (*summary, None, false);
-                world.archived = None;
+                (world.archived, world.asleep) = (None, None);
             }
             Item::Progress(_, progress) => world.advance(progress),
             Item::Carried(_, index, entry) => world.hold(index.0, entry, place, live),
@@ -109,12 +109,14 @@ impl Contents {
             nonce,
             has_abandoned,
             archived,
+            asleep,
             ..
         } = self.worlds[&world];
         let rest = [
             nonce.map(RecordBody::Nonce),
             has_abandoned.then_some(RecordBody::Abandon),
             archived.map(RecordBody::Archived),
+            asleep.map(RecordBody::Asleep),
         ];
         let rest =
             (rest.into_iter().flatten()).map(move |body| Item::Record(Record { world, body }));

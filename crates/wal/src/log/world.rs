@@ -6,7 +6,7 @@ use reprise_types::membership::EntryId;
 use reprise_types::{Epoch, LogIndex};
 
 use super::format::{Place, Progress, Summary};
-use crate::{Archived, Entry, RecordBody, WorldLog};
+use crate::{Archived, Asleep, Entry, RecordBody, WorldLog};
 
 /// About what an entry takes on disk besides its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 8;
@@ -19,6 +19,7 @@ pub(super) struct World {
     /// So are these.
     pub(super) has_abandoned: bool,
     pub(super) archived: Option<Archived>,
+    pub(super) asleep: Option<Asleep>,
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
     pub(super) entries: BTreeMap<u64, Held>,
@@ -55,11 +56,12 @@ impl World {
                     ..Summary::default()
                 };
                 (self.last, self.nonce, self.has_abandoned) = (LogIndex(0), None, false);
-                self.archived = None;
+                (self.archived, self.asleep) = (None, None);
             }
             RecordBody::Nonce(nonce) => self.nonce = Some(nonce),
             RecordBody::Abandon => self.has_abandoned = true,
             RecordBody::Archived(archived) => self.archived = Some(archived),
+            RecordBody::Asleep(asleep) => self.asleep = Some(asleep),
             RecordBody::Relist(incarnation) => summary.incarnation = incarnation,
             RecordBody::Lost(_)
             | RecordBody::Note(_)
@@ -151,6 +153,7 @@ impl World {
             nonce: self.nonce,
             has_abandoned: self.has_abandoned,
             archived: self.archived,
+            asleep: self.asleep,
             floor: summary.floor,
             hard_state: summary.hard_state,
             earlier: self.earlier_runs(),

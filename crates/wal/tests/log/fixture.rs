@@ -68,6 +68,7 @@ fn a_log_of_format_4_reads_as_it_did() {
     let holed = WorldLog {
         has_abandoned: false,
         archived: None,
+        asleep: None,
         is_held: true,
         incarnation: 1,
         nonce: None,

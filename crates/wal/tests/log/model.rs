@@ -9,8 +9,8 @@ use proptest::sample::Index;
 use reprise_types::membership::{Configuration, EntryId, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 use reprise_wal::{
-    Archived, Deleted, DeletedRun, Entry, HardState, Log, LogError, Record, RecordBody, Recovered,
-    RecoveryReason, WorldLog,
+    Archived, Asleep, Deleted, DeletedRun, Entry, HardState, Log, LogError, Record, RecordBody,
+    Recovered, RecoveryReason, WorldLog,
 };
 
 use crate::disk::Disk;
@@ -100,6 +100,10 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Nonce(some)
         }
         3 if log.is_held && amount.is_multiple_of(2) => archive(log, LogIndex(serial)),
+        3 if log.is_held && some % 4 == 1 => RecordBody::Asleep(*log.asleep.insert(Asleep {
+            bytes: serial,
+            ..Asleep::default()
+        })),
         3 | 4 => {
             let vote = Some(some);
             log.hard_state = HardState { epoch, vote };

@@ -75,6 +75,7 @@ impl Log {
             | RecordBody::Deleted(_)
             | RecordBody::Abandon
             | RecordBody::Archived(_)
+            | RecordBody::Asleep(_)
             | RecordBody::Nonce(_) => {}
         }
     }
