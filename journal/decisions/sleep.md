@@ -16,8 +16,8 @@ A query woke such a world in 19 to 36 ms, on an overloaded machine. Waking still
 ## What went wrong
 
 - A sleeping primary ignored a joiner's request for a hash check, since that has no input, so moves never ended. Seven of 149 seeds failed, and none of 299 afterwards.
-- A restarted node would have loaded every world at once. A copy with no input since its snapshot now starts asleep, and 50 a second wake to find their timers.
-  After a whole cluster restarts, a timer may be late by that wait. Storing the next timer in the log would end that.
+- A restarted node would have loaded every world at once. A copy with no input since it fell asleep now starts asleep. At first it did not know its timer, which was late by 20 ms for each copy ahead of it.
+  It now writes its next timer and its size to the log as it falls asleep. A copy without that record was awake before, and starts awake.
 - A sleeping primary had no state by which to take a message, and dropped it without waking. It now wakes, and keeps a few parcels until it has loaded.
 - Only a waking primary seals secrets again, so a world that slept through a rotation could lose them. A world with secrets now wakes once for each new primary.
 
@@ -30,5 +30,5 @@ A creation took 38 ms (p99 52), and a match 89 (p99 112). Only the small worlds'
 
 The promise check found that such a world never served again, and that `recover` then offered to keep nothing. A copy that falls asleep snapshots its last entry, which is beyond the commit index that it has saved.
 After its restart it could not vouch for that snapshot in the new era, so the empty copies refused it, and without them it could commit nothing. A forced primary now vouches for any snapshot that its log contains, and a copy saves its commit index as it falls asleep.
-Disks that had already failed so, and were then all rebooted, are not mended by either: `recover` picks a copy that has the log and no snapshot, and changes nothing without `--allow-empty`.
-To see it: `REPRISE_SLEEP_AFTER_MS=500 reprise-chaos --seed 9401 --seconds 25 --lives --only 'accept a loss'`.
+A power cut can still lose that write. If all then rebooted during the accepted loss, the survivor knew of the new era, could not vouch for its snapshot, and reported a gap, so `recover` offered to keep nothing.
+The missing rule: a copy has no gap if it could load a state once it is forced. The scenario `blackout_while_a_sleeping_worlds_loss_is_accepted` failed in 4 seeds of 40 without it.

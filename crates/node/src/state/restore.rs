@@ -38,6 +38,8 @@ pub(super) struct Restore {
     is_retry: bool,
     /// Of our own, when they were last listed.
     pub(super) newest_proven: LogIndex,
+    /// Whether one of those lacks only a commit to vouch for it, and so will do once this copy is a forced primary.
+    awaits_commit: bool,
 }
 
 enum Step {
@@ -90,6 +92,7 @@ impl Restore {
             relapses: 0,
             is_retry: false,
             newest_proven: LogIndex(0),
+            awaits_commit: false,
             step: Step::Waiting(Moment(i64::MIN)),
         }
     }
@@ -160,7 +163,7 @@ impl Restore {
 
     pub(super) fn gap(&self, through: EntryId) -> Option<Gap> {
         let is_lasting = self.is_retry;
-        self.is_fetching_entries().then_some(Gap {
+        (self.is_fetching_entries() && !self.awaits_commit).then_some(Gap {
             through,
             is_lasting,
             before: Default::default(),
@@ -318,6 +321,9 @@ impl Restore {
             .find(|it| it.proof() == Proof::Proven)
             .cloned();
         self.newest_proven = proven.as_ref().map_or(LogIndex(0), |it| it.label().index);
+        self.awaits_commit = others.iter().any(|it| {
+            self.need.is_met_by(it, sources.log) && sources.log.contains(it.label().into())
+        });
 
         self.step = match others
             .into_iter()
