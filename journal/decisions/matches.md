@@ -31,5 +31,19 @@ The controller's plan and each node's report still read all their worlds once a 
 
 ## A match that was announced too soon
 
-In the promise check, all five nodes were killed while a match was being made. Just after they restarted, the repeated request got 200, and calls then got 404 for half a second. By reading, a restarted copy does not yet know that it is a match, and so does not wait to be filled.
-A request to a match that has no module yet now gets 503. The early 200 remains, so a WebSocket may still be told `unknown_world` in that half second. Neither has a test.
+In the promise check, all five nodes were killed while a match was being made. Just after they restarted, the repeated request got 200, and calls then got 404 for half a second.
+A restarted copy runs before its node has replayed the directory, and took "not told that I am a match" for "not a match". It now announces nothing until it has been told either way, or has a module and serves.
+A plain blackout never showed this in 40 seeds, since the simulator replays a directory at once. With one voter's directory held up, 30 seeds of 30 failed, and none does now. A socket or a request that reaches an unfilled match by its name is told `unavailable`.
+
+## Auditing what changed
+
+A slice of 128 KiB for each change let a node act on a flipped bit in a larger directory.
+
+| Option | Verdict |
+|---|---|
+| Audit it all for each change | 14 ms at 20,000 worlds. Hashing raw leaves would take about 1 ms by estimate, which still grows |
+| Audit the leaves that two views do not share | It misses a real flip, which is in place, and so in a shared leaf |
+| A checksum in each row | It changes the directory's schema and hashes |
+| Keep each world's part of the tables' hashes, and read afresh those of the worlds that changed | Chosen. A node acts only on those worlds, so it checks what it acts on, for 12 bytes a world |
+
+A look-up between two changes can still read a flipped bit, as it can in a small directory and in any world. Secondary indexes are left to the slices.

@@ -1,7 +1,7 @@
 //! What the directory says, as of one position. Its executor hands a frozen view of its tables to
 //! the other actors whenever they change, so that no one ever has to ask it anything.
 //!
-//! Each view is audited first, or a part of it if the directory is large.
+//! Each view is audited first, or if the directory is large, the part that a node will act on.
 //! The hash that copies compare follows the writes, so a flipped bit does not
 //! change it, and what a node does because of a directory snapshot is logged and outlives any rebuild of the directory.
 
@@ -65,8 +65,10 @@ impl UnauditedDirectory {
 
 /// Audits a bounded number of bytes for each view. That is all of a directory of some hundreds of worlds. In a
 /// larger one it goes on where it left off, so that a change costs the same however many worlds there are.
+/// The rows of the worlds that have changed are always checked.
 #[derive(Default)]
 pub struct DirectoryAuditor {
+    checksums: directory::Checksums,
     unfinished: Option<Audit>,
 }
 
@@ -81,6 +83,7 @@ impl DirectoryAuditor {
             .step(DIRECTORY_AUDIT_BYTES)?
             .is_none()
             .then_some(audit);
+        self.checksums.check(view.0.tables())?;
         Ok(view.0)
     }
 }
@@ -105,6 +108,12 @@ impl DirectorySnapshot {
     /// The tables, for a simulator that means to corrupt them.
     pub fn tables_mut(&mut self) -> &mut Tables {
         Arc::make_mut(&mut self.tables)
+    }
+
+    /// What to tell a client that finds no module in a world, if that is a match and so will soon have one.
+    pub fn unfilled(&self, world: WorldId) -> Option<Error> {
+        directory::match_of(self.tables(), world)
+            .map(|_| ErrorCode::Unavailable.because("this match is still being filled"))
     }
 
     /// Where the directory stood.

@@ -438,10 +438,7 @@ impl Api<'_> {
         pending: &PendingRequest,
     ) -> Result<Arc<Catalog>, Error> {
         self.host.route(world).catalog().cloned().ok_or_else(|| {
-            match directory::match_of(self.directory.tables(), world) {
-                Some(_) => ErrorCode::Unavailable.because("this match is still being filled"),
-                None => unknown_world(&pending.name),
-            }
+            (self.directory.unfilled(world)).unwrap_or_else(|| unknown_world(&pending.name))
         })
     }
 }

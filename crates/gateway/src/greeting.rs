@@ -198,11 +198,15 @@ impl Gateway {
 
     /// The world has refused the claim, which leaves nothing to abandon. But a throttle is the
     /// verdict on one attempt, and a repeat may be let in before or after it.
-    pub(super) fn reject(&mut self, slot: usize, error: Error) {
+    pub(super) fn reject(&mut self, slot: usize, mut error: Error) {
         match (&mut self.connections[slot].stage, error.code) {
             (Stage::Playing(_), ErrorCode::Throttled) => return,
             (Stage::Playing(_), _) | (_, ErrorCode::Throttled) => {}
-            (Stage::Greeting(greeting), _) => greeting.attach = None,
+            (Stage::Greeting(greeting), code) => {
+                greeting.attach = None;
+                let world = greeting.world.filter(|_| code == ErrorCode::UnknownWorld);
+                error = (world.and_then(|it| self.directory.unfilled(it))).unwrap_or(error);
+            }
         }
         self.close(slot, error);
     }

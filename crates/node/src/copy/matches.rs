@@ -25,6 +25,8 @@ type Steps = Result<Vec<Action>, String>;
 pub(super) struct Matches {
     /// What the directory says, if this world is a match.
     row: Option<Match>,
+    /// Whether the directory has said either way. A restarted copy runs before it has.
+    is_listed: bool,
     /// The epoch in which this copy last led it, and how far it has come with filling it.
     filling: (Epoch, Filling),
     /// How often it has asked for the template. Each time it asks another voter.
@@ -91,8 +93,16 @@ impl Matches {
 }
 
 impl WorldCopy {
-    pub(crate) fn on_match_listed(&mut self, row: Option<Match>) {
+    /// The directory lists the world, as a match or not. Returns whether the copy needs a turn.
+    pub(crate) fn on_match_listed(&mut self, row: Option<Match>) -> bool {
         self.matches.row = row;
+        !std::mem::replace(&mut self.matches.is_listed, true)
+    }
+
+    /// Whether the world may be a match that cannot be entered yet.
+    pub(super) fn may_be_unfilled(&self) -> bool {
+        let is_open = self.delivery.progress().is_published && self.is_serving();
+        !is_open && (self.matches.is_match() || !self.matches.is_listed)
     }
 
     /// Someone has asked for this world and will soon enter it. A match must be awake to say that it is filled.

@@ -109,9 +109,7 @@ impl WorldCopy {
         let is_stale = |seat: VoterId| {
             peers.is_up(seat.node) && peers.life(seat.node).is_some_and(|it| it.disk != seat.disk)
         };
-        let is_unfit_match = self.matches.is_match()
-            && !(self.delivery.progress().is_published && self.is_serving());
-        !is_unfit_match
+        !self.may_be_unfilled()
             && self.group.commit() > LogIndex(0)
             && !(is_founding && configuration.lives().any(is_stale))
     }

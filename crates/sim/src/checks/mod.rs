@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use reprise_directory::{CopyRow, Match, WorldRow};
+use reprise_directory::{CopyRow, WorldRow};
 use reprise_sandbox::Runtime;
 use reprise_store::Change;
 use reprise_types::membership::{Configuration, EntryId, VoterId};
@@ -50,10 +50,6 @@ pub(crate) struct Checker {
     pub(crate) ledger: Ledger,
     /// By [`Realm`]: the directory, the games, and then any worlds that no one plays in.
     pub(crate) histories: Vec<History>,
-    /// The matches that may delete themselves.
-    pub(crate) expiring: Vec<WorldId>,
-    /// The worlds that any match has been made from.
-    pub(crate) templates: Vec<WorldId>,
     realms: BTreeMap<WorldId, Realm>,
     revivals: BTreeMap<Realm, sequels::Revival>,
     runtime: Arc<Runtime>,
@@ -75,8 +71,6 @@ impl Checker {
             ledger,
             runtime: runtime.clone(),
             histories,
-            expiring: Vec::new(),
-            templates: Vec::new(),
             revivals: BTreeMap::new(),
             realms: [(WorldId::DIRECTORY, 0)].into(),
         }
@@ -134,12 +128,6 @@ impl Checker {
             ) {
                 ("world", None, Some(row)) => self.list(unpack(&row))?,
                 ("world", Some(row), None) => self.ledger.delete(unpack::<WorldRow>(&row).id),
-                ("match", None, Some(row)) => {
-                    let row: Match = unpack(&row);
-                    self.templates.push(row.template);
-                    self.expiring
-                        .extend((row.expire_after_s > 0).then_some(row.world));
-                }
                 ("copy", Some(row), None) => {
                     let CopyRow { world, node, .. } = unpack(&row);
                     self.ledger.remove(node, world)?;

@@ -185,6 +185,7 @@ impl Simulation {
         let ages = &mut self.checker.history_mut(world)?.receipt_ages;
         ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
         self.watch_rises(world)?;
+        self.watch_match(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
             self.trace.committed(now, world, position);
@@ -271,7 +272,9 @@ impl Simulation {
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
-        self.fleet.deletions.hear(report);
+        if let Some(world) = self.fleet.deletions.hear(report) {
+            self.watch_expiry(world);
+        }
         let is_poison = self.hear_of_poison(node, report)?;
         match *report {
             Report::Role { world, role, epoch } => {

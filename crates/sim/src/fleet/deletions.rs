@@ -31,12 +31,13 @@ impl Deletions {
         (self.orders.iter()).any(|(row, is_forced)| row.id == world && *is_forced)
     }
 
-    pub(crate) fn hear(&mut self, report: &Report) {
-        if let Report::Serving { world, refusal } = report
-            && refusal.as_deref() == Some(reprise_node::ENDED)
-        {
-            self.ended.insert(*world);
-        }
+    /// Returns the world whose end this is the first word of, if it is.
+    pub(crate) fn hear(&mut self, report: &Report) -> Option<WorldId> {
+        let Report::Serving { world, refusal } = report else {
+            return None;
+        };
+        (refusal.as_deref() == Some(reprise_node::ENDED) && self.ended.insert(*world))
+            .then_some(*world)
     }
 }
 
@@ -102,8 +103,8 @@ impl Simulation {
             require!(
                 Promise::Survival,
                 deletions.orders.iter().any(|(row, _)| row.id == world)
-                    || self.checker.expiring.contains(&world),
-                "world {world} is deleted by an order for another `{name}`"
+                    || self.fleet.matches.expired.contains(&world),
+                "world {world} is deleted too soon, or by an order for another `{name}`"
             );
             require!(
                 Promise::Survival,

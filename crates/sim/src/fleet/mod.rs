@@ -2,6 +2,7 @@
 
 mod deletions;
 mod founding;
+mod matches;
 mod operator;
 mod upkeep;
 
@@ -23,6 +24,7 @@ pub(crate) struct Fleet {
     /// The machines that are gone for good, with their disks.
     pub(crate) lost: BTreeSet<NodeId>,
     pub(crate) deletions: deletions::Deletions,
+    matches: matches::Matches,
 }
 
 impl Simulation {

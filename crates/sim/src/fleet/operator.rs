@@ -170,6 +170,10 @@ impl Simulation {
     }
 
     pub(crate) fn give_order(&mut self, order: FleetRequest, world: String) {
+        if matches!(order, FleetRequest::CreateMatch(_)) {
+            let template = directory::find(self.directory(), &world).map(|it| it.id);
+            self.fleet.matches.templates.extend(template);
+        }
         if let Some(node) = self.choose_node_for(&order, &world) {
             self.ask_as_operator(node, RequestKind::Fleet(order), world);
         }
@@ -236,20 +240,18 @@ impl Simulation {
             created.is_none_or(|it| self.checker.ledger.has_committed(WorldId(it))),
             "a creation is acknowledged before its world has started: {answer}"
         );
-        Ok(())
+        self.check_announcement(answer)
     }
 
     /// An order may come too early for its world, or too late for its node. In a fleet the directory
     /// also says no to what would take a vote away.
     pub(crate) fn order_refused(&mut self, error: &Error) -> Checked {
         use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
-        let is_deleted = |&it| directory::world(self.directory(), it).is_none();
-        let has_lost_template = self.checker.templates.iter().any(is_deleted);
+        if let Some(checked) = self.check_match_refusal(error) {
+            return checked;
+        }
         let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
             || error.code.is_transient()
-            // The game may have been deleted since, and its name given to another world.
-            || error.message.contains("is not a template")
-            || has_lost_template && error.message.contains("the name that this match would")
             || error.code == ErrorCode::NonceRequired && self.excuse_nonce_refusal()
             || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
             || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));

@@ -247,14 +247,15 @@ impl Replicator {
             // The directory forgets a deleted world's access, which its archive must not.
             let has_new_access = placement.is_some()
                 && copy.on_access(directory::testers(directory.tables(), world).is_some());
+            let is_first = placement.is_some()
+                && copy.on_match_listed(directory::match_of(directory.tables(), world));
             let is_news = match directory::is_deleted(directory.tables(), world) {
                 true => copy.on_deleted(),
                 false => copy.on_listed(placement, is_wanted),
             };
-            copy.on_match_listed(directory::match_of(directory.tables(), world));
             let has_departure = copy.on_departure(directory::departure(directory.tables(), world));
             self.woken
-                .extend((is_news || has_departure || has_new_access).then_some(world));
+                .extend((is_first || is_news || has_departure || has_new_access).then_some(world));
         }
     }
 

@@ -2,10 +2,12 @@
 
 use reprise_directory::{self as directory, Template};
 use reprise_node::FleetRequest;
-use reprise_types::Position;
+use reprise_types::{Position, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::{Address, Ending};
+use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -16,30 +18,7 @@ impl Simulation {
             .checker
             .history(game)
             .map(|it| (it.name.clone(), it.seen))?;
-        let terms = Template {
-            max_matches: 1,
-            expire_after_s: 2,
-            ..Template::default()
-        };
-        let is_template = |it: &Self| directory::template(it.directory(), game).is_some();
-        self.insist(
-            || FleetRequest::SetTemplate(Some(terms.clone())),
-            &name,
-            is_template,
-        )?;
-        let find = |it: &Self| directory::find(it.directory(), &directory::match_name(&name, "a"));
-        self.insist(
-            || FleetRequest::CreateMatch("a".into()),
-            &name,
-            |it| find(it).is_some(),
-        )?;
-        let world = find(self).expect("it has been created").id;
-
-        self.until("the match to begin", |it| {
-            it.checker
-                .history(world)
-                .is_ok_and(|it| it.position() > Position(0))
-        })?;
+        let world = self.begin_a_match(game, &name)?;
         let pause = self.dice.millis(0..=10);
         self.run_for(pause)?;
         let [primary, ..] = self.cast(world);
@@ -61,5 +40,75 @@ impl Simulation {
             directory::is_deleted(it.directory(), world)
         })?;
         self.finish()
+    }
+
+    /// A restarted copy has committed entries before the directory has told it that it is a match.
+    pub(super) fn match_is_asked_for_across_a_blackout(&mut self) -> Checked {
+        self.gather()?;
+        let game = self.play()?;
+        let name = self.checker.history(game)?.name.clone();
+        let world = self.begin_a_match(game, &name)?;
+        let pause = self.dice.millis(0..=5);
+        self.run_for(pause)?;
+        for node in self.settings.node_ids() {
+            self.inflict(Fault::Stop(Ending::Crash), node, self.now() + ms(100));
+        }
+        self.until("the nodes to start", |it| {
+            it.settings.node_ids().all(|node| it.life(node).is_some())
+        })?;
+        // One voter is slow to replay the directory, and the template is slow to load.
+        let slow = self
+            .voters(world)
+            .into_iter()
+            .max()
+            .map(|it| (it, WorldId::DIRECTORY));
+        for (node, world) in self
+            .voters(game)
+            .into_iter()
+            .map(|it| (it, game))
+            .chain(slow)
+        {
+            self.machine(node).hung.push(Address::Executor(world));
+        }
+        for _ in 0..40 {
+            self.give_order(FleetRequest::CreateMatch("a".into()), name.clone());
+            self.run_for(ms(20))?;
+        }
+        for node in self.settings.node_ids() {
+            self.machine(node).hung.clear();
+            self.inflict(Fault::Stop(Ending::Crash), node, self.now() + ms(100));
+        }
+        self.until("the match to open", |it| {
+            it.checker.history(world).is_ok_and(|it| it.is_open())
+        })?;
+        self.finish()
+    }
+
+    fn begin_a_match(&mut self, game: WorldId, name: &str) -> Checked<WorldId> {
+        let terms = Template {
+            max_matches: 1,
+            expire_after_s: 2,
+            ..Template::default()
+        };
+        let is_template = |it: &Self| directory::template(it.directory(), game).is_some();
+        self.insist(
+            || FleetRequest::SetTemplate(Some(terms.clone())),
+            name,
+            is_template,
+        )?;
+        let find = |it: &Self| directory::find(it.directory(), &directory::match_name(name, "a"));
+        self.insist(
+            || FleetRequest::CreateMatch("a".into()),
+            name,
+            |it| find(it).is_some(),
+        )?;
+        let world = find(self).expect("it has been created").id;
+
+        self.until("the match to begin", |it| {
+            it.checker
+                .history(world)
+                .is_ok_and(|it| it.position() > Position(0))
+        })?;
+        Ok(world)
     }
 }

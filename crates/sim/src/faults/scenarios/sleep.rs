@@ -1,11 +1,13 @@
 //! Scenarios in which faults strike a world while it is asleep.
 
 use reprise_directory as directory;
-use reprise_node::FleetRequest;
+use reprise_node::{FleetRequest, ReplicatorEvent, ToReplicator};
+use reprise_types::input::Input;
 use reprise_types::{Position, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::Mail;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -60,6 +62,44 @@ impl Simulation {
         }
         self.run_for(ms(100))?;
         self.until_asleep_at(world, position)
+    }
+
+    /// The survivor loses its power as it falls asleep, and so has a snapshot beyond the commit index on its disk.
+    pub(super) fn blackout_while_a_sleeping_worlds_loss_is_accepted(&mut self) -> Checked {
+        let (world, before) = self.put_a_world_to_sleep()?;
+        let mut cast = self.cast(world);
+        cast.rotate_left(self.dice.within(0..3));
+        let [a, b, survivor] = cast;
+        let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
+        self.deliver(
+            survivor,
+            Mail::Replicator(ReplicatorEvent::Local(world, input)),
+        );
+        self.until("the survivor to sleep again", |it| {
+            it.copy(survivor, world).is_none() && it.position_at(survivor, world) > Some(before)
+        })?;
+        self.reboot(survivor, ms(100));
+        self.harm_regardless(Fault::Wipe, a);
+        self.harm_regardless(Fault::Wipe, b);
+        self.storm.has_overstepped = true;
+        self.run_for(ms(3000))?;
+        self.accept_loss(WorldId::DIRECTORY);
+        self.run_for(ms(5000))?;
+
+        self.accept_loss(world);
+        let pause = self.dice.millis(0..=20);
+        self.run_for(pause)?;
+        cast.into_iter().for_each(|it| self.reboot(it, ms(500)));
+        // The command goes on until the world serves.
+        for _ in 0..3 {
+            self.run_for(ms(5000))?;
+            self.accept_loss(world);
+        }
+
+        let position = self.checker.history(world)?.position();
+        self.until("every copy to have the world", |it| {
+            (cast.iter()).all(|&node| it.position_at(node, world) >= Some(position))
+        })
     }
 
     fn put_a_world_to_sleep(&mut self) -> Checked<(WorldId, Position)> {
