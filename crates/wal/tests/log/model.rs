@@ -100,10 +100,7 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Nonce(some)
         }
         3 if log.is_held && amount.is_multiple_of(2) => archive(log, LogIndex(serial)),
-        3 if log.is_held && some % 4 == 1 => RecordBody::Asleep(*log.asleep.insert(Asleep {
-            bytes: serial,
-            ..Asleep::default()
-        })),
+        3 if log.is_held && some % 4 == 1 => fall_asleep(log, serial),
         3 | 4 => {
             let vote = Some(some);
             log.hard_state = HardState { epoch, vote };
@@ -144,6 +141,13 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Entries { first, entries }
         }
     }
+}
+
+fn fall_asleep(log: &mut WorldLog, bytes: u64) -> RecordBody {
+    RecordBody::Asleep(*log.asleep.insert(Asleep {
+        bytes,
+        ..Asleep::default()
+    }))
 }
 
 struct Run {
