@@ -10,6 +10,7 @@ use super::realm::Realm;
 use crate::clock::{self, Window};
 use crate::findings::Findings;
 use crate::lanternfall::{History, Replies};
+use crate::latency::Latencies;
 use crate::report::Report;
 
 /// How many of the busiest worlds get a row, and how many of the slowest.
@@ -73,6 +74,11 @@ impl Record<'_> {
             "of all worlds together",
         );
         report.add("reply_p99_ms", p99_ms(all), "");
+        let mut watchers = Latencies::default();
+        for history in self.histories() {
+            watchers.add(&history.watcher_waits(&self.healthy));
+        }
+        report.add("watcher_p99_ms", watchers.percentile_ms(99.0), "");
         report.add("actions_per_s", all.answers() as f64 / seconds, "answered");
         report.add("misses", all.misses, "refused, or unanswered after 5 s");
         report.add(

@@ -29,14 +29,14 @@ pub(super) struct IdleCosts {
     pub(super) fleet: Upkeep,
 }
 
-/// Makes the worlds. What they cost is known only if no other generator is making worlds too.
+/// Makes the worlds. What they cost can be measured only if no other generator is making worlds too.
 pub(super) fn add(
     venue: &Venue,
     realms: &[Realm],
     module: &[u8],
-    is_alone: bool,
+    measures: bool,
 ) -> Result<Option<IdleCosts>> {
-    let watch = || is_alone.then(|| watch(venue)).transpose();
+    let watch = || measures.then(|| watch(venue)).transpose();
     let before = watch()?;
     eprintln!("Making {} worlds that stay idle", realms.len());
     each(realms, WORLDS_AT_ONCE, |realm| {

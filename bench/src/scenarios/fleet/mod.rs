@@ -46,6 +46,9 @@ pub(crate) struct Plan {
     /// An argument for each of those nodes
     #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
     node_argument: Vec<String>,
+    /// Does not measure what an idle copy costs, which takes half a minute
+    #[arg(long)]
+    no_idle_cost: bool,
     /// With --url: how many seconds after the measuring to wait for someone to take a node away
     #[arg(long, default_value_t = 60)]
     await_loss: u64,
@@ -83,7 +86,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     each(&busy, WORLDS_AT_ONCE, |it| {
         venue.cluster.publish(&it.name, &module)
     })?;
-    let idle_costs = idle::add(&venue, &idle, &module, plan.of == 1)?;
+    let idle_costs = idle::add(&venue, &idle, &module, plan.of == 1 && !plan.no_idle_cost)?;
     eprintln!("Loading the worlds that will have players");
     each(&busy, WORLDS_AT_ONCE, |it| it.build(&venue))?;
 
